@@ -1,0 +1,129 @@
+package tessera.api;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** Turns values into bytes and back. Equal values must give equal bytes. */
+public interface Codec<T> {
+  Codec<Nothing> NOTHING = of((_, _) -> {}, _ -> Nothing.NOTHING);
+  Codec<Boolean> BOOLEAN = of((value, out) -> out.writeBoolean(value), DataInput::readBoolean);
+  Codec<Integer> INT = of((value, out) -> out.writeInt(value), DataInput::readInt);
+  Codec<Long> LONG = of((value, out) -> out.writeLong(value), DataInput::readLong);
+  Codec<Double> DOUBLE = of((value, out) -> out.writeDouble(value), DataInput::readDouble);
+  Codec<byte[]> BYTES = of(Encoding::writeBytes, Encoding::readBytes);
+  Codec<String> STRING =
+      BYTES.as(
+          bytes -> new String(bytes, StandardCharsets.UTF_8),
+          text -> text.getBytes(StandardCharsets.UTF_8));
+  Codec<long[]> LONGS = BYTES.as(Encoding::toLongs, Encoding::fromLongs);
+  Codec<double[]> DOUBLES = BYTES.as(Encoding::toDoubles, Encoding::fromDoubles);
+  Codec<float[]> FLOATS = BYTES.as(Encoding::toFloats, Encoding::fromFloats);
+
+  void write(T value, DataOutput out) throws IOException;
+
+  /** Reads exactly the bytes that {@link #write} wrote. */
+  T read(DataInput in) throws IOException;
+
+  default byte[] encode(T value) {
+    return Encoding.encode(this, value);
+  }
+
+  /** Decodes what {@link #encode} made, or throws {@link java.io.UncheckedIOException}. */
+  default T decode(byte[] bytes) {
+    return decode(bytes, 0, bytes.length);
+  }
+
+  /** Decodes part of an array. */
+  default T decode(byte[] bytes, int offset, int length) {
+    return Encoding.decode(this, bytes, offset, length);
+  }
+
+  /** A hash of the value's bytes, the same on every node. */
+  default long hash(T value) {
+    long hash = 0xcbf29ce484222325L;
+    for (byte b : encode(value)) {
+      hash = (hash ^ (b & 0xff)) * 0x100000001b3L;
+    }
+    return hash;
+  }
+
+  /** A codec for another type, by converting to and from this one. */
+  default <U> Codec<U> as(Function<T, U> from, Function<U, T> to) {
+    return of((value, out) -> write(to.apply(value), out), in -> from.apply(read(in)));
+  }
+
+  static <T> Codec<T> of(Writer<T> writer, Reader<T> reader) {
+    return new Codec<>() {
+      @Override
+      public void write(T value, DataOutput out) throws IOException {
+        writer.write(value, out);
+      }
+
+      @Override
+      public T read(DataInput in) throws IOException {
+        return reader.read(in);
+      }
+    };
+  }
+
+  static <T> Codec<List<T>> listOf(Codec<T> element) {
+    return of(
+        (list, out) -> {
+          Encoding.writeLength(list.size(), out);
+          for (T value : list) {
+            element.write(value, out);
+          }
+        },
+        in -> {
+          List<T> list = new ArrayList<>();
+          for (int left = Encoding.readLength(in); left > 0; left--) {
+            list.add(element.read(in));
+          }
+          return list;
+        });
+  }
+
+  /** A codec for a small table. Entries are written in the order of their keys. */
+  static <K extends Comparable<K>, V> Codec<Map<K, V>> mapOf(Codec<K> keys, Codec<V> values) {
+    Codec<Map.Entry<K, V>> entries =
+        of(
+            (entry, out) -> {
+              keys.write(entry.getKey(), out);
+              values.write(entry.getValue(), out);
+            },
+            in -> Map.entry(keys.read(in), values.read(in)));
+    return listOf(entries)
+        .as(
+            list -> {
+              Map<K, V> map = new LinkedHashMap<>();
+              list.forEach(entry -> map.put(entry.getKey(), entry.getValue()));
+              return map;
+            },
+            map -> List.copyOf(new TreeMap<>(map).entrySet()));
+  }
+
+  /** The argument of a kernel that needs none. */
+  enum Nothing {
+    NOTHING
+  }
+
+  /** The writing half of a codec. */
+  @FunctionalInterface
+  interface Writer<T> {
+    void write(T value, DataOutput out) throws IOException;
+  }
+
+  /** The reading half of a codec. */
+  @FunctionalInterface
+  interface Reader<T> {
+    T read(DataInput in) throws IOException;
+  }
+}

@@ -1,0 +1,77 @@
+package tessera.api;
+
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/** A program's hold on the cluster. Use it only from the thread that it was given to. */
+public interface Controller {
+  /** Runs the kernel on every partition, and returns once every update has been merged. */
+  <A> void round(Kernel<A> kernel, A argument);
+
+  /** Runs a round of a kernel that takes no argument. */
+  default void round(Kernel<Codec.Nothing> kernel) {
+    round(kernel, Codec.Nothing.NOTHING);
+  }
+
+  /** A round for setting up or writing output: the same, but not numbered or shown as progress. */
+  <A> void pass(Kernel<A> kernel, A argument);
+
+  /** Runs a pass of a kernel that takes no argument. */
+  default void pass(Kernel<Codec.Nothing> kernel) {
+    pass(kernel, Codec.Nothing.NOTHING);
+  }
+
+  /**
+   * Waits for outside requests, then runs a round in which each {@link Service} handles those that
+   * have arrived. Their replies are held back until the round is saved.
+   */
+  void serve();
+
+  /** Serves outside requests until the job is cancelled. */
+  default void serveForever() {
+    loop(
+        Codec.NOTHING,
+        Codec.Nothing.NOTHING,
+        _ -> true,
+        state -> {
+          serve();
+          return state;
+        });
+  }
+
+  /**
+   * Runs {@code state = step(state)} while the condition holds, and returns the last state. Unlike
+   * a Java loop it records only the latest state, so it can go on for ever. Recovery skips finished
+   * steps: a step must leave all that later code needs in its state, in tables or in shared values.
+   * Aggregates read as empty at the start of each step and after the loop.
+   */
+  <S> S loop(Codec<S> codec, S initial, Predicate<S> condition, UnaryOperator<S> step);
+
+  /** The merge of the last round's updates, or the merge's identity if it had none. */
+  long get(LongAggregate aggregate);
+
+  /** The merge of the last round's updates, or the merge's identity if it had none. */
+  double get(DoubleAggregate aggregate);
+
+  /** The merge of the last round's updates, if it had any. */
+  <T> Optional<T> get(Aggregate<T> aggregate);
+
+  /** Sets the value that kernels read from the next round on. Later changes to it are not seen. */
+  <T> void set(Shared<T> shared, T value);
+
+  /** How many distinct ids the links and their page list hold. */
+  long pageCount(Links links);
+
+  /** How many links were loaded, repeats included. */
+  long linkCount(Links links);
+
+  /** How many partitions every table has. It is fixed for the life of the job. */
+  int partitions();
+
+  /** Adds a small file to the output, beside the kernels' parts. */
+  void write(Output output, String fileName, byte[] content);
+
+  /** Tells whoever watches the job, as a {@code note} event. A recovery may repeat it. */
+  void note(String message);
+}

@@ -1,0 +1,25 @@
+package tessera.api;
+
+/** A table of long keys and double values. Made by {@link Tables#doubles}. */
+public record DoubleTable(
+    int index, String name, Keys keys, Merge.OfDoubles merge, Lifetime lifetime) implements Table {
+  /** The table as one kernel sees it. */
+  public interface View extends LongKeyed {
+    /** The key's value, or the merge's identity if it has none. */
+    double get(long key);
+
+    void update(long key, double value);
+
+    /** Visits this partition's entries, in no particular order. */
+    void forEach(Visitor visitor);
+
+    /** Visits this partition's entries that the previous round added or changed. */
+    void forEachChanged(Visitor visitor);
+  }
+
+  /** Takes one entry. */
+  @FunctionalInterface
+  public interface Visitor {
+    void visit(long key, double value);
+  }
+}

@@ -1,0 +1,110 @@
+package tessera.api;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInput;
+import java.io.DataInputStream;
+import java.io.DataOutput;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** The byte-level work behind {@link Codec}'s constants. */
+final class Encoding {
+  private Encoding() {}
+
+  static <T> byte[] encode(Codec<T> codec, T value) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try {
+      codec.write(value, new DataOutputStream(bytes));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  static <T> T decode(Codec<T> codec, byte[] bytes, int offset, int length) {
+    ByteArrayInputStream in = new ByteArrayInputStream(bytes, offset, length);
+    try {
+      T value = codec.read(new DataInputStream(in));
+      if (in.available() > 0) {
+        throw new IOException("a codec left " + in.available() + " of " + length + " bytes unread");
+      }
+      return value;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static void writeLength(int length, DataOutput out) throws IOException {
+    int rest = length;
+    for (; rest >= 0x80; rest >>>= 7) {
+      out.writeByte(rest | 0x80);
+    }
+    out.writeByte(rest);
+  }
+
+  static int readLength(DataInput in) throws IOException {
+    long length = 0;
+    for (int shift = 0; shift < 35; shift += 7) {
+      byte next = in.readByte();
+      length |= (next & 0x7fL) << shift;
+      if (next >= 0 && length <= Integer.MAX_VALUE) {
+        return (int) length;
+      }
+    }
+    throw new IOException("malformed length");
+  }
+
+  static void writeBytes(byte[] bytes, DataOutput out) throws IOException {
+    writeLength(bytes.length, out);
+    out.write(bytes);
+  }
+
+  static byte[] readBytes(DataInput in) throws IOException {
+    int length = readLength(in);
+    // Grown as bytes arrive, so that a false length from a client cannot exhaust the heap.
+    byte[] bytes = new byte[Math.min(length, 1 << 16)];
+    in.readFully(bytes);
+    while (bytes.length < length) {
+      int have = bytes.length;
+      bytes = Arrays.copyOf(bytes, (int) Math.min(length, 4L * have));
+      in.readFully(bytes, have, bytes.length - have);
+    }
+    return bytes;
+  }
+
+  static byte[] fromLongs(long[] values) {
+    ByteBuffer bytes = ByteBuffer.allocate(values.length * Long.BYTES);
+    bytes.asLongBuffer().put(values);
+    return bytes.array();
+  }
+
+  static long[] toLongs(byte[] bytes) {
+    long[] values = new long[bytes.length / Long.BYTES];
+    ByteBuffer.wrap(bytes).asLongBuffer().get(values);
+    return values;
+  }
+
+  static byte[] fromDoubles(double[] values) {
+    return fromLongs(Arrays.stream(values).mapToLong(Double::doubleToLongBits).toArray());
+  }
+
+  static double[] toDoubles(byte[] bytes) {
+    return Arrays.stream(toLongs(bytes)).mapToDouble(Double::longBitsToDouble).toArray();
+  }
+
+  static byte[] fromFloats(float[] values) {
+    ByteBuffer bytes = ByteBuffer.allocate(values.length * Float.BYTES);
+    bytes.asFloatBuffer().put(values);
+    return bytes.array();
+  }
+
+  static float[] toFloats(byte[] bytes) {
+    float[] values = new float[bytes.length / Float.BYTES];
+    ByteBuffer.wrap(bytes).asFloatBuffer().get(values);
+    return values;
+  }
+}

@@ -1,0 +1,13 @@
+package tessera.api;
+
+/** Code that runs once for each partition in a round. Made by {@link Tables#kernel}. */
+public record Kernel<A>(int index, String name, Codec<A> argument, Body<A> body) {
+  /**
+   * A kernel's code. Partitions run side by side on several threads, and a round may run again
+   * after a fault, so it acts only through its partition. If it throws, the job fails.
+   */
+  @FunctionalInterface
+  public interface Body<A> {
+    void run(Partition partition, A argument);
+  }
+}

@@ -1,0 +1,9 @@
+package tessera.api;
+
+/** How long a table keeps what is merged into it. */
+public enum Lifetime {
+  /** Until the key is removed. */
+  JOB,
+  /** For one round: each round reads only what the round before it sent. */
+  ROUND
+}

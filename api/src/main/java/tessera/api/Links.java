@@ -1,0 +1,75 @@
+package tessera.api;
+
+import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+
+/**
+ * A table of links that never changes. Made by {@link Tables#links}. Its pages are cut into ranges
+ * of equal cost, and a link lives with its source. Ids are unsigned, and no value is reserved.
+ */
+public record Links(int index, String name, LinkInput input) {
+  /**
+   * Keys for a table with one entry for each page, held densely beside the page's links. Every page
+   * is always present, at first with the merge's identity, to which a removal returns it. Updating
+   * a key that is not a page fails the job.
+   */
+  public Keys pages() {
+    return new Keys.PagesOf(this);
+  }
+
+  /** Keys for a table of any ids, each in the partition where a page with that id would be. */
+  public Keys ranges() {
+    return new Keys.Beside(this);
+  }
+
+  /** One partition's pages and their links, as a kernel sees them. */
+  public interface View {
+    /** Visits this partition's pages in the order of their ids. */
+    void forEachPage(Consumer<Page> visitor);
+
+    /** Whether the id is one of this partition's pages. */
+    boolean hasPage(long id);
+
+    /**
+     * Computes a value for each page and sends it as an update to the target of each of the page's
+     * links, multiplied by the link's weight if the links are weighted. It does what a loop of
+     * updates would, many times faster. The value of a page without links is ignored. Needs {@link
+     * LinkInput.Use#SEND_ALONG} and a table on these {@link Links#pages}.
+     */
+    void sendAlong(DoubleTable table, ToDoubleFunction<Page> value);
+
+    /** As for doubles, but weights play no part. */
+    void sendAlong(LongTable table, ToLongFunction<Page> value);
+
+    /** Visits the links of one of this partition's pages. Needs {@link LinkInput.Use#FOLLOW}. */
+    void forEachLink(long page, Visitor visitor);
+  }
+
+  /** A page being visited. Valid only during the call, and only with tables on its own links. */
+  public interface Page {
+    long id();
+
+    long outDegree();
+
+    /** The summed weights of the page's links; the same on every run. */
+    double outWeight();
+
+    long get(LongTable table);
+
+    double get(DoubleTable table);
+
+    void update(LongTable table, long value);
+
+    void update(DoubleTable table, double value);
+
+    /** Visits the page's links, in no particular order. Needs {@link LinkInput.Use#FOLLOW}. */
+    void forEachLink(Visitor visitor);
+  }
+
+  /** Takes one link. */
+  @FunctionalInterface
+  public interface Visitor {
+    void visit(long target, double weight);
+  }
+}

@@ -1,0 +1,25 @@
+package tessera.api;
+
+/**
+ * What all tables with long keys offer a kernel.
+ *
+ * <p>Reads see the table exactly as the previous round left it, never this round's updates, not
+ * even the kernel's own. Any key can be read: one on another machine costs a round trip the first
+ * time in a round. Any key can be updated.
+ */
+public interface LongKeyed {
+  boolean contains(long key);
+
+  /** Fetches keys with one request to each owner, so that reading them does not wait. */
+  void prefetch(long... keys);
+
+  /**
+   * Removes the value that the key had before this round. Removals apply before the round's
+   * updates, whoever sent them and in whatever order: a key that is both removed and updated ends
+   * with the merge of this round's updates alone. So remove and update together replace a value.
+   */
+  void remove(long key);
+
+  /** How many entries this partition holds. */
+  long size();
+}

@@ -1,0 +1,25 @@
+package tessera.api;
+
+/** A table of long keys and long values. Made by {@link Tables#longs}. */
+public record LongTable(int index, String name, Keys keys, Merge.OfLongs merge, Lifetime lifetime)
+    implements Table {
+  /** The table as one kernel sees it. */
+  public interface View extends LongKeyed {
+    /** The key's value, or the merge's identity if it has none. */
+    long get(long key);
+
+    void update(long key, long value);
+
+    /** Visits this partition's entries, in no particular order. */
+    void forEach(Visitor visitor);
+
+    /** Visits this partition's entries that the previous round added or changed. */
+    void forEachChanged(Visitor visitor);
+  }
+
+  /** Takes one entry. */
+  @FunctionalInterface
+  public interface Visitor {
+    void visit(long key, long value);
+  }
+}

@@ -1,0 +1,38 @@
+package tessera.api;
+
+import java.util.Collection;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
+import java.util.function.ToLongFunction;
+
+/** A table of any keys and values. Made by {@link Tables#objects}. */
+public record ObjectTable<K, V>(
+    int index,
+    String name,
+    Codec<K> keyCodec,
+    Codec<V> valueCodec,
+    ToLongFunction<K> placement,
+    Partitioner partitioner,
+    BinaryOperator<V> merge,
+    Lifetime lifetime)
+    implements Table {
+  /** The table as one kernel sees it, by the rules of {@link LongKeyed}. Values are copies. */
+  public interface View<K, V> {
+    Optional<V> get(K key);
+
+    /** Fetches keys with one request to each owner, so that reading them does not wait. */
+    void prefetch(Collection<K> keys);
+
+    void update(K key, V value);
+
+    /** Removes the key's present value; see {@link LongKeyed#remove}. */
+    void remove(K key);
+
+    /** Visits this partition's entries, in no particular order. */
+    void forEach(BiConsumer<K, V> visitor);
+
+    /** How many entries this partition holds. */
+    long size();
+  }
+}

@@ -1,0 +1,77 @@
+package tessera.api;
+
+import java.util.Optional;
+
+/**
+ * A job's own command-line options, written {@code --name value} or {@code --name=value}. One that
+ * is missing, malformed or never asked for throws {@link BadInputException}, before the job starts.
+ */
+public interface Options {
+  /** Whether an option that takes no value was given. */
+  boolean flag(String name);
+
+  Optional<String> optionalText(String name);
+
+  /** A URI, or a path made absolute from where the job was submitted. */
+  Optional<String> optionalLocation(String name);
+
+  default String text(String name) {
+    return optionalText(name).orElseThrow(() -> missing(name));
+  }
+
+  default String location(String name) {
+    return optionalLocation(name).orElseThrow(() -> missing(name));
+  }
+
+  /** A required whole number within bounds, which may end in K, M or B. */
+  default long integer(String name, long least, long most) {
+    String text = text(name);
+    try {
+      int power = text.isEmpty() ? 0 : "KMB".indexOf(text.charAt(text.length() - 1)) + 1;
+      long digits = Long.parseLong(power == 0 ? text : text.substring(0, text.length() - 1));
+      long value = Math.multiplyExact(digits, Math.powExact(1000L, power));
+      if (value >= least && value <= most) {
+        return value;
+      }
+    } catch (NumberFormatException | ArithmeticException _) {
+      // Reported below, as one out of bounds is.
+    }
+    throw expected(name, "a whole number from " + least + " to " + most, text);
+  }
+
+  /** A whole number within bounds, or the fallback if the option was not given. */
+  default long integer(String name, long least, long most, long fallback) {
+    return optionalText(name).isPresent() ? integer(name, least, most) : fallback;
+  }
+
+  /** A number within bounds, or the fallback if the option was not given. */
+  default double number(String name, double least, double most, double fallback) {
+    Optional<String> text = optionalText(name);
+    try {
+      double value = text.map(Double::parseDouble).orElse(fallback);
+      if (text.isEmpty() || (value >= least && value <= most)) {
+        return value;
+      }
+    } catch (NumberFormatException _) {
+      // Reported below, as one out of bounds is.
+    }
+    throw expected(name, "a number from " + least + " to " + most, text.orElseThrow());
+  }
+
+  /** A required page id: an unsigned 64-bit number. */
+  default long id(String name) {
+    try {
+      return Long.parseUnsignedLong(text(name));
+    } catch (NumberFormatException _) {
+      throw expected(name, "an unsigned 64-bit id", text(name));
+    }
+  }
+
+  private static BadInputException missing(String name) {
+    return new BadInputException("this job needs the option " + name);
+  }
+
+  private static BadInputException expected(String name, String what, String found) {
+    return new BadInputException(name + ": expected " + what + ", found \"" + found + "\"");
+  }
+}

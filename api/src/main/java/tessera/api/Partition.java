@@ -1,0 +1,35 @@
+package tessera.api;
+
+/** A kernel's hold on its partition and the rest of the job. Valid only while the kernel runs. */
+public interface Partition {
+  /** This partition's number, from 0. */
+  int index();
+
+  /** How many partitions every table has. */
+  int count();
+
+  LongTable.View of(LongTable table);
+
+  DoubleTable.View of(DoubleTable table);
+
+  VectorTable.View of(VectorTable table);
+
+  <K, V> ObjectTable.View<K, V> of(ObjectTable<K, V> table);
+
+  Links.View of(Links links);
+
+  /** This partition's file in the output. */
+  Output.Lines of(Output output);
+
+  /** What the program last set. Kernels share the one instance, so none may change it. */
+  <T> T get(Shared<T> shared);
+
+  <T> T get(Derived<T> derived);
+
+  void update(LongAggregate aggregate, long value);
+
+  void update(DoubleAggregate aggregate, double value);
+
+  /** Sends an update. The value then belongs to the aggregate. */
+  <T> void update(Aggregate<T> aggregate, T value);
+}

@@ -1,0 +1,31 @@
+package tessera.api;
+
+/** Places keys in partitions. It must give the same answer on every node, always. */
+@FunctionalInterface
+public non-sealed interface Partitioner extends Keys {
+  /** The key's partition, from 0 to {@code partitions - 1}. */
+  int partitionOf(long key, int partitions);
+
+  /** Spreads any keys evenly. */
+  static Partitioner hash() {
+    return (key, partitions) -> (int) Math.unsignedMultiplyHigh(mix(key), partitions);
+  }
+
+  /** Cuts {@code [from, to)} into equal ranges. Keys outside it go to the nearer end. */
+  static Partitioner range(long from, long to) {
+    if (from >= to) {
+      throw new IllegalArgumentException("the range from " + from + " to " + to + " is empty");
+    }
+    return (key, partitions) -> {
+      long width = Long.divideUnsigned(to - from - 1, partitions) + 1;
+      return (int) Long.divideUnsigned(Math.clamp(key, from, to - 1) - from, width);
+    };
+  }
+
+  /** SplitMix64's finaliser: a one-to-one scrambling of the bits. */
+  static long mix(long bits) {
+    long mixed = (bits ^ (bits >>> 30)) * 0xbf58476d1ce4e5b9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
+    return mixed ^ (mixed >>> 31);
+  }
+}

@@ -1,0 +1,11 @@
+package tessera.api;
+
+/** A handle on a table that kernels update. Made only by {@link Tables}. */
+public sealed interface Table permits LongTable, DoubleTable, VectorTable, ObjectTable {
+  /** The table's place among the job's tables. */
+  int index();
+
+  String name();
+
+  Lifetime lifetime();
+}

@@ -1,0 +1,100 @@
+package tessera.api;
+
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+
+/**
+ * Where a job declares its tables and kernels. Names are unique within a job. What is returned is
+ * only a handle: kernels use it through their {@link Partition}, and the program through its {@link
+ * Controller}.
+ *
+ * <p>Every merge must be commutative and associative, because updates are combined on the sender
+ * and arrive in any order.
+ */
+public interface Tables {
+  /** A table of long keys and unboxed long values. */
+  LongTable longs(String name, Keys keys, Merge.OfLongs merge, Lifetime lifetime);
+
+  /** A table of long keys and unboxed long values, kept for the whole job. */
+  default LongTable longs(String name, Keys keys, Merge.OfLongs merge) {
+    return longs(name, keys, merge, Lifetime.JOB);
+  }
+
+  /** A table of long keys and unboxed double values. */
+  DoubleTable doubles(String name, Keys keys, Merge.OfDoubles merge, Lifetime lifetime);
+
+  /** A table of long keys and unboxed double values, kept for the whole job. */
+  default DoubleTable doubles(String name, Keys keys, Merge.OfDoubles merge) {
+    return doubles(name, keys, merge, Lifetime.JOB);
+  }
+
+  /** A table of long keys and unboxed vectors of one length, merged element by element. */
+  VectorTable vectors(String name, Keys keys, int length, Merge.OfDoubles merge, Lifetime lifetime);
+
+  /**
+   * A table of any keys and values, held encoded. Keys are equal when their encodings are.
+   *
+   * @param placement gives the number that the partitioner places a key by; keys with the same
+   *     number share a partition
+   * @param merge may change and return its first argument
+   */
+  <K, V> ObjectTable<K, V> objects(
+      String name,
+      Codec<K> keyCodec,
+      Codec<V> valueCodec,
+      ToLongFunction<K> placement,
+      Partitioner partitioner,
+      BinaryOperator<V> merge,
+      Lifetime lifetime);
+
+  /** A table of any keys and values, spread by a hash of the key and kept for the whole job. */
+  default <K, V> ObjectTable<K, V> objects(
+      String name, Codec<K> keyCodec, Codec<V> valueCodec, BinaryOperator<V> merge) {
+    return objects(
+        name, keyCodec, valueCodec, keyCodec::hash, Partitioner.hash(), merge, Lifetime.JOB);
+  }
+
+  /** A table of links that is loaded before the program starts and never changes. */
+  Links links(String name, LinkInput input);
+
+  /** A number that kernels update and the program reads after the round. Shown as progress. */
+  LongAggregate longAggregate(String name, Merge.OfLongs merge);
+
+  /** A number that kernels update and the program reads after the round. Shown as progress. */
+  DoubleAggregate doubleAggregate(String name, Merge.OfDoubles merge);
+
+  /** An aggregate of any small value. The merge may change and return its first argument. */
+  <T> Aggregate<T> aggregate(String name, Codec<T> codec, BinaryOperator<T> merge);
+
+  /** A small table or other value that the program sets and every worker holds a copy of. */
+  <T> Shared<T> shared(String name, Codec<T> codec);
+
+  /** Something that a partition derives from its tables and keeps between rounds. */
+  <T> Derived<T> derived(String name, Function<Partition, T> build);
+
+  /** A kernel that is given one argument by the program. */
+  <A> Kernel<A> kernel(String name, Codec<A> argument, Kernel.Body<A> body);
+
+  /** A kernel that takes no argument. */
+  default Kernel<Codec.Nothing> kernel(String name, Consumer<Partition> body) {
+    return kernel(name, Codec.NOTHING, (partition, _) -> body.accept(partition));
+  }
+
+  /**
+   * Lets outside clients send requests to the running job; see {@link Controller#serve}.
+   *
+   * @param placement gives the number that the partitioner places a request by
+   */
+  <Q, R> Service<Q, R> service(
+      String name,
+      Codec<Q> requestCodec,
+      Codec<R> replyCodec,
+      ToLongFunction<Q> placement,
+      Partitioner partitioner,
+      Service.Handler<Q, R> handler);
+
+  /** The job's one output directory, from {@code --output} and {@code --overwrite}. */
+  Output output();
+}

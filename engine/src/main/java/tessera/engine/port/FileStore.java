@@ -1,0 +1,61 @@
+package tessera.engine.port;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Files on a local disk, HDFS or S3, named by absolute path or URI with {@code /} between parts.
+ * Every method may block, so only tasks call them. Safe for concurrent use.
+ */
+public interface FileStore {
+  /** What is at the location, if anything. */
+  Optional<Entry> describe(String location) throws IOException;
+
+  /** A directory's children in name order; empty if it does not exist. */
+  List<Entry> list(String directory) throws IOException;
+
+  /** Makes a directory and its parents, durably. It may exist already. */
+  void makeDirectory(String directory) throws IOException;
+
+  /**
+   * Creates or truncates a file. Fails if its directory is missing, where the store has
+   * directories, so that a stale writer cannot bring back one that was removed.
+   */
+  Writer create(String location) throws IOException;
+
+  /** Opens a file, or throws {@link java.nio.file.NoSuchFileException}. */
+  Reader open(String location) throws IOException;
+
+  /**
+   * Moves files, given as source to target, replacing what is there; durable on return. A source
+   * that is gone while its target exists counts as moved, so that a move can be repeated.
+   */
+  void move(Map<String, String> targets) throws IOException;
+
+  /** Removes a file, or a directory and all in it. It may be gone already. */
+  void delete(String location) throws IOException;
+
+  /** A file or directory. The version changes whenever a file's content does. */
+  record Entry(String location, boolean directory, long bytes, String version) {
+    /** The last part of the location. */
+    public String name() {
+      return location.substring(location.lastIndexOf('/') + 1);
+    }
+  }
+
+  /** A file being written. Closing it without {@link #commit} may leave any part of it behind. */
+  abstract class Writer extends OutputStream {
+    /** Closes the file. On return its content and its name survive a loss of power. */
+    public abstract void commit() throws IOException;
+  }
+
+  /** An open file, for one task at a time. */
+  interface Reader extends Closeable {
+    /** Reads {@code length} bytes, fewer only at the end of the file, and returns how many. */
+    int read(long position, byte[] into, int offset, int length) throws IOException;
+  }
+}

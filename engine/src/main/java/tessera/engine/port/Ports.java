@@ -1,0 +1,5 @@
+package tessera.engine.port;
+
+/** What one node is handed. */
+public record Ports(
+    Scheduler scheduler, Network network, FileStore files, LinkSource links, JobLoader jobs) {}

@@ -1,0 +1,37 @@
+package tessera.engine.step;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+
+/** One of a worker's threads. Its methods throw {@link Aborted} once the epoch has ended. */
+public interface Lane {
+  /** The most bytes in one parcel. */
+  int MAX_PARCEL_BYTES = 60 << 10;
+
+  /** From 0; no two threads have the same one at once, so it can index scratch space. */
+  int index();
+
+  /**
+   * Begins a parcel for a worker, perhaps this one. Write at most {@code maxBytes} from the buffer's
+   * position, leave the position at the end, and call {@link #send} before beginning another. May
+   * wait for the receiver to catch up, so hold no lock.
+   *
+   * @return a little-endian buffer that is backed by an array
+   */
+  ByteBuffer parcel(int worker, int maxBytes);
+
+  /** Ends the parcel. One for this worker is received before the call returns. */
+  void send();
+
+  /**
+   * Asks another worker's frozen tables a question. Pass the future to {@link #await}; several may
+   * be outstanding.
+   */
+  CompletableFuture<byte[]> ask(int worker, byte[] question);
+
+  /** Waits for an answer. Hold no lock. */
+  byte[] await(CompletableFuture<byte[]> answer);
+
+  /** Long loops call this every few milliseconds: a recovery waits for them to stop. */
+  void checkAborted();
+}

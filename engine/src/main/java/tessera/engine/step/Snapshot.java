@@ -1,0 +1,33 @@
+package tessera.engine.step;
+
+import java.io.IOException;
+import java.io.OutputStream;
+
+/**
+ * One partition of one table as a barrier left it, pinned while later rounds run.
+ *
+ * <p>What is saved of it is a <em>chain</em> of segments, which restores it when applied in order
+ * to an empty partition. Every epoch starts with empty chains. A snapshot drops segments from either
+ * end of the chain that the one before it left, and adds one. Each is saved before the next is
+ * taken, or else the epoch ends.
+ */
+public interface Snapshot {
+  int table();
+
+  int partition();
+
+  /** How many of the chain's oldest segments are no longer needed; more than it has means all. */
+  int dropsOldest();
+
+  /** How many of the chain's newest segments this one replaces. */
+  int dropsNewest();
+
+  /**
+   * Writes the new segment, on a task. Writing nothing adds no segment. It is called again if the
+   * write fails, and may wait in {@code out}, so it holds no lock there.
+   */
+  void writeTo(OutputStream out) throws IOException;
+
+  /** Unpins the version. Called once, on any thread. */
+  void release();
+}

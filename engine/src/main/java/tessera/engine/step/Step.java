@@ -1,0 +1,31 @@
+package tessera.engine.step;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** One worker's part in one step. */
+public interface Step {
+  /** Does the work that sends parcels. Called once, on a task. */
+  void send(Lanes lanes) throws IOException;
+
+  /**
+   * Takes a parcel that some worker, perhaps this one, addressed here. Called on several threads at
+   * once, in any order, at any time before {@link #finish}, even before {@link #send}. It must not
+   * wait for anything but a short lock.
+   *
+   * @param parcel little-endian, backed by an array, from its position to its limit; valid only
+   *     during the call
+   */
+  void receive(ByteBuffer parcel);
+
+  /**
+   * Called once, on a task, when every worker's {@link #send} has returned and every parcel for this
+   * worker has been received. It may not send or ask.
+   *
+   * @return this worker's report
+   */
+  byte[] finish(Lanes lanes) throws IOException;
+
+  /** Combines two reports into one; commutative and associative. Called after {@link #finish}. */
+  byte[] combine(byte[] report, byte[] other);
+}

@@ -1,0 +1,16 @@
+package tessera.engine.step;
+
+import java.util.Map;
+
+/** How the controller's task runs steps. Each call throws {@link Aborted} if the epoch ends. */
+public interface Steps {
+  Placement placement();
+
+  /**
+   * Runs one step on every worker and returns their combined report.
+   *
+   * @param common what every worker is told
+   * @param own what only certain workers are told, by worker; the others get an empty array
+   */
+  byte[] run(byte[] common, Map<Integer, byte[]> own);
+}
