@@ -1,0 +1,30 @@
+package tessera.engine.job;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What every worker is told about a round.
+ *
+ * @param round its number; for a pass, that of the round before it
+ * @param kernel the kernel's index, or {@link #SERVE}
+ * @param shared encoded values, by index, that were set since the epoch's previous round
+ * @param partPrefix the location that a partition's output file is named by, with the partition's
+ *     number in five or more digits and then {@code partSuffix} after it
+ */
+public record RoundOrder(
+    long round,
+    int kernel,
+    byte[] argument,
+    Map<Integer, byte[]> shared,
+    String partPrefix,
+    String partSuffix) {
+  /** In place of a kernel: each service handles the {@link Calls} that a worker alone is told. */
+  public static final int SERVE = -1;
+
+  /** One worker's outside requests for a round, in the order of their arrival. */
+  public record Calls(List<Call> calls) {}
+
+  /** An encoded request, and the number that its reply goes by. */
+  public record Call(int id, int service, int partition, byte[] request) {}
+}

@@ -1,0 +1,21 @@
+package tessera.engine.job;
+
+import java.util.Map;
+
+/**
+ * What came of a round.
+ *
+ * @param replies encoded, by {@link RoundOrder.Call#id}
+ * @param magnitudes whatever the tables need to check exact sums against their bounds
+ */
+public record RoundReport(Outcome outcome, Map<Integer, byte[]> replies, long[] magnitudes) {
+  /**
+   * The part that the program can observe, which is recorded.
+   *
+   * @param longs each long aggregate
+   * @param doubles each double aggregate, in the bits that its merge works on
+   * @param objects the other aggregates that had an update, encoded, by index
+   * @param parts the partitions that wrote an output file, which is durable
+   */
+  public record Outcome(long[] longs, long[] doubles, Map<Integer, byte[]> objects, int[] parts) {}
+}

@@ -1,0 +1,13 @@
+package tessera.engine.node;
+
+import java.util.List;
+import tessera.engine.wire.Member;
+
+/**
+ * Who a worker is.
+ *
+ * @param stateDirectory a location in the worker's own {@link FileStore} that no other node uses
+ * @param controllers every controller's address
+ */
+public record WorkerSettings(
+    Member member, long pid, String stateDirectory, List<String> controllers) {}

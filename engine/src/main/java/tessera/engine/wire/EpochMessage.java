@@ -1,0 +1,56 @@
+package tessera.engine.wire;
+
+import java.util.List;
+import java.util.Map;
+
+/** What members of one epoch send each other: exactly once and in order, or the epoch ends. */
+public sealed interface EpochMessage {
+  /** Down the tree: the epoch's first step, after which every member is ready for the others. */
+  record Begin(Plan plan) implements EpochMessage {}
+
+  /** Down the tree: the next step. Each subtree is sent only its own workers' parts. */
+  record Order(long step, Work work, int input, byte[] common, Map<Integer, byte[]> own)
+      implements EpochMessage {}
+
+  /** What kind of step an order is for. */
+  enum Work {
+    LOAD,
+    RESTORE,
+    ROUND
+  }
+
+  /** Up the tree: a subtree has finished a step. The times are those of its slowest worker. */
+  record Report(long step, byte[] report, long bytesSent, long computeMicros, long exchangeMicros)
+      implements EpochMessage {}
+
+  /** Parcels, in the payload. The last batch of a step on a hop says how many there were. */
+  record Batch(long step, int hop, int total) implements EpochMessage {}
+
+  /** The sender has dealt with this many more bytes of the receiver's batches on a hop. */
+  record Credit(int hop, int bytes) implements EpochMessage {}
+
+  /** A read of a remote partition, which follows the same path as parcels. */
+  record Question(int from, int to, long id, byte[] question) implements EpochMessage {}
+
+  /** The answer to a question. */
+  record Response(int to, long id, byte[] answer) implements EpochMessage {}
+
+  /** Down the tree, between steps: save the frozen version. */
+  record Save(long checkpoint) implements EpochMessage {}
+
+  /** Up the tree: every copy of a subtree's pieces is durable. */
+  record Saved(long checkpoint, List<PieceReport> pieces) implements EpochMessage {}
+
+  /** The next bytes of a copy of a piece, in the payload. Offset 0 starts the copy afresh. */
+  record Append(long id, PieceName piece, long offset, boolean last) implements EpochMessage {}
+
+  /** An append was written, and if it was the last, is durable; or else why not. */
+  record Appended(long id, String problem) implements EpochMessage {}
+
+  /** What one worker saved, and who holds it. A piece with no holders is in shared storage. */
+  record PieceReport(PieceName piece, List<String> holders, List<ChainChange> changes) {}
+
+  /** How a checkpoint changes one chain. The new segment is absent if it has no bytes. */
+  record ChainChange(
+      int table, int partition, int dropsOldest, int dropsNewest, long offset, long bytes, int crc) {}
+}

@@ -1,0 +1,12 @@
+package tessera.engine.wire;
+
+/**
+ * One life of a worker. The name belongs to its disk and outlasts a restart; the incarnation does
+ * not, so a restarted process is never mistaken for the one that held tables.
+ */
+public record Member(
+    String name, long incarnation, String address, String rack, int lanes, long heapBytes) {
+  public String host() {
+    return address.substring(0, Math.max(0, address.lastIndexOf(':')));
+  }
+}

@@ -1,0 +1,87 @@
+package tessera.engine.wire;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** What one node sends another. Any of these may be lost; an {@link Envelope} is then resent. */
+public sealed interface Message {
+  /**
+   * The first frame from whoever made a connection.
+   *
+   * @param address where it listens; empty for a client
+   */
+  record Hello(String address) implements Message {}
+
+  /**
+   * One message in the reliable stream between two members of an epoch.
+   *
+   * @param sender its number in the epoch, or {@link Plan#CONTROLLER}
+   * @param sequence from 1; 0 if this only acknowledges, and then there is no body
+   * @param received how many messages the sender has had from the receiver
+   */
+  record Envelope(
+      long job, long epoch, int sender, long sequence, long received, Optional<EpochMessage> body)
+      implements Message {}
+
+  /** From a worker to every controller, several times a second. */
+  record Heartbeat(Member worker, long pid, String stateDirectory, Mark seen, List<JobProgress> jobs)
+      implements Message {}
+
+  /**
+   * The leader's answer to a heartbeat.
+   *
+   * @param horizon a job whose id is below this and that is not listed has been forgotten
+   */
+  record Directive(Mark mark, long horizon, int heartbeatMillis, List<JobDirective> jobs)
+      implements Message {}
+
+  /** From a controller to the others, so that the leader can list them. */
+  record Presence(Status.Controller controller) implements Message {}
+
+  /** Asks any worker for part of a piece on its disk. */
+  record Fetch(long id, long job, PieceName piece, long offset, int length) implements Message {}
+
+  /** The bytes asked for are the payload. */
+  record Fetched(long id, boolean found) implements Message {}
+
+  /** From a client. The answer comes on the same connection, with the same id. */
+  record Ask(long id, Request request) implements Message {}
+
+  /** To a client. */
+  record Answer(long id, Reply reply) implements Message {}
+
+  /** How far the record has come: the leader's term, and how many writes there have ever been. */
+  record Mark(long term, long revision) {}
+
+  /**
+   * What a worker must keep of one job.
+   *
+   * @param epoch the present one, or 0 if the job has stopped; tables of a job in which the worker
+   *     has no part are dropped
+   * @param saved the latest recorded checkpoint, or 0
+   * @param keep the pieces from before that checkpoint that it still needs
+   */
+  record JobDirective(long job, long epoch, boolean member, long saved, List<PieceName> keep) {}
+
+  /**
+   * How one job stands on one worker.
+   *
+   * @param activity what the worker is doing in that step, or empty if it has done its part
+   * @param unreachable workers, by name, that have long acknowledged nothing; the controller is ""
+   * @param saveProblem why the checkpoint in flight is delayed here, or empty
+   */
+  record JobProgress(
+      long job,
+      long epoch,
+      long step,
+      String activity,
+      List<Timing> timings,
+      Map<String, Long> tableBytes,
+      List<String> unreachable,
+      String saveProblem,
+      Optional<Failure> failure) {}
+
+  /** How long one of a worker's latest steps spent in its own work, and then until it was whole. */
+  record Timing(long step, long computeMicros, long exchangeMicros, long bytesReceived) {}
+}

@@ -1,0 +1,29 @@
+package tessera.engine.wire;
+
+import java.util.List;
+import tessera.engine.step.Placement;
+
+/**
+ * One epoch of a job: who takes part, and who owns what.
+ *
+ * @param controller the leader's address
+ * @param owners each partition's owner, as a place in {@code members}
+ * @param relayed whether parcels take two hops
+ */
+public record Plan(
+    long job, JobSpec spec, String controller, List<Member> members, int[] owners, boolean relayed) {
+  /** The controller's number among an epoch's members. */
+  public static final int CONTROLLER = -1;
+
+  public Placement placement() {
+    return new Placement(
+        owners,
+        members.stream()
+            .map(member -> new Placement.Machine(member.host(), member.lanes(), member.heapBytes()))
+            .toList());
+  }
+
+  public String addressOf(int member) {
+    return member == CONTROLLER ? controller : members.get(member).address();
+  }
+}

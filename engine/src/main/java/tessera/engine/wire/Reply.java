@@ -1,0 +1,35 @@
+package tessera.engine.wire;
+
+import java.util.List;
+import java.util.Optional;
+
+/** What a controller answers a client. */
+public sealed interface Reply {
+  /** Try another controller. */
+  record NotLeader() implements Reply {}
+
+  /** Not yet: ask again shortly. */
+  record Busy() implements Reply {}
+
+  /** Asking again cannot help. */
+  record Refused(Failure failure) implements Reply {}
+
+  /** Done and recorded. */
+  record Accepted() implements Reply {}
+
+  /** A job's next events. A state that is final comes only with its last event. */
+  record Progress(List<Event> events, JobState state, Optional<Failure> failure) implements Reply {}
+
+  /** The whole cluster. */
+  record Described(Status status) implements Reply {}
+
+  /** What was submitted. */
+  record Specified(JobSpec spec) implements Reply {}
+
+  /** One encoded reply for each request of a call. */
+  record Served(List<byte[]> replies) implements Reply {}
+
+  static Reply badInput(String message) {
+    return new Refused(new Failure(Failure.Kind.BAD_INPUT, message, ""));
+  }
+}

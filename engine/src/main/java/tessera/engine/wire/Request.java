@@ -1,0 +1,42 @@
+package tessera.engine.wire;
+
+import java.util.List;
+
+/**
+ * What a client asks of the leader. Any may be answered by {@link Reply.NotLeader} or {@link
+ * Reply.Refused}, or not at all, and any may be sent again.
+ */
+public sealed interface Request {
+  /** Answered by {@link Reply.Accepted} once the job is recorded. */
+  record Submit(JobSpec spec) implements Request {}
+
+  /**
+   * Asks for a job's events after the one with this serial, 0 for all. Answered by {@link
+   * Reply.Progress} as soon as there is news, or within a second.
+   */
+  record Watch(String job, long afterSerial) implements Request {}
+
+  /** Answered by {@link Reply.Described}. */
+  record Describe() implements Request {}
+
+  /** Answered by {@link Reply.Accepted} once that is recorded. */
+  record Cancel(String job) implements Request {}
+
+  /** Continues the job if it has failed. Answered by {@link Reply.Accepted}. */
+  record Resume(String job) implements Request {}
+
+  /** Answered by {@link Reply.Specified}. */
+  record Specify(String job) implements Request {}
+
+  /**
+   * Encoded requests to one of a job's services. Answered by {@link Reply.Served} once all are
+   * saved, or by {@link Reply.Busy}. A refusal means that this copy of the call changed nothing.
+   */
+  record Call(String job, String service, List<byte[]> requests) implements Request {}
+
+  /**
+   * Moves a worker's partitions away without a rollback, and gives it no more until it restarts.
+   * Answered by {@link Reply.Accepted} once nothing needs the worker, and {@link Reply.Busy} before.
+   */
+  record Drain(String worker) implements Request {}
+}

@@ -1,0 +1,43 @@
+package tessera.engine.wire;
+
+import java.util.List;
+
+/** The cluster as its leader sees it. Only workers that are answering are listed. */
+public record Status(List<Controller> controllers, List<Worker> workers, List<Job> jobs) {
+  /** A controller. The dashboard is its URL, or empty. */
+  public record Controller(
+      String id, String address, long pid, String stateDirectory, String dashboard, boolean leader) {}
+
+  /**
+   * A worker.
+   *
+   * @param excluded why it is given no partitions for now, or empty
+   * @param jobs its latest word on each job, by {@link Job#id}
+   */
+  public record Worker(
+      Member member,
+      long pid,
+      String stateDirectory,
+      int partitions,
+      String excluded,
+      List<Message.JobProgress> jobs) {}
+
+  /**
+   * A job.
+   *
+   * @param round the last to reach its barrier
+   * @param detail what holds the job up or what stopped it, or empty
+   */
+  public record Job(
+      String name,
+      long id,
+      String code,
+      JobState state,
+      long round,
+      long savedRound,
+      String detail,
+      List<Waiting> waitingFor) {}
+
+  /** A worker that the barrier is waiting for, what it is doing, and the age of the step. */
+  public record Waiting(String worker, String activity, long millis) {}
+}
