@@ -1,0 +1,121 @@
+package tessera;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Imports point only downwards. The simulation and the test kit are not on this class path: they
+ * sit beside the processes, and their Maven dependencies hold them there.
+ */
+class ArchitectureTest {
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .withImportOption(location -> !location.contains("test-classes"))
+          .importPackages("tessera");
+
+  private static final Set<String> CLOCKS_AND_CHANCE =
+      Set.of(
+          "java.lang.System.nanoTime()",
+          "java.lang.System.currentTimeMillis()",
+          "java.lang.Math.random()",
+          "java.time.Instant.now()",
+          "java.util.Random.<init>()",
+          "java.util.SplittableRandom.<init>()",
+          "java.util.UUID.randomUUID()");
+
+  @ParameterizedTest(name = "{0} imports only [{1}]")
+  @CsvSource({
+    "api, api",
+    "jobs, api",
+    "engine, api",
+    "storage, api engine",
+    "node, api engine storage",
+    "client, api engine node",
+  })
+  void importsPointDownwards(String layer, String below) {
+    String[] allowed =
+        Stream.concat(Stream.of(layer), Arrays.stream(below.split(" ")))
+            .map(name -> "tessera." + name + ".")
+            .toArray(String[]::new);
+    noClasses()
+        .that()
+        .resideInAPackage("tessera." + layer + "..")
+        .should()
+        .dependOnClassesThat(
+            describe(
+                "are above it",
+                type ->
+                    type.getName().startsWith("tessera.")
+                        && Stream.of(allowed).noneMatch(type.getName()::startsWith)))
+        .allowEmptyShould(true)
+        .check(PRODUCT);
+  }
+
+  @Test
+  void theApiNeedsNoLibrary() {
+    classes()
+        .that()
+        .resideInAPackage("tessera.api..")
+        .should()
+        .onlyDependOnClassesThat()
+        .resideInAnyPackage("tessera.api..", "java..", "org.jspecify..")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void theEnginesPackagesHaveNoCycle() {
+    slices().matching("tessera.engine.(*)..").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
+  void theEngineHasNoThreadsSocketsOrDisksOfItsOwn() {
+    noClasses()
+        .that()
+        .resideInAPackage("tessera.engine..")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "java\\.lang\\.Thread|java\\.util\\.Timer|java\\.time\\.Clock|io\\.netty\\..*"
+                + "|java\\.util\\.concurrent\\.(\\w*Executor\\w+|ForkJoin\\w+|ThreadLocalRandom)"
+                + "|java\\.net\\.\\w*Socket\\w*|java\\.nio\\.channels\\.\\w*(Socket|File)Channel"
+                + "|java\\.nio\\.file\\.Files|java\\.io\\.(File(In|Out)putStream|RandomAccessFile)")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void theEngineHasNoClockOrChanceOfItsOwn() {
+    noClasses()
+        .that()
+        .resideInAPackage("tessera.engine..")
+        .should()
+        .accessTargetWhere(
+            describe(
+                "it is a clock or unseeded",
+                (JavaAccess<?> access) ->
+                    CLOCKS_AND_CHANCE.contains(access.getTarget().getFullName())))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void nothingUsesJavaSerialisation() {
+    noClasses()
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("java\\.io\\.(Object(In|Out)put(Stream)?|Externalizable)")
+        .check(PRODUCT);
+  }
+}
