@@ -62,7 +62,8 @@ public final class Arguments implements Options {
 
   /** A URI as it is, or a path made absolute; neither ends with a slash. */
   public static String resolve(String directory, String location) {
-    if (location.matches("(?s)([a-z][a-z0-9]*://|generated:).*") && !location.startsWith("file://")) {
+    if (location.matches("(?s)([a-z][a-z0-9]*://|generated:).*")
+        && !location.startsWith("file://")) {
       return location.replaceFirst("/+$", "");
     }
     String path = location.replaceFirst("^file://", "");

@@ -22,8 +22,8 @@ public interface Network {
   /** One end of a connection, compared by identity. */
   interface Connection {
     /**
-     * Sends the remaining bytes of both buffers as one frame, copying them before it returns.
-     * Never blocks, and does nothing on a closed connection. Called by one thread at a time.
+     * Sends the remaining bytes of both buffers as one frame, copying them before it returns. Never
+     * blocks, and does nothing on a closed connection. Called by one thread at a time.
      */
     void send(ByteBuffer head, ByteBuffer body);
 

@@ -7,9 +7,9 @@ import java.util.concurrent.CompletableFuture;
  * A node's time and threads.
  *
  * <p>Protocol state belongs to the <em>loop</em>, which runs one action at a time and never blocks.
- * Whatever computes or blocks runs as a <em>task</em>. A task waits for other tasks and for the loop
- * only through {@link #await}, and holds no lock while it waits or uses a {@link FileStore}, so that
- * a simulator can run all of a cluster's tasks on one thread.
+ * Whatever computes or blocks runs as a <em>task</em>. A task waits for other tasks and for the
+ * loop only through {@link #await}, and holds no lock while it waits or uses a {@link FileStore},
+ * so that a simulator can run all of a cluster's tasks on one thread.
  */
 public interface Scheduler {
   /** Monotonic time from an arbitrary origin. Callable from anywhere. */

@@ -15,8 +15,8 @@ public interface InputTable {
    * including the remains of a step that was aborted and partitions that they no longer own.
    *
    * @param recorded what this returned before, if that was recorded. The table must then come out
-   *     exactly as it did, or {@link tessera.api.BadInputException} must say that the input changed.
-   *     If there is none, nothing that workers hold may be used
+   *     exactly as it did, or {@link tessera.api.BadInputException} must say that the input
+   *     changed. If there is none, nothing that workers hold may be used
    */
   Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException;
 

@@ -12,9 +12,9 @@ public interface Lane {
   int index();
 
   /**
-   * Begins a parcel for a worker, perhaps this one. Write at most {@code maxBytes} from the buffer's
-   * position, leave the position at the end, and call {@link #send} before beginning another. May
-   * wait for the receiver to catch up, so hold no lock.
+   * Begins a parcel for a worker, perhaps this one. Write at most {@code maxBytes} from the
+   * buffer's position, leave the position at the end, and call {@link #send} before beginning
+   * another. May wait for the receiver to catch up, so hold no lock.
    *
    * @return a little-endian buffer that is backed by an array
    */

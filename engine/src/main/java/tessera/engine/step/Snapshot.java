@@ -7,9 +7,9 @@ import java.io.OutputStream;
  * One partition of one table as a barrier left it, pinned while later rounds run.
  *
  * <p>What is saved of it is a <em>chain</em> of segments, which restores it when applied in order
- * to an empty partition. Every epoch starts with empty chains. A snapshot drops segments from either
- * end of the chain that the one before it left, and adds one. Each is saved before the next is
- * taken, or else the epoch ends.
+ * to an empty partition. Every epoch starts with empty chains. A snapshot drops segments from
+ * either end of the chain that the one before it left, and adds one. Each is saved before the next
+ * is taken, or else the epoch ends.
  */
 public interface Snapshot {
   int table();

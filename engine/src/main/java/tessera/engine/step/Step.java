@@ -19,8 +19,8 @@ public interface Step {
   void receive(ByteBuffer parcel);
 
   /**
-   * Called once, on a task, when every worker's {@link #send} has returned and every parcel for this
-   * worker has been received. It may not send or ask.
+   * Called once, on a task, when every worker's {@link #send} has returned and every parcel for
+   * this worker has been received. It may not send or ask.
    *
    * @return this worker's report
    */

@@ -52,5 +52,11 @@ public sealed interface EpochMessage {
 
   /** How a checkpoint changes one chain. The new segment is absent if it has no bytes. */
   record ChainChange(
-      int table, int partition, int dropsOldest, int dropsNewest, long offset, long bytes, int crc) {}
+      int table,
+      int partition,
+      int dropsOldest,
+      int dropsNewest,
+      long offset,
+      long bytes,
+      int crc) {}
 }

@@ -86,7 +86,8 @@ record Format(BiConsumer<Object, WireWriter> writer, Function<WireReader, Object
   private static Format ofNumbers(boolean wide) {
     return new Format(
         (array, out) -> {
-          long[] values = wide ? (long[]) array : IntStream.of((int[]) array).asLongStream().toArray();
+          long[] values =
+              wide ? (long[]) array : IntStream.of((int[]) array).asLongStream().toArray();
           out.number(values.length);
           for (long value : values) {
             out.number(value);
@@ -128,7 +129,8 @@ record Format(BiConsumer<Object, WireWriter> writer, Function<WireReader, Object
     return new Format(
         (map, out) -> {
           out.number(((Map<?, ?>) map).size());
-          for (Map.Entry<Object, Object> entry : new TreeMap<Object, Object>((Map<?, ?>) map).entrySet()) {
+          for (Map.Entry<Object, Object> entry :
+              new TreeMap<Object, Object>((Map<?, ?>) map).entrySet()) {
             keys.write(entry.getKey(), out);
             values.write(entry.getValue(), out);
           }

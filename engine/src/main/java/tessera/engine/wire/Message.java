@@ -25,7 +25,8 @@ public sealed interface Message {
       implements Message {}
 
   /** From a worker to every controller, several times a second. */
-  record Heartbeat(Member worker, long pid, String stateDirectory, Mark seen, List<JobProgress> jobs)
+  record Heartbeat(
+      Member worker, long pid, String stateDirectory, Mark seen, List<JobProgress> jobs)
       implements Message {}
 
   /**

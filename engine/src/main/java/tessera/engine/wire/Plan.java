@@ -11,7 +11,12 @@ import tessera.engine.step.Placement;
  * @param relayed whether parcels take two hops
  */
 public record Plan(
-    long job, JobSpec spec, String controller, List<Member> members, int[] owners, boolean relayed) {
+    long job,
+    JobSpec spec,
+    String controller,
+    List<Member> members,
+    int[] owners,
+    boolean relayed) {
   /** The controller's number among an epoch's members. */
   public static final int CONTROLLER = -1;
 

@@ -36,7 +36,8 @@ public sealed interface Request {
 
   /**
    * Moves a worker's partitions away without a rollback, and gives it no more until it restarts.
-   * Answered by {@link Reply.Accepted} once nothing needs the worker, and {@link Reply.Busy} before.
+   * Answered by {@link Reply.Accepted} once nothing needs the worker, and {@link Reply.Busy}
+   * before.
    */
   record Drain(String worker) implements Request {}
 }

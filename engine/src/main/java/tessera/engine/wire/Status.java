@@ -6,7 +6,12 @@ import java.util.List;
 public record Status(List<Controller> controllers, List<Worker> workers, List<Job> jobs) {
   /** A controller. The dashboard is its URL, or empty. */
   public record Controller(
-      String id, String address, long pid, String stateDirectory, String dashboard, boolean leader) {}
+      String id,
+      String address,
+      long pid,
+      String stateDirectory,
+      String dashboard,
+      boolean leader) {}
 
   /**
    * A worker.
