@@ -18,6 +18,14 @@ public interface FileStore {
   /** A directory's children in name order; empty if it does not exist. */
   List<Entry> list(String directory) throws IOException;
 
+  /**
+   * Where a file, or each file directly in a directory, lies: its blocks in order, by the file's
+   * location. Empty for a store whose files are equally near to every machine.
+   */
+  default Map<String, List<Block>> blocks(String location) throws IOException {
+    return Map.of();
+  }
+
   /** Makes a directory and its parents, durably. It may exist already. */
   void makeDirectory(String directory) throws IOException;
 
@@ -46,6 +54,9 @@ public interface FileStore {
       return location.substring(location.lastIndexOf('/') + 1);
     }
   }
+
+  /** A range of a file's bytes, and the names and addresses of the machines that hold it. */
+  record Block(long start, long end, List<String> hosts) {}
 
   /** A file being written. Closing it without {@link #commit} may leave any part of it behind. */
   abstract class Writer extends OutputStream {

@@ -1,0 +1,22 @@
+package tessera.storage;
+
+import tessera.engine.port.FileStore;
+import tessera.engine.port.LinkSource;
+import tessera.storage.links.LinkFiles;
+
+/** Makes the real implementations of the engine's storage ports. */
+public final class Storage {
+  private static final FileStore FILES = new FilesByScheme();
+
+  private Storage() {}
+
+  /** Files at plain paths, {@code hdfs://} and {@code s3://}. Connects on first use. */
+  public static FileStore files() {
+    return FILES;
+  }
+
+  /** Links from the files of any store, and from {@code generated:} graphs. */
+  public static LinkSource links(FileStore files) {
+    return new LinkFiles(files);
+  }
+}

@@ -1,0 +1,65 @@
+package tessera.storage.generate;
+
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import tessera.api.BadInputException;
+import tessera.engine.port.LinkSource;
+
+/** The input {@code generated:web?links=500M&seed=1}. A split is a range of link numbers. */
+public final class GeneratedLinks implements LinkSource {
+  /** Raise it whenever a recipe's links change: a resumed job must not mix two graphs. */
+  private static final String VERSION = "1";
+
+  /** Whether the location names a generated graph. */
+  public static boolean names(String location) {
+    return location.startsWith(GraphRecipe.SCHEME);
+  }
+
+  @Override
+  public List<Split> split(String location, long targetBytes) {
+    GraphRecipe recipe = GraphRecipe.parse(location);
+    int idDigits = recipe.randomIds() ? 19 : Long.toString(recipe.links() / 16).length();
+    int lineBytes = 2 * idDigits + 2;
+    long pieces = Math.ceilDiv(recipe.links(), Math.max(1, targetBytes / lineBytes));
+    List<Split> splits = new ArrayList<>();
+    for (long start = 0; pieces > 0; pieces--) {
+      long end = start + Math.ceilDiv(recipe.links() - start, pieces);
+      splits.add(new Split(location, start, end, (end - start) * lineBytes, VERSION, List.of()));
+      start = end;
+    }
+    return splits;
+  }
+
+  @Override
+  public void read(Split split, Columns columns, Sink sink) throws InterruptedIOException {
+    if (columns == Columns.IDS || columns == Columns.VALUES) {
+      throw new BadInputException(split.location() + ": expected a file, as this holds only links");
+    }
+    if (!split.version().equals(VERSION)) {
+      throw new BadInputException(
+          split.location() + ": the generator changed after the job started; run the job again");
+    }
+    Graph graph = new Graph(GraphRecipe.parse(split.location()));
+    long[] sources = new long[Graph.BATCH_LINKS];
+    long[] targets = new long[Graph.BATCH_LINKS];
+    double[] weights = new double[Graph.BATCH_LINKS];
+    for (long first = split.start(); first < split.end(); first += Graph.BATCH_LINKS) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new InterruptedIOException("stopped generating " + split.location());
+      }
+      int count = (int) Math.min(Graph.BATCH_LINKS, split.end() - first);
+      graph.fill(first, count, sources, targets);
+      if (columns == Columns.WEIGHTED_LINKS) {
+        Arrays.fill(weights, 1);
+      }
+      sink.accept(sources, targets, weights, count);
+    }
+  }
+
+  @Override
+  public long estimateLinks(List<Split> splits) {
+    return splits.stream().mapToLong(split -> split.end() - split.start()).sum();
+  }
+}

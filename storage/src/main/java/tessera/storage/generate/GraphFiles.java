@@ -1,0 +1,176 @@
+package tessera.storage.generate;
+
+import static tessera.storage.generate.GraphRecipe.require;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import tessera.api.BadInputException;
+import tessera.engine.port.FileStore;
+import tessera.storage.parallel.Parallel;
+
+/** Writes a generated graph as text. Read in name order, the files hold its links in order. */
+public final class GraphFiles {
+  private static final String SUCCESS = "_SUCCESS";
+
+  private final FileStore store;
+  private final GraphRecipe recipe;
+  private final Queue<LinkText> spareTexts = new ConcurrentLinkedQueue<>();
+
+  public GraphFiles(FileStore store, GraphRecipe recipe) {
+    this.store = store;
+    this.recipe = recipe;
+  }
+
+  /**
+   * Which links to write, and into how many files.
+   *
+   * @param part which of the graph's even parts, from 0
+   * @param files how many files this part gets; 0 chooses from its size
+   * @param uneven whether file sizes follow a power law
+   */
+  public record Layout(int part, int parts, int files, boolean uneven) {
+    public static final Layout WHOLE = new Layout(0, 1, 0, false);
+    private static final int MOST = 100_000;
+
+    public Layout {
+      boolean valid = part >= 0 && part < parts && parts <= MOST;
+      require(valid, "part", "I/N with 0 <= I < N <= " + MOST, part + "/" + parts);
+      require(files >= 0 && files <= MOST, "files", "1 to " + MOST, files);
+    }
+  }
+
+  /**
+   * Writes the files, on all cores. A whole graph needs an empty directory, unless {@code
+   * overwrite}, and gets {@code _SUCCESS}. Parts may share a directory; each replaces only itself.
+   */
+  public void write(String location, Layout layout, boolean overwrite) throws IOException {
+    String directory = location.replaceFirst("(?<=[^/])/+$", "");
+    String prefix = layout.parts() == 1 ? "part-" : "part-" + padded(layout.part()) + "-";
+    List<FileStore.Entry> replaced = replacedFiles(directory, layout, prefix, overwrite);
+    store.makeDirectory(directory);
+    long[] bounds = bounds(layout);
+    Map<String, String> finalNames = new LinkedHashMap<>();
+    for (int file = 0; file < bounds.length - 1; file++) {
+      String name = prefix + padded(file);
+      finalNames.put(directory + "/." + name, directory + "/" + name);
+    }
+    writeFiles(new ArrayList<>(finalNames.keySet()), bounds);
+    if (layout.parts() == 1) {
+      store.delete(directory + "/" + SUCCESS);
+    }
+    for (FileStore.Entry old : replaced) {
+      if (!finalNames.containsKey(old.location())) {
+        store.delete(old.location());
+      }
+    }
+    store.move(finalNames);
+    if (layout.parts() == 1) {
+      try (FileStore.Writer success = store.create(directory + "/" + SUCCESS)) {
+        success.commit();
+      }
+    }
+  }
+
+  private List<FileStore.Entry> replacedFiles(
+      String directory, Layout layout, String prefix, boolean overwrite) throws IOException {
+    Optional<FileStore.Entry> existing = store.describe(directory);
+    if (existing.isPresent() && !existing.get().directory()) {
+      throw new BadInputException(directory + ": the output is a file, not a directory");
+    }
+    List<FileStore.Entry> content = store.list(directory);
+    if (layout.parts() > 1) {
+      if (content.stream().anyMatch(entry -> entry.name().equals(SUCCESS))) {
+        throw new BadInputException(directory + ": the output is not empty: it has a whole graph");
+      }
+      return content.stream().filter(entry -> entry.name().startsWith(prefix)).toList();
+    }
+    if (!content.isEmpty() && !overwrite) {
+      throw new BadInputException(
+          directory + ": the output is not empty; choose another, or add --overwrite");
+    }
+    return content;
+  }
+
+  /** The number of each file's first link, and of the link after the last. */
+  private long[] bounds(Layout layout) {
+    long links = recipe.links();
+    long start = partStart(layout.part(), layout.parts());
+    long end = partStart(layout.part() + 1, layout.parts());
+    long usual = Math.max(Math.min(64, Math.ceilDiv(links, 1_000_000)), links / 16_000_000);
+    int files =
+        layout.files() > 0
+            ? layout.files()
+            : Math.clamp(Math.ceilDiv(usual, layout.parts()), 1, Layout.MOST);
+    Dice dice = new Dice(recipe.seed());
+    double[] reached = new double[files + 1];
+    for (int file = 0; file < files; file++) {
+      double weight = layout.uneven() ? 1 / (Dice.fraction(dice.roll(file)) + 1.0 / files) : 1;
+      reached[file + 1] = reached[file] + weight;
+    }
+    long[] bounds = new long[files + 1];
+    for (int file = 0; file <= files; file++) {
+      bounds[file] = start + Math.round(reached[file] / reached[files] * (end - start));
+    }
+    return bounds;
+  }
+
+  private long partStart(int part, int parts) {
+    return recipe.links() / parts * part + Math.min(part, recipe.links() % parts);
+  }
+
+  private void writeFiles(List<String> locations, long[] bounds) throws IOException {
+    int threads = Runtime.getRuntime().availableProcessors();
+    int ahead = 1 + Math.ceilDiv(threads, locations.size());
+    try (ExecutorService formatters = Executors.newFixedThreadPool(threads)) {
+      Parallel.forEach(
+          IntStream.range(0, locations.size()).boxed().toList(),
+          threads,
+          file ->
+              writeFile(locations.get(file), bounds[file], bounds[file + 1], formatters, ahead));
+    }
+  }
+
+  /** Keeps some text being formatted ahead of the writing, so that one file can use all cores. */
+  private void writeFile(
+      String location, long start, long end, ExecutorService formatters, int ahead)
+      throws IOException {
+    Deque<CompletableFuture<LinkText>> coming = new ArrayDeque<>();
+    try (FileStore.Writer file = store.create(location)) {
+      for (long next = start; next < end || !coming.isEmpty(); ) {
+        if (next < end && coming.size() < ahead) {
+          long from = next;
+          long to = Math.min(end, from + LinkText.MOST_LINKS);
+          coming.add(CompletableFuture.supplyAsync(() -> spareText().format(from, to), formatters));
+          next = to;
+        } else {
+          LinkText text = coming.remove().join();
+          text.writeTo(file);
+          spareTexts.add(text);
+        }
+      }
+      file.commit();
+    }
+  }
+
+  private LinkText spareText() {
+    LinkText spare = spareTexts.poll();
+    return spare != null ? spare : new LinkText(recipe);
+  }
+
+  private static String padded(int number) {
+    return String.format(Locale.ROOT, "%05d", number);
+  }
+}

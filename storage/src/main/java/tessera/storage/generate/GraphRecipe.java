@@ -1,0 +1,100 @@
+package tessera.storage.generate;
+
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import tessera.api.BadInputException;
+import tessera.api.Options;
+
+/**
+ * All that decides a generated graph.
+ *
+ * @param shape {@code rmat}, whose links come in random order, or {@code web}, sorted by source
+ * @param hubs how many pages are each the target of a fifth of all links
+ * @param fanOut how many of the links, the first ones, leave one single page
+ * @param randomIds whether the same graph has its ids scattered over all 64 bits
+ */
+public record GraphRecipe(
+    String shape, long links, long seed, int hubs, long fanOut, boolean randomIds) {
+  static final String SCHEME = "generated:";
+  static final int LINKS_A_HUB_LINK = 5;
+  private static final long MOST_LINKS = 1_000_000_000_000_000L;
+
+  public GraphRecipe {
+    require(shape.equals("rmat") || shape.equals("web"), "shape", "rmat or web", shape);
+    require(links >= 1 && links <= MOST_LINKS, "links", "1 to " + MOST_LINKS, links);
+    require(hubs >= 0 && hubs <= LINKS_A_HUB_LINK, "hubs", "0 to " + LINKS_A_HUB_LINK, hubs);
+    require(fanOut >= 0 && fanOut <= links, "fan-out", "0 to " + links, fanOut);
+  }
+
+  public static GraphRecipe of(String shape, long links, long seed) {
+    return new GraphRecipe(shape, links, seed, 0, 0, false);
+  }
+
+  /** Reads {@code generated:web?links=500M&seed=1&hubs=3&fan-out=35M&random-ids=true}. */
+  public static GraphRecipe parse(String location) {
+    String[] parts = location.substring(SCHEME.length()).split("[?&]", -1);
+    Map<String, String> unread = new HashMap<>();
+    for (int i = 1; i < parts.length; i++) {
+      String[] pair = parts[i].split("=", 2);
+      unread.put(pair[0], pair.length == 2 ? pair[1] : "true");
+    }
+    try {
+      require(unread.containsKey("links"), "links", "a size such as links=500M", "");
+      Options query = new Query(Map.copyOf(unread));
+      GraphRecipe recipe =
+          new GraphRecipe(
+              parts[0].toLowerCase(Locale.ROOT),
+              query.integer("links", 1, MOST_LINKS),
+              query.integer("seed", Long.MIN_VALUE, Long.MAX_VALUE, 1),
+              (int) query.integer("hubs", 0, LINKS_A_HUB_LINK, 0),
+              query.integer("fan-out", 0, MOST_LINKS, 0),
+              query.flag("random-ids"));
+      for (String name : unread.keySet()) {
+        boolean known = name.matches("links|seed|hubs|fan-out|random-ids");
+        require(known, "parameters", "links, seed, hubs, fan-out or random-ids", name);
+      }
+      return recipe;
+    } catch (BadInputException e) {
+      throw new BadInputException(location + ": " + e.getMessage());
+    }
+  }
+
+  public GraphRecipe withHubs(int count) {
+    return new GraphRecipe(shape, links, seed, count, fanOut, randomIds);
+  }
+
+  public GraphRecipe withFanOut(long count) {
+    return new GraphRecipe(shape, links, seed, hubs, count, randomIds);
+  }
+
+  public GraphRecipe withRandomIds(boolean random) {
+    return new GraphRecipe(shape, links, seed, hubs, fanOut, random);
+  }
+
+  static void require(boolean holds, String name, String expected, Object found) {
+    if (!holds) {
+      throw new BadInputException(name + ": expected " + expected + ", found \"" + found + "\"");
+    }
+  }
+
+  private record Query(Map<String, String> values) implements Options {
+    @Override
+    public boolean flag(String name) {
+      String value = values.getOrDefault(name, "false");
+      require(value.equals("true") || value.equals("false"), name, "true or false", value);
+      return value.equals("true");
+    }
+
+    @Override
+    public Optional<String> optionalText(String name) {
+      return Optional.ofNullable(values.get(name));
+    }
+
+    @Override
+    public Optional<String> optionalLocation(String name) {
+      return optionalText(name);
+    }
+  }
+}

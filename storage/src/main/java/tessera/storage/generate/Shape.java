@@ -1,0 +1,10 @@
+package tessera.storage.generate;
+
+/** A kind of graph, as a function from a link's number to its ends. For one thread at a time. */
+sealed interface Shape permits Rmat, Web {
+  /** Makes {@code count} links from number {@code first}. */
+  void fill(long first, int count, long[] sources, long[] targets);
+
+  /** Some page. Consecutive numbers give different pages, far apart, while pages last. */
+  long page(long number);
+}

@@ -1,0 +1,45 @@
+package tessera.storage.generate;
+
+/**
+ * A cursor over a crawl's sites: runs of pages whose sizes follow Pareto's law with exponent 1.
+ * Sites start afresh in each region of ids, so one is found without making all before it.
+ */
+final class Sites {
+  private static final int SMALLEST_SITE_PAGES = 8;
+  private static final int REGION_PAGES = 1 << 20;
+
+  private final long pages;
+  private final Dice dice;
+  private long start;
+  private long end;
+
+  Sites(long pages, Dice dice) {
+    this.pages = pages;
+    this.dice = dice;
+  }
+
+  /** Moves to the site that holds a page. */
+  void seek(long page) {
+    if (page >= start && page < end) {
+      return;
+    }
+    long region = page - page % REGION_PAGES;
+    if (page < start || end < region) {
+      end = region;
+    }
+    long limit = Math.min(pages, region + REGION_PAGES);
+    while (end <= page) {
+      start = end;
+      double size = SMALLEST_SITE_PAGES / (1 - Dice.fraction(dice.roll(start)));
+      end = start + Math.min((long) size, limit - start);
+    }
+  }
+
+  long firstPage() {
+    return start;
+  }
+
+  long pageCount() {
+    return end - start;
+  }
+}

@@ -1,0 +1,139 @@
+package tessera.storage.links;
+
+import java.nio.charset.StandardCharsets;
+
+/** A cursor over the fields of a line that ends in a newline. It keeps the line's first fault. */
+final class Fields {
+  enum Fault {
+    NONE,
+    SYNTAX,
+    ID_TOO_LARGE,
+    BAD_WEIGHT
+  }
+
+  private static final long[] POWERS = {
+    1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
+  };
+
+  /** Any whole number of so many digits is exactly a double, and so is that power of ten. */
+  private static final int EXACT_DIGITS = 15;
+
+  private byte[] text = new byte[0];
+  private int position;
+  private Fault fault = Fault.NONE;
+
+  void begin(byte[] line, int start) {
+    text = line;
+    position = start;
+    fault = Fault.NONE;
+    skipBlanks();
+  }
+
+  Fault fault() {
+    return fault;
+  }
+
+  boolean hasNext() {
+    byte next = text[position];
+    return next != '\n' && next != '#' && !(next == '\r' && text[position + 1] == '\n');
+  }
+
+  /** Where the next line begins. */
+  int nextLine() {
+    while (text[position] != '\n') {
+      position++;
+    }
+    return position + 1;
+  }
+
+  long id() {
+    int start = position;
+    long id = 0;
+    while (Digits.isDigit(text[position])) {
+      long word = Digits.load(text, position);
+      int digits = Digits.count(word);
+      long shifted = id * POWERS[digits];
+      boolean overflow = Math.unsignedMultiplyHigh(id, POWERS[digits]) != 0;
+      id = shifted + Digits.value(word, digits);
+      if (overflow || Long.compareUnsigned(id, shifted) < 0) {
+        fail(Fault.ID_TOO_LARGE);
+      }
+      position += digits;
+    }
+    endField(start);
+    return id;
+  }
+
+  double weight(boolean mayBeNegative) {
+    boolean soundSoFar = fault == Fault.NONE;
+    double weight = number();
+    if (soundSoFar && (!Double.isFinite(weight) || (weight < 0 && !mayBeNegative))) {
+      fault = Fault.BAD_WEIGHT;
+    }
+    // Adding zero turns -0.0 into 0.0.
+    return weight + 0.0;
+  }
+
+  /** The double nearest to a decimal number. */
+  double number() {
+    int start = position;
+    long whole = 0;
+    double scale = 1;
+    int digits = 0;
+    for (; Digits.isDigit(text[position]); position++, digits++) {
+      whole = 10 * whole + (text[position] - '0');
+    }
+    if (text[position] == '.') {
+      for (position++; Digits.isDigit(text[position]); position++, digits++) {
+        whole = 10 * whole + (text[position] - '0');
+        scale *= 10;
+      }
+    }
+    boolean plain = digits > 0 && digits <= EXACT_DIGITS && atFieldEnd();
+    double number = plain ? whole / scale : unusualNumber(start);
+    endField(start);
+    return number;
+  }
+
+  private double unusualNumber(int start) {
+    boolean decimal = true;
+    for (position = start; !atFieldEnd(); position++) {
+      byte next = text[position];
+      decimal &= Digits.isDigit(next) || ".eE+-".indexOf(next) >= 0;
+    }
+    String field = new String(text, start, position - start, StandardCharsets.ISO_8859_1);
+    try {
+      // Java also takes hexadecimal, and suffixes such as "1f": here those are mistakes.
+      if (decimal || field.equals("Infinity") || field.equals("-Infinity") || field.equals("NaN")) {
+        return Double.parseDouble(field);
+      }
+    } catch (NumberFormatException _) {
+      // A fault like any other, below.
+    }
+    fail(Fault.SYNTAX);
+    return Double.NaN;
+  }
+
+  private boolean atFieldEnd() {
+    return text[position] == ' ' || text[position] == '\t' || !hasNext();
+  }
+
+  private void endField(int start) {
+    if (position == start || !atFieldEnd()) {
+      fail(Fault.SYNTAX);
+    }
+    skipBlanks();
+  }
+
+  private void skipBlanks() {
+    while (text[position] == ' ' || text[position] == '\t') {
+      position++;
+    }
+  }
+
+  private void fail(Fault found) {
+    if (fault == Fault.NONE) {
+      fault = found;
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package tessera.storage.links;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.zip.CRC32;
+import java.util.zip.DataFormatException;
+import java.util.zip.Inflater;
+import java.util.zip.ZipException;
+
+/**
+ * The text of a gzip file of one or more members (RFC 1952). The JDK's stream takes any failure in
+ * a later member's header, a failed read included, for the end of the file: that would lose links.
+ */
+final class GzipMembers extends InputStream {
+  private static final int HAS_HEADER_CHECKSUM = 2;
+  private static final int HAS_EXTRA = 4;
+  private static final int HAS_NAME = 8;
+  private static final int HAS_COMMENT = 16;
+
+  private final InputStream compressed;
+  private final byte[] buffer;
+  private final Inflater inflater = new Inflater(true);
+  private final CRC32 checksum = new CRC32();
+  private int position;
+  private int limit;
+  private boolean inMember;
+
+  GzipMembers(InputStream compressed, int bufferBytes) {
+    this.compressed = compressed;
+    this.buffer = new byte[bufferBytes];
+  }
+
+  @Override
+  public int read() throws IOException {
+    byte[] one = new byte[1];
+    return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
+  }
+
+  @Override
+  public int read(byte[] into, int offset, int length) throws IOException {
+    int count = 0;
+    while (count == 0 && length > 0) {
+      if (!inMember && !beginMember()) {
+        return -1;
+      }
+      count = inflate(into, offset, length);
+      checksum.update(into, offset, count);
+      if (inflater.finished()) {
+        endMember();
+      }
+    }
+    return count;
+  }
+
+  @Override
+  public void close() {
+    inflater.end();
+  }
+
+  private int inflate(byte[] into, int offset, int length) throws IOException {
+    if (!hasInput()) {
+      throw new EOFException();
+    }
+    inflater.setInput(buffer, position, limit - position);
+    try {
+      int count = inflater.inflate(into, offset, length);
+      position = limit - inflater.getRemaining();
+      return count;
+    } catch (DataFormatException e) {
+      throw new ZipException(e.getMessage());
+    }
+  }
+
+  private boolean beginMember() throws IOException {
+    // Tapes and some archivers pad with zeros.
+    while (hasInput() && buffer[position] == 0) {
+      position++;
+    }
+    if (!hasInput()) {
+      return false;
+    }
+    if (littleEndian(3) != 0x088b1f) {
+      throw new ZipException("bytes that are not gzip follow a member");
+    }
+    long flags = littleEndian(1);
+    littleEndian(6);
+    for (long extra = (flags & HAS_EXTRA) == 0 ? 0 : littleEndian(2); extra > 0; extra--) {
+      littleEndian(1);
+    }
+    for (int texts = Long.bitCount(flags & (HAS_NAME | HAS_COMMENT)); texts > 0; ) {
+      texts -= littleEndian(1) == 0 ? 1 : 0;
+    }
+    littleEndian((flags & HAS_HEADER_CHECKSUM) == 0 ? 0 : 2);
+    inflater.reset();
+    checksum.reset();
+    inMember = true;
+    return true;
+  }
+
+  private void endMember() throws IOException {
+    if (littleEndian(4) != checksum.getValue()
+        || (int) littleEndian(4) != (int) inflater.getBytesWritten()) {
+      throw new ZipException("its checksum does not match");
+    }
+    inMember = false;
+  }
+
+  private long littleEndian(int bytes) throws IOException {
+    long value = 0;
+    for (int i = 0; i < bytes; i++) {
+      if (!hasInput()) {
+        throw new EOFException();
+      }
+      value |= (buffer[position++] & 0xffL) << (8 * i);
+    }
+    return value;
+  }
+
+  private boolean hasInput() throws IOException {
+    if (position == limit) {
+      position = 0;
+      limit = Math.max(0, compressed.read(buffer));
+    }
+    return position < limit;
+  }
+}

@@ -1,0 +1,2 @@
+/** Runs many slow file operations side by side. */
+package tessera.storage.parallel;
