@@ -7,13 +7,18 @@ import java.util.Map;
 import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.engine.port.FileStore;
+import tessera.storage.generate.GeneratedVectors;
 import tessera.storage.local.LocalFiles;
 
 /** Passes each call to the store that its location's scheme names. */
 final class FilesByScheme implements FileStore {
   private final FileStore local = new LocalFiles();
+  private final FileStore generated = new GeneratedVectors();
 
   private FileStore storeOf(String location) {
+    if (GeneratedVectors.isNamedBy(location)) {
+      return generated;
+    }
     int colon = location.startsWith("/") ? -1 : location.indexOf(":/");
     return switch (colon < 0 ? "file" : location.substring(0, colon)) {
       case "file" -> local;

@@ -4,27 +4,19 @@ import static tessera.storage.generate.GraphRecipe.require;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
-import tessera.api.BadInputException;
 import tessera.engine.port.FileStore;
 import tessera.storage.parallel.Parallel;
 
 /** Writes a generated graph as text. Read in name order, the files hold its links in order. */
 public final class GraphFiles {
-  private static final String SUCCESS = "_SUCCESS";
-
   private final FileStore store;
   private final GraphRecipe recipe;
   private final Queue<LinkText> spareTexts = new ConcurrentLinkedQueue<>();
@@ -43,11 +35,10 @@ public final class GraphFiles {
    */
   public record Layout(int part, int parts, int files, boolean uneven) {
     public static final Layout WHOLE = new Layout(0, 1, 0, false);
-    private static final int MOST = 100_000;
+    private static final int MOST = PartFiles.MOST;
 
     public Layout {
-      boolean valid = part >= 0 && part < parts && parts <= MOST;
-      require(valid, "part", "I/N with 0 <= I < N <= " + MOST, part + "/" + parts);
+      PartFiles.check(part, parts);
       require(files >= 0 && files <= MOST, "files", "1 to " + MOST, files);
     }
   }
@@ -57,58 +48,16 @@ public final class GraphFiles {
    * overwrite}, and gets {@code _SUCCESS}. Parts may share a directory; each replaces only itself.
    */
   public void write(String location, Layout layout, boolean overwrite) throws IOException {
-    String directory = location.replaceFirst("(?<=[^/])/+$", "");
-    String prefix = layout.parts() == 1 ? "part-" : "part-" + padded(layout.part()) + "-";
-    List<FileStore.Entry> replaced = replacedFiles(directory, layout, prefix, overwrite);
-    store.makeDirectory(directory);
     long[] bounds = bounds(layout);
-    Map<String, String> finalNames = new LinkedHashMap<>();
-    for (int file = 0; file < bounds.length - 1; file++) {
-      String name = prefix + padded(file);
-      finalNames.put(directory + "/." + name, directory + "/" + name);
-    }
-    writeFiles(new ArrayList<>(finalNames.keySet()), bounds);
-    if (layout.parts() == 1) {
-      store.delete(directory + "/" + SUCCESS);
-    }
-    for (FileStore.Entry old : replaced) {
-      if (!finalNames.containsKey(old.location())) {
-        store.delete(old.location());
-      }
-    }
-    store.move(finalNames);
-    if (layout.parts() == 1) {
-      try (FileStore.Writer success = store.create(directory + "/" + SUCCESS)) {
-        success.commit();
-      }
-    }
-  }
-
-  private List<FileStore.Entry> replacedFiles(
-      String directory, Layout layout, String prefix, boolean overwrite) throws IOException {
-    Optional<FileStore.Entry> existing = store.describe(directory);
-    if (existing.isPresent() && !existing.get().directory()) {
-      throw new BadInputException(directory + ": the output is a file, not a directory");
-    }
-    List<FileStore.Entry> content = store.list(directory);
-    if (layout.parts() > 1) {
-      if (content.stream().anyMatch(entry -> entry.name().equals(SUCCESS))) {
-        throw new BadInputException(directory + ": the output is not empty: it has a whole graph");
-      }
-      return content.stream().filter(entry -> entry.name().startsWith(prefix)).toList();
-    }
-    if (!content.isEmpty() && !overwrite) {
-      throw new BadInputException(
-          directory + ": the output is not empty; choose another, or add --overwrite");
-    }
-    return content;
+    new PartFiles(store, location, layout.part(), layout.parts())
+        .write(bounds.length - 1, "", overwrite, locations -> writeFiles(locations, bounds));
   }
 
   /** The number of each file's first link, and of the link after the last. */
   private long[] bounds(Layout layout) {
     long links = recipe.links();
-    long start = partStart(layout.part(), layout.parts());
-    long end = partStart(layout.part() + 1, layout.parts());
+    long start = PartFiles.start(links, layout.part(), layout.parts());
+    long end = PartFiles.start(links, layout.part() + 1, layout.parts());
     long usual = Math.max(Math.min(64, Math.ceilDiv(links, 1_000_000)), links / 16_000_000);
     int files =
         layout.files() > 0
@@ -125,10 +74,6 @@ public final class GraphFiles {
       bounds[file] = start + Math.round(reached[file] / reached[files] * (end - start));
     }
     return bounds;
-  }
-
-  private long partStart(int part, int parts) {
-    return recipe.links() / parts * part + Math.min(part, recipe.links() % parts);
   }
 
   private void writeFiles(List<String> locations, long[] bounds) throws IOException {
@@ -168,9 +113,5 @@ public final class GraphFiles {
   private LinkText spareText() {
     LinkText spare = spareTexts.poll();
     return spare != null ? spare : new LinkText(recipe);
-  }
-
-  private static String padded(int number) {
-    return String.format(Locale.ROOT, "%05d", number);
   }
 }

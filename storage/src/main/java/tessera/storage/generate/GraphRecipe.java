@@ -1,11 +1,7 @@
 package tessera.storage.generate;
 
-import java.util.HashMap;
-import java.util.Locale;
-import java.util.Map;
-import java.util.Optional;
+import java.util.List;
 import tessera.api.BadInputException;
-import tessera.api.Options;
 
 /**
  * All that decides a generated graph.
@@ -34,31 +30,20 @@ public record GraphRecipe(
 
   /** Reads {@code generated:web?links=500M&seed=1&hubs=3&fan-out=35M&random-ids=true}. */
   public static GraphRecipe parse(String location) {
-    String[] parts = location.substring(SCHEME.length()).split("[?&]", -1);
-    Map<String, String> unread = new HashMap<>();
-    for (int i = 1; i < parts.length; i++) {
-      String[] pair = parts[i].split("=", 2);
-      unread.put(pair[0], pair.length == 2 ? pair[1] : "true");
-    }
-    try {
-      require(unread.containsKey("links"), "links", "a size such as links=500M", "");
-      Options query = new Query(Map.copyOf(unread));
-      GraphRecipe recipe =
-          new GraphRecipe(
-              parts[0].toLowerCase(Locale.ROOT),
+    return Query.read(
+        location,
+        List.of("links", "seed", "hubs", "fan-out", "random-ids"),
+        query -> {
+          require(
+              query.optionalText("links").isPresent(), "links", "a size such as links=500M", "");
+          return new GraphRecipe(
+              query.kind(),
               query.integer("links", 1, MOST_LINKS),
               query.integer("seed", Long.MIN_VALUE, Long.MAX_VALUE, 1),
               (int) query.integer("hubs", 0, LINKS_A_HUB_LINK, 0),
               query.integer("fan-out", 0, MOST_LINKS, 0),
               query.flag("random-ids"));
-      for (String name : unread.keySet()) {
-        boolean known = name.matches("links|seed|hubs|fan-out|random-ids");
-        require(known, "parameters", "links, seed, hubs, fan-out or random-ids", name);
-      }
-      return recipe;
-    } catch (BadInputException e) {
-      throw new BadInputException(location + ": " + e.getMessage());
-    }
+        });
   }
 
   public GraphRecipe withHubs(int count) {
@@ -76,25 +61,6 @@ public record GraphRecipe(
   static void require(boolean holds, String name, String expected, Object found) {
     if (!holds) {
       throw new BadInputException(name + ": expected " + expected + ", found \"" + found + "\"");
-    }
-  }
-
-  private record Query(Map<String, String> values) implements Options {
-    @Override
-    public boolean flag(String name) {
-      String value = values.getOrDefault(name, "false");
-      require(value.equals("true") || value.equals("false"), name, "true or false", value);
-      return value.equals("true");
-    }
-
-    @Override
-    public Optional<String> optionalText(String name) {
-      return Optional.ofNullable(values.get(name));
-    }
-
-    @Override
-    public Optional<String> optionalLocation(String name) {
-      return optionalText(name);
     }
   }
 }
