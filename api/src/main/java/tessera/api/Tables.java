@@ -59,6 +59,9 @@ public interface Tables {
   /** A table of links that is loaded before the program starts and never changes. */
   Links links(String name, LinkInput input);
 
+  /** A table of input vectors that is loaded before the program starts and never changes. */
+  Points points(String name, String location);
+
   /** A number that kernels update and the program reads after the round. Shown as progress. */
   LongAggregate longAggregate(String name, Merge.OfLongs merge);
 

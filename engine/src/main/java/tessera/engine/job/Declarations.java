@@ -27,6 +27,7 @@ import tessera.api.Options;
 import tessera.api.Output;
 import tessera.api.Partition;
 import tessera.api.Partitioner;
+import tessera.api.Points;
 import tessera.api.Program;
 import tessera.api.Service;
 import tessera.api.Shared;
@@ -42,6 +43,7 @@ public final class Declarations implements Tables {
   private final Set<String> names = new HashSet<>();
   private final List<Table> tables = new ArrayList<>();
   private final List<Links> links = new ArrayList<>();
+  private final List<Points> points = new ArrayList<>();
   private final List<LongAggregate> longAggregates = new ArrayList<>();
   private final List<DoubleAggregate> doubleAggregates = new ArrayList<>();
   private final List<Aggregate<?>> aggregates = new ArrayList<>();
@@ -77,6 +79,10 @@ public final class Declarations implements Tables {
 
   public List<Links> allLinks() {
     return links;
+  }
+
+  public List<Points> allPoints() {
+    return points;
   }
 
   public List<LongAggregate> allLongAggregates() {
@@ -149,6 +155,11 @@ public final class Declarations implements Tables {
   @Override
   public Links links(String name, LinkInput input) {
     return add(links, name, new Links(links.size(), name, input));
+  }
+
+  @Override
+  public Points points(String name, String location) {
+    return add(points, name, new Points(points.size(), name, location));
   }
 
   @Override
