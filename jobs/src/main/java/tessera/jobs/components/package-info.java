@@ -1,0 +1,2 @@
+/** Weakly connected components. */
+package tessera.jobs.components;

@@ -1,0 +1,82 @@
+package tessera.jobs.paths;
+
+import tessera.api.BadInputException;
+import tessera.api.Codec;
+import tessera.api.DoubleTable;
+import tessera.api.Job;
+import tessera.api.Kernel;
+import tessera.api.LinkInput;
+import tessera.api.Links;
+import tessera.api.LongAggregate;
+import tessera.api.Merge;
+import tessera.api.Options;
+import tessera.api.Output;
+import tessera.api.Program;
+import tessera.api.Tables;
+
+/**
+ * Each page's distance from {@code --source}, along the links. A page whose distance fell offers
+ * new ones to its targets, until none falls. Rounding never reorders two sums with the same weight,
+ * so the distances are Dijkstra's to the last bit.
+ */
+public final class Paths implements Job {
+  @Override
+  public Program declare(Tables tables, Options options) {
+    LinkInput input = LinkInput.from(options, LinkInput.Use.FOLLOW).withWeights();
+    Links links = tables.links("links", input);
+    long source = options.id("--source");
+    DoubleTable distances = tables.doubles("distances", links.pages(), Merge.min());
+    LongAggregate changed = tables.longAggregate("changed", Merge.sum());
+    Output output = tables.output();
+
+    Kernel<Codec.Nothing> seed =
+        tables.kernel(
+            "seed",
+            partition -> {
+              if (partition.of(links).hasPage(source)) {
+                partition.of(distances).update(source, 0);
+                partition.update(changed, 1);
+              }
+            });
+    Kernel<Codec.Nothing> relax =
+        tables.kernel(
+            "relax",
+            partition -> {
+              Links.View own = partition.of(links);
+              DoubleTable.View table = partition.of(distances);
+              table.forEachChanged(
+                  (page, distance) -> {
+                    partition.update(changed, 1);
+                    own.forEachLink(
+                        page, (target, weight) -> table.update(target, distance + weight));
+                  });
+            });
+    Kernel<Codec.Nothing> write =
+        tables.kernel(
+            "write",
+            partition -> {
+              Output.Lines lines = partition.of(output);
+              partition
+                  .of(distances)
+                  .forEach((page, distance) -> lines.addUnsigned(page).add(distance).endLine());
+            });
+
+    return controller -> {
+      controller.pass(seed);
+      if (controller.get(changed) == 0) {
+        throw new BadInputException(
+            "--source: %s is not a page of %s"
+                .formatted(Long.toUnsignedString(source), input.location()));
+      }
+      controller.loop(
+          Codec.BOOLEAN,
+          true,
+          unsettled -> unsettled,
+          _ -> {
+            controller.round(relax);
+            return controller.get(changed) > 0;
+          });
+      controller.pass(write);
+    };
+  }
+}

@@ -1,0 +1,2 @@
+/** Shortest paths from one source. */
+package tessera.jobs.paths;
