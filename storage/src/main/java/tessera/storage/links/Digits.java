@@ -9,7 +9,43 @@ final class Digits {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final long EIGHT_PLACES = 100_000_000;
+
   private Digits() {}
+
+  /** How many digits there are from a position, counting up to 24. */
+  static int length(byte[] text, int position) {
+    int length = count(load(text, position));
+    // Asking the next byte, not whether the count is 8, gives ids of 7 and of 8 digits one path.
+    if (text[position + length] < '0') {
+      return length;
+    }
+    return length < 8 ? length : 8 + lengthUpTo16(text, position + 8);
+  }
+
+  private static int lengthUpTo16(byte[] text, int position) {
+    int length = count(load(text, position));
+    return length < 8 ? length : 8 + count(load(text, position + 8));
+  }
+
+  /** Whether so many digits are a number that surely fits 64 bits, as 2^64 begins with 1844. */
+  static boolean isPlainId(byte[] text, int position, int length) {
+    return length > 0
+        && (length <= 16 || (length < 24 && value(load(text, position), length - 16) < 1844));
+  }
+
+  /** The value of digits that are a plain id. */
+  static long plainId(byte[] text, int position, int length) {
+    return length <= 8 ? value(load(text, position), length) : longId(text, position, length);
+  }
+
+  private static long longId(byte[] text, int position, int length) {
+    long upper = value(load(text, position), length - 8);
+    if (length > 16) {
+      upper = upper * EIGHT_PLACES + value(load(text, position + length - 16), 8);
+    }
+    return upper * EIGHT_PLACES + value(load(text, position + length - 8), 8);
+  }
 
   static boolean isDigit(int character) {
     return character >= '0' && character <= '9';
@@ -26,7 +62,10 @@ final class Digits {
         >>> 3;
   }
 
-  /** The number that the first {@code count} loaded digits make, for a count from 1 to 8. */
+  /**
+   * The number that the first {@code count} loaded digits make, with the count taken from 1 to 8,
+   * mod 8.
+   */
   static long value(long word, int count) {
     long digits = word << (-8 * count);
     long pairs = (digits * (1 + (10 << 8)) >>> 8) & 0x00ff00ff00ff00ffL;

@@ -1,5 +1,6 @@
 package tessera.storage.links;
 
+import java.util.Arrays;
 import tessera.engine.port.LinkSource.Columns;
 import tessera.engine.port.LinkSource.Sink;
 
@@ -9,6 +10,7 @@ final class LineParser {
   static final int LOOKAHEAD_BYTES = 64;
 
   private static final int BATCH_LINKS = 4096;
+  private static final int RUN_LINKS = 64;
 
   private final Columns columns;
   private final Sink sink;
@@ -17,6 +19,9 @@ final class LineParser {
   private final long[] targets;
   private final double[] weights;
   private int count;
+
+  /** Whether the last link had no weight, as the next one then probably has none. */
+  private boolean tryPlainLines;
 
   LineParser(Columns columns, Sink sink, long expectedBytes) {
     this.columns = columns;
@@ -31,7 +36,8 @@ final class LineParser {
   void parse(byte[] text, int start, int limit, long base) throws MalformedLine {
     int position = start;
     while (position < limit) {
-      position = parseAnyLine(text, position, base);
+      int next = tryPlainLines ? parsePlainLines(text, position, limit) : position;
+      position = next > position ? next : parseAnyLine(text, position, base);
       if (count == sources.length) {
         flush();
       }
@@ -43,6 +49,37 @@ final class LineParser {
       sink.accept(sources, targets, weights, count);
       count = 0;
     }
+  }
+
+  /**
+   * The hot loop: takes lines of two ids with one blank between them, and stops at any other. It
+   * returns after a few, so that the JIT compiles it soon and as a whole method.
+   */
+  private int parsePlainLines(byte[] text, int start, int limit) {
+    int position = start;
+    int link = count;
+    for (int most = Math.min(sources.length, link + RUN_LINKS); link < most && position < limit; ) {
+      int sourceDigits = Digits.length(text, position);
+      byte gap = text[position + sourceDigits];
+      if ((gap != ' ' && gap != '\t') || !Digits.isPlainId(text, position, sourceDigits)) {
+        break;
+      }
+      int target = position + sourceDigits + 1;
+      int targetDigits = Digits.length(text, target);
+      int end = target + targetDigits;
+      if ((text[end] != '\n' && (text[end] != '\r' || text[++end] != '\n'))
+          || !Digits.isPlainId(text, target, targetDigits)) {
+        break;
+      }
+      sources[link] = Digits.plainId(text, position, sourceDigits);
+      targets[link++] = Digits.plainId(text, target, targetDigits);
+      position = end + 1;
+    }
+    if (columns == Columns.WEIGHTED_LINKS) {
+      Arrays.fill(weights, count, link, 1);
+    }
+    count = link;
+    return position;
   }
 
   private int parseAnyLine(byte[] text, int start, long base) throws MalformedLine {
@@ -63,7 +100,8 @@ final class LineParser {
       case VALUES -> weights[count] = fields.number();
       case LINKS, WEIGHTED_LINKS -> {
         targets[count] = fields.id();
-        weights[count] = fields.hasNext() ? fields.weight(columns == Columns.LINKS) : 1;
+        tryPlainLines = !fields.hasNext();
+        weights[count] = tryPlainLines ? 1 : fields.weight(columns == Columns.LINKS);
       }
     }
     return fields.fault() == Fields.Fault.NONE;

@@ -1,0 +1,53 @@
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.List;
+import tessera.engine.port.LinkSource;
+import tessera.storage.Storage;
+
+/**
+ * Reads inputs on one thread, three times each, and prints the speed. The first pass includes the
+ * JIT's warm-up. Run: {@code java -cp 'dist/current/lib/*' bench/storage/ReadLinks.java INPUT...}
+ */
+public final class ReadLinks {
+  private ReadLinks() {}
+
+  public static void main(String[] inputs) throws IOException {
+    LinkSource source = Storage.links(Storage.files());
+    for (String input : inputs) {
+      List<LinkSource.Split> splits = source.split(input, 32 << 20);
+      for (int pass = 1; pass <= 3; pass++) {
+        System.out.printf("%s, pass %d: %s%n", input, pass, measure(source, splits));
+      }
+    }
+  }
+
+  private static String measure(LinkSource source, List<LinkSource.Split> splits)
+      throws IOException {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long[] linksAndChecksum = new long[2];
+    long startNanos = System.nanoTime();
+    long startCpuNanos = threads.getCurrentThreadCpuTime();
+    for (LinkSource.Split split : splits) {
+      source.read(
+          split,
+          LinkSource.Columns.LINKS,
+          (sources, targets, _, count) -> {
+            long checksum = 0;
+            for (int i = 0; i < count; i++) {
+              checksum += 3 * sources[i] + targets[i];
+            }
+            linksAndChecksum[0] += count;
+            linksAndChecksum[1] += checksum;
+          });
+    }
+    double cpuNanos = threads.getCurrentThreadCpuTime() - startCpuNanos;
+    return "%.2f s; by the thread's CPU time %.2f GB/s, %.1f ns a link; %d links, checksum %x"
+        .formatted(
+            (System.nanoTime() - startNanos) / 1e9,
+            splits.stream().mapToLong(LinkSource.Split::bytes).sum() / cpuNanos,
+            cpuNanos / linksAndChecksum[0],
+            linksAndChecksum[0],
+            linksAndChecksum[1]);
+  }
+}
