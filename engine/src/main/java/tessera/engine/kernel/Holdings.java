@@ -1,0 +1,115 @@
+package tessera.engine.kernel;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import tessera.api.Derived;
+import tessera.api.Links;
+import tessera.api.Partition;
+import tessera.api.Shared;
+import tessera.engine.job.Declarations;
+import tessera.engine.links.LinkTable;
+import tessera.engine.links.Pages;
+import tessera.engine.step.InputTable;
+import tessera.engine.step.Placement;
+import tessera.engine.table.HeldTables;
+import tessera.engine.table.PageRanges;
+
+/** What a worker keeps from one round of an epoch to the next. */
+final class Holdings {
+  private final Declarations job;
+  private final Placement placement;
+  private final int worker;
+  private final int[] partitions;
+  private final HeldTables tables;
+  private final List<LinkRounds> links = new ArrayList<>();
+  private final Map<Integer, Object> shared = new ConcurrentHashMap<>();
+  private final Map<DerivedAt, Object> derived = new ConcurrentHashMap<>();
+  private final Map<Integer, Workbench> benches = new ConcurrentHashMap<>();
+
+  private record DerivedAt(int index, int partition) {}
+
+  private record RangesOf(LinkTable links) implements PageRanges {
+    @Override
+    public int partitionOf(long id) {
+      return links.partitionOf(id);
+    }
+
+    @Override
+    public Pages pages(int partition) {
+      return links.pages(partition);
+    }
+  }
+
+  Holdings(Declarations job, Placement placement, int worker, List<InputTable> inputs) {
+    this(job, placement, worker, each -> new RangesOf((LinkTable) inputs.get(each.index())));
+    for (Links each : job.allLinks()) {
+      links.add(new LoadedLinks((LinkTable) inputs.get(each.index()), tables, placement, worker));
+    }
+  }
+
+  /** With pages, but no links between them. */
+  Holdings(Declarations job, Placement placement, int worker, Function<Links, PageRanges> ranges) {
+    this.job = job;
+    this.placement = placement;
+    this.worker = worker;
+    partitions = placement.partitionsOf(worker);
+    tables = new HeldTables(job.allTables(), placement, worker, ranges);
+  }
+
+  Declarations job() {
+    return job;
+  }
+
+  Placement placement() {
+    return placement;
+  }
+
+  /** The partitions that this worker owns, ascending. */
+  int[] partitions() {
+    return partitions;
+  }
+
+  HeldTables tables() {
+    return tables;
+  }
+
+  List<LinkRounds> links() {
+    return links;
+  }
+
+  Workbench bench(int lane) {
+    return benches.computeIfAbsent(lane, _ -> new Workbench(tables, placement, worker, lane));
+  }
+
+  long bytesInLanes(int table) {
+    return benches.values().stream().mapToLong(bench -> bench.bytes(table)).sum();
+  }
+
+  void setShared(int index, byte[] encoded) {
+    shared.put(index, job.allShared().get(index).codec().decode(encoded));
+  }
+
+  @SuppressWarnings("unchecked") // It was decoded by this handle's codec.
+  <T> T get(Shared<T> handle) {
+    T value = (T) shared.get(handle.index());
+    if (value == null) {
+      throw new IllegalStateException("the program has not set \"" + handle.name() + "\" yet");
+    }
+    return value;
+  }
+
+  /** Building may wait for other workers, so it runs outside the map's locks. */
+  @SuppressWarnings("unchecked") // It was built by this handle.
+  <T> T get(Derived<T> handle, Partition partition) {
+    DerivedAt key = new DerivedAt(handle.index(), partition.index());
+    T value = (T) derived.get(key);
+    if (value == null) {
+      value = handle.build().apply(partition);
+      derived.put(key, value);
+    }
+    return value;
+  }
+}

@@ -1,0 +1,160 @@
+package tessera.engine.kernel;
+
+import org.jspecify.annotations.Nullable;
+import tessera.api.Aggregate;
+import tessera.api.Derived;
+import tessera.api.DoubleAggregate;
+import tessera.api.DoubleTable;
+import tessera.api.Links;
+import tessera.api.LongAggregate;
+import tessera.api.LongTable;
+import tessera.api.ObjectTable;
+import tessera.api.Output;
+import tessera.api.Partition;
+import tessera.api.Shared;
+import tessera.api.VectorTable;
+import tessera.engine.step.Lane;
+import tessera.engine.table.HeldTables;
+
+/** One partition, as one run of a kernel sees it. */
+final class KernelPartition implements Partition {
+  private final Holdings holdings;
+  private final int index;
+  private final Lane lane;
+  private final Workbench bench;
+  private final Tally tally;
+  private final PartLines lines;
+
+  // Made on first use, so that a kernel may ask for one in its innermost loop.
+  private final @Nullable Object[] tableViews;
+  private final Links.@Nullable View[] linkViews;
+
+  private boolean ended;
+
+  KernelPartition(Holdings holdings, int index, Lane lane, Tally tally, PartLines lines) {
+    this.holdings = holdings;
+    this.index = index;
+    this.lane = lane;
+    this.tally = tally;
+    this.lines = lines;
+    bench = holdings.bench(lane.index());
+    bench.attach(lane);
+    tableViews = new Object[holdings.tables().all().size()];
+    linkViews = new Links.View[holdings.links().size()];
+  }
+
+  Lane lane() {
+    return lane;
+  }
+
+  Workbench bench() {
+    return bench;
+  }
+
+  HeldTables tables() {
+    return holdings.tables();
+  }
+
+  void end() {
+    ended = true;
+  }
+
+  /** A view that outlived its kernel would race with whichever now has the lane. */
+  void checkRunning() {
+    if (ended) {
+      throw new IllegalStateException(
+          "a partition and its views last only while their kernel runs");
+    }
+  }
+
+  @Override
+  public int index() {
+    return index;
+  }
+
+  @Override
+  public int count() {
+    return holdings.placement().partitions();
+  }
+
+  @Override
+  public LongTable.View of(LongTable table) {
+    return tableViews[table.index()] instanceof LongView view
+        ? view
+        : keep(table.index(), new LongView(this, table));
+  }
+
+  @Override
+  public DoubleTable.View of(DoubleTable table) {
+    return tableViews[table.index()] instanceof DoubleView view
+        ? view
+        : keep(table.index(), new DoubleView(this, table));
+  }
+
+  @Override
+  public VectorTable.View of(VectorTable table) {
+    return tableViews[table.index()] instanceof VectorView view
+        ? view
+        : keep(table.index(), new VectorView(this, table));
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // It was made from this very handle.
+  public <K, V> ObjectTable.View<K, V> of(ObjectTable<K, V> table) {
+    return tableViews[table.index()] instanceof ObjectView<?, ?> view
+        ? (ObjectView<K, V>) view
+        : keep(table.index(), new ObjectView<>(this, table));
+  }
+
+  private <T> T keep(int table, T view) {
+    checkRunning();
+    tableViews[table] = view;
+    return view;
+  }
+
+  @Override
+  public Links.View of(Links links) {
+    checkRunning();
+    Links.View view = linkViews[links.index()];
+    if (view == null) {
+      view = holdings.links().get(links.index()).view(this);
+      linkViews[links.index()] = view;
+    }
+    return view;
+  }
+
+  @Override
+  public Output.Lines of(Output output) {
+    checkRunning();
+    return lines;
+  }
+
+  @Override
+  public <T> T get(Shared<T> shared) {
+    return holdings.get(shared);
+  }
+
+  @Override
+  public <T> T get(Derived<T> derived) {
+    checkRunning();
+    return holdings.get(derived, this);
+  }
+
+  @Override
+  public void update(LongAggregate aggregate, long value) {
+    checkRunning();
+    tally.update(aggregate, value);
+  }
+
+  @Override
+  public void update(DoubleAggregate aggregate, double value) {
+    checkRunning();
+    tally.update(aggregate, value);
+  }
+
+  @Override
+  public <T> void update(Aggregate<T> aggregate, T value) {
+    checkRunning();
+    tally.update(aggregate, value);
+  }
+}

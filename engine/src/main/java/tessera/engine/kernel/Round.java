@@ -1,0 +1,158 @@
+package tessera.engine.kernel;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import tessera.api.Kernel;
+import tessera.api.Partition;
+import tessera.engine.job.RoundOrder;
+import tessera.engine.job.RoundReport;
+import tessera.engine.port.FileStore;
+import tessera.engine.step.Aborted;
+import tessera.engine.step.Lane;
+import tessera.engine.step.Lanes;
+import tessera.engine.step.Step;
+import tessera.engine.table.Fragments;
+import tessera.engine.table.HeldTable;
+import tessera.engine.table.Parcels;
+import tessera.engine.wire.Failure;
+import tessera.engine.wire.Wire;
+
+/**
+ * One worker's part in a round. It runs the kernels, then sends what their lanes still hold, then
+ * what goes along links. Parcels merge into pending versions all the while, and the barrier commits
+ * those.
+ */
+final class Round implements Step {
+  private final Holdings holdings;
+  private final RoundOrder order;
+  private final Calls calls;
+  private final FileStore files;
+  private final Fragments fragments = new Fragments();
+  private final Map<Integer, Tally> tallyByLane = new ConcurrentSkipListMap<>();
+
+  Round(Holdings holdings, RoundOrder order, List<RoundOrder.Call> calls, FileStore files) {
+    this.holdings = holdings;
+    this.order = order;
+    this.calls = new Calls(holdings.job(), calls);
+    this.files = files;
+  }
+
+  @Override
+  public void send(Lanes lanes) throws IOException {
+    try {
+      order.shared().forEach(holdings::setShared);
+      boolean serving = order.kernel() == RoundOrder.SERVE;
+      int[] partitions = serving ? calls.partitions() : holdings.partitions();
+      Consumer<Partition> body =
+          serving ? calls::handle : bodyOf(holdings.job().allKernels().get(order.kernel()));
+      lanes.forEach(partitions.length, (lane, item) -> runKernel(body, partitions[item], lane));
+      List<Integer> used = List.copyOf(tallyByLane.keySet());
+      lanes.forEach(used.size(), (lane, item) -> holdings.bench(used.get(item)).endRound(lane));
+      for (LinkRounds links : holdings.links()) {
+        links.send(lanes);
+      }
+    } catch (RuntimeException e) {
+      throw blame("", e);
+    }
+  }
+
+  /** The kernels of a worker share one decoded argument. */
+  private <A> Consumer<Partition> bodyOf(Kernel<A> kernel) {
+    A argument = kernel.argument().decode(order.argument());
+    return partition -> kernel.body().run(partition, argument);
+  }
+
+  private void runKernel(Consumer<Partition> body, int index, Lane lane) {
+    Tally tally = tallyByLane.computeIfAbsent(lane.index(), _ -> new Tally(holdings.job()));
+    PartLines lines = new PartLines(files, order, index, lane);
+    KernelPartition partition = new KernelPartition(holdings, index, lane, tally, lines);
+    try (lines) {
+      body.accept(partition);
+      if (lines.commit()) {
+        tally.addPart(index);
+      }
+    } catch (Aborted e) {
+      throw e;
+    } catch (Throwable e) {
+      String where = ", partition " + index;
+      throw lines.failure().map(cause -> at(where, cause)).orElseGet(() -> blame(where, e));
+    } finally {
+      partition.end();
+    }
+  }
+
+  @Override
+  public void receive(ByteBuffer parcel) {
+    try {
+      Parcels.Kind kind = Parcels.readKind(parcel);
+      switch (kind) {
+        case UPDATES, REMOVALS -> addressee(holdings.tables().all(), parcel).receive(kind, parcel);
+        case LINKS -> addressee(holdings.links(), parcel).receive(parcel);
+        case FRAGMENT -> fragments.receive(parcel).ifPresent(this::receive);
+      }
+    } catch (RuntimeException e) {
+      throw blame("", e);
+    }
+  }
+
+  private static <T> T addressee(List<T> all, ByteBuffer parcel) {
+    return all.get(Parcels.readBelow(parcel, all.size()));
+  }
+
+  @Override
+  public byte[] finish(Lanes lanes) throws IOException {
+    try {
+      int[] partitions = holdings.partitions();
+      lanes.forEach(partitions.length, (lane, item) -> commit(partitions[item], lane));
+      Tally total = new Tally(holdings.job());
+      tallyByLane.values().forEach(total::add);
+      total.addReplies(calls.replies());
+      for (HeldTable<?> table : holdings.tables().all()) {
+        total.addTableMagnitude(table.index(), table.takeMagnitude());
+      }
+      return Wire.encode(RoundReport.class, total.report());
+    } catch (RuntimeException e) {
+      throw blame("", e);
+    }
+  }
+
+  private void commit(int partition, Lane lane) {
+    try {
+      for (HeldTable<?> table : holdings.tables().all()) {
+        lane.checkAborted();
+        table.commit(partition);
+      }
+    } catch (RuntimeException | OutOfMemoryError e) {
+      throw blame(", partition " + partition, e);
+    }
+  }
+
+  @Override
+  public byte[] combine(byte[] report, byte[] other) {
+    try {
+      Tally total = new Tally(holdings.job());
+      total.add(Wire.decode(RoundReport.class, report));
+      total.add(Wire.decode(RoundReport.class, other));
+      return Wire.encode(RoundReport.class, total.report());
+    } catch (RuntimeException e) {
+      throw blame("", e);
+    }
+  }
+
+  /** Says where the job's own code threw. Its I/O errors are bugs, not faults to recover from. */
+  private Failure.At blame(String where, Throwable thrown) {
+    if (thrown instanceof Failure.At placed) {
+      return placed;
+    }
+    boolean looksLikeStorage = Failure.of(thrown).kind() == Failure.Kind.STORAGE;
+    return at(where, looksLikeStorage ? new IllegalStateException(thrown) : thrown);
+  }
+
+  private Failure.At at(String where, Throwable cause) {
+    return new Failure.At("round " + order.round() + where, cause);
+  }
+}

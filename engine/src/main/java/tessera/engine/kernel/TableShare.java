@@ -1,0 +1,82 @@
+package tessera.engine.kernel;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import tessera.engine.job.Declarations;
+import tessera.engine.job.RoundOrder;
+import tessera.engine.port.FileStore;
+import tessera.engine.step.InputTable;
+import tessera.engine.step.Placement;
+import tessera.engine.step.Share;
+import tessera.engine.step.Snapshot;
+import tessera.engine.step.Step;
+import tessera.engine.table.HeldTable;
+import tessera.engine.table.Parcels;
+import tessera.engine.wire.Wire;
+
+/** A worker's share of a job's tables, and the rounds that change them, for one epoch. */
+public final class TableShare implements Share {
+  private final Holdings holdings;
+  private final FileStore files;
+
+  /** The inputs are loaded, and start with the job's tables of links in the order declared. */
+  public TableShare(
+      Declarations job, Placement placement, int worker, List<InputTable> inputs, FileStore files) {
+    this(new Holdings(job, placement, worker, inputs), files);
+  }
+
+  TableShare(Holdings holdings, FileStore files) {
+    this.holdings = holdings;
+    this.files = files;
+  }
+
+  @Override
+  public void restore(int table, int partition, InputStream segment) throws IOException {
+    holdings.tables().all().get(table).partition(partition).restore(segment);
+  }
+
+  @Override
+  public Step round(byte[] common, byte[] own) {
+    RoundOrder order = Wire.decode(RoundOrder.class, common);
+    List<RoundOrder.Call> calls =
+        own.length == 0 ? List.of() : Wire.decode(RoundOrder.Calls.class, own).calls();
+    return new Round(holdings, order, calls, files);
+  }
+
+  @Override
+  public byte[] answer(byte[] question) {
+    ByteBuffer in = ByteBuffer.wrap(question).order(ByteOrder.LITTLE_ENDIAN);
+    List<HeldTable<?>> tables = holdings.tables().all();
+    return tables.get(Parcels.readBelow(in, tables.size())).answer(in);
+  }
+
+  @Override
+  public List<Snapshot> snapshot() {
+    List<Snapshot> snapshots = new ArrayList<>();
+    for (HeldTable<?> table : holdings.tables().all()) {
+      for (int partition : holdings.partitions()) {
+        snapshots.add(table.partition(partition).snapshot(table.index(), partition));
+      }
+    }
+    return snapshots;
+  }
+
+  @Override
+  public Map<String, Long> bytes() {
+    Map<String, Long> bytes = new LinkedHashMap<>();
+    for (HeldTable<?> table : holdings.tables().all()) {
+      long total = holdings.bytesInLanes(table.index());
+      for (int partition : holdings.partitions()) {
+        total += table.partition(partition).bytes();
+      }
+      bytes.put(table.name(), total);
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,148 @@
+package tessera.engine.kernel;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import tessera.api.Aggregate;
+import tessera.api.DoubleAggregate;
+import tessera.api.LongAggregate;
+import tessera.engine.job.Declarations;
+import tessera.engine.job.RoundReport;
+import tessera.engine.table.Fold;
+import tessera.engine.wire.WireException;
+
+/**
+ * A {@link RoundReport} in the making, for a lane, a worker or many. Its magnitudes are those of
+ * the double aggregates and then those of the tables.
+ */
+final class Tally {
+  /** Keeps what two lanes write for every page out of one cache line. */
+  private static final int PADDING = 16;
+
+  private final Declarations job;
+  private final Fold[] longFolds;
+  private final Fold[] doubleFolds;
+  private final int magnitudeCount;
+  private final long[] longs;
+  private final long[] doubles;
+  private final long[] magnitudes;
+  private final Map<Integer, Object> objects = new TreeMap<>();
+  private final Map<Integer, byte[]> replies = new HashMap<>();
+  private final TreeSet<Integer> parts = new TreeSet<>();
+
+  Tally(Declarations job) {
+    this.job = job;
+    longFolds = job.allLongAggregates().stream().map(Outcomes::foldOf).toArray(Fold[]::new);
+    doubleFolds = job.allDoubleAggregates().stream().map(Outcomes::foldOf).toArray(Fold[]::new);
+    magnitudeCount = doubleFolds.length + job.allTables().size();
+    longs = identities(longFolds);
+    doubles = identities(doubleFolds);
+    magnitudes = new long[magnitudeCount + PADDING];
+  }
+
+  private static long[] identities(Fold[] folds) {
+    long[] values = new long[folds.length + PADDING];
+    Arrays.setAll(values, i -> i < folds.length ? folds[i].identity() : 0);
+    return values;
+  }
+
+  void update(LongAggregate aggregate, long value) {
+    int index = aggregate.index();
+    longs[index] = longFolds[index].apply(longs[index], value);
+  }
+
+  void update(DoubleAggregate aggregate, double value) {
+    int index = aggregate.index();
+    Fold fold = doubleFolds[index];
+    long bits = fold.toBits(value);
+    doubles[index] = fold.apply(doubles[index], bits);
+    if (fold.isExact()) {
+      addMagnitude(index, Math.abs(bits));
+    }
+  }
+
+  <T> void update(Aggregate<T> aggregate, T value) {
+    T before = valueOf(aggregate);
+    objects.put(aggregate.index(), before == null ? value : aggregate.merge().apply(before, value));
+  }
+
+  void addPart(int partition) {
+    parts.add(partition);
+  }
+
+  void addReplies(Map<Integer, byte[]> more) {
+    replies.putAll(more);
+  }
+
+  void addTableMagnitude(int table, long magnitude) {
+    addMagnitude(doubleFolds.length + table, magnitude);
+  }
+
+  private void addMagnitude(int index, long magnitude) {
+    magnitudes[index] = Fold.addMagnitudes(magnitudes[index], magnitude);
+  }
+
+  /** Takes in a lane's tally, and its objects with it. */
+  void add(Tally other) {
+    addNumbers(other.longs, other.doubles, other.magnitudes);
+    other.objects.keySet().forEach(index -> addObject(job.allAggregates().get(index), other));
+    parts.addAll(other.parts);
+  }
+
+  void add(RoundReport report) {
+    RoundReport.Outcome outcome = report.outcome();
+    if (outcome.longs().length != longFolds.length
+        || outcome.doubles().length != doubleFolds.length
+        || report.magnitudes().length != magnitudeCount) {
+      throw new WireException("a report does not fit this job's declarations");
+    }
+    addNumbers(outcome.longs(), outcome.doubles(), report.magnitudes());
+    outcome.objects().forEach((index, bytes) -> addEncoded(job.allAggregates().get(index), bytes));
+    Arrays.stream(outcome.parts()).forEach(parts::add);
+    replies.putAll(report.replies());
+  }
+
+  private void addNumbers(long[] moreLongs, long[] moreDoubles, long[] moreMagnitudes) {
+    for (int i = 0; i < longFolds.length; i++) {
+      longs[i] = longFolds[i].apply(longs[i], moreLongs[i]);
+    }
+    for (int i = 0; i < doubleFolds.length; i++) {
+      doubles[i] = doubleFolds[i].apply(doubles[i], moreDoubles[i]);
+    }
+    for (int i = 0; i < magnitudeCount; i++) {
+      addMagnitude(i, moreMagnitudes[i]);
+    }
+  }
+
+  private <T> void addObject(Aggregate<T> aggregate, Tally other) {
+    update(aggregate, other.valueOf(aggregate));
+  }
+
+  private <T> void addEncoded(Aggregate<T> aggregate, byte[] bytes) {
+    update(aggregate, aggregate.codec().decode(bytes));
+  }
+
+  RoundReport report() {
+    Map<Integer, byte[]> encoded = new TreeMap<>();
+    objects.keySet().forEach(index -> encoded.put(index, encode(job.allAggregates().get(index))));
+    return new RoundReport(
+        new RoundReport.Outcome(
+            Arrays.copyOf(longs, longFolds.length),
+            Arrays.copyOf(doubles, doubleFolds.length),
+            encoded,
+            parts.stream().mapToInt(Integer::intValue).toArray()),
+        replies,
+        Arrays.copyOf(magnitudes, magnitudeCount));
+  }
+
+  private <T> byte[] encode(Aggregate<T> aggregate) {
+    return aggregate.codec().encode(valueOf(aggregate));
+  }
+
+  @SuppressWarnings({"unchecked", "NullAway"}) // Only this handle's updates are under its index.
+  private <T> T valueOf(Aggregate<T> aggregate) {
+    return (T) objects.get(aggregate.index());
+  }
+}

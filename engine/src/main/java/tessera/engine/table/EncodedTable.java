@@ -1,0 +1,78 @@
+package tessera.engine.table;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import tessera.api.ObjectTable;
+import tessera.engine.step.Placement;
+
+/**
+ * A table of any keys and values. Its parcels and questions are lists of entries: a partition, the
+ * lengths of a key and a value, and those. Only an update has a value.
+ */
+public final class EncodedTable<K, V> extends HeldTable<ObjectPartition<K, V>> {
+  static final int ENTRY_HEADER_BYTES = 3 * Integer.BYTES;
+
+  private final ObjectTable<K, V> declared;
+
+  EncodedTable(ObjectTable<K, V> table, Placement placement, int worker) {
+    super(table, table.partitioner(), placement, worker, _ -> new ObjectPartition<>(table));
+    declared = table;
+  }
+
+  ObjectTable<K, V> declared() {
+    return declared;
+  }
+
+  int partitionOfKey(K key) {
+    return partitionOf(declared.placement().applyAsLong(key));
+  }
+
+  static void writeEntry(ByteBuffer out, int partition, byte[] key, byte[] value) {
+    out.putInt(partition).putInt(key.length).putInt(value.length).put(key).put(value);
+  }
+
+  @Override
+  public void receive(Parcels.Kind kind, ByteBuffer parcel) {
+    readEntries(
+        parcel,
+        (partition, keyAt, keyLength, valueLength) -> {
+          if (kind == Parcels.Kind.UPDATES) {
+            partition.merge(parcel.array(), keyAt, keyLength, valueLength);
+          } else {
+            partition.remove(parcel.array(), keyAt, keyLength);
+          }
+        });
+  }
+
+  /** For each key, the answer has one more than its value's length and the value, or 0. */
+  @Override
+  public byte[] answer(ByteBuffer question) {
+    ByteArrayOutputStream answer = new ByteArrayOutputStream();
+    byte[] length = new byte[Integer.BYTES];
+    readEntries(
+        question,
+        (partition, keyAt, keyLength, _) -> {
+          byte[] value = partition.getEncoded(question.array(), keyAt, keyLength);
+          Bytes.putInt(length, 0, value == null ? 0 : value.length + 1);
+          answer.writeBytes(length);
+          if (value != null) {
+            answer.writeBytes(value);
+          }
+        });
+    return answer.toByteArray();
+  }
+
+  private interface EntryReader<P> {
+    void read(P partition, int keyAt, int keyLength, int valueLength);
+  }
+
+  private void readEntries(ByteBuffer in, EntryReader<ObjectPartition<K, V>> reader) {
+    while (in.hasRemaining()) {
+      ObjectPartition<K, V> partition = partition(Parcels.readBelow(in, Integer.MAX_VALUE));
+      int keyLength = Parcels.readBelow(in, Integer.MAX_VALUE);
+      int valueLength = Parcels.readBelow(in, Integer.MAX_VALUE);
+      reader.read(
+          partition, Parcels.skip(in, (long) keyLength + valueLength), keyLength, valueLength);
+    }
+  }
+}

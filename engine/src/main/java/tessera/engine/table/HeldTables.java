@@ -1,0 +1,85 @@
+package tessera.engine.table;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import tessera.api.DoubleTable;
+import tessera.api.Keys;
+import tessera.api.Links;
+import tessera.api.LongTable;
+import tessera.api.ObjectTable;
+import tessera.api.Partitioner;
+import tessera.api.Table;
+import tessera.api.VectorTable;
+import tessera.engine.step.Placement;
+
+/** All of a job's changing tables on one worker, each held as its declaration calls for. */
+public final class HeldTables {
+  private final Placement placement;
+  private final int worker;
+  private final Function<Links, PageRanges> ranges;
+  private final List<HeldTable<?>> tables;
+
+  public HeldTables(
+      List<Table> declared, Placement placement, int worker, Function<Links, PageRanges> ranges) {
+    this.placement = placement;
+    this.worker = worker;
+    this.ranges = ranges;
+    tables = declared.stream().<HeldTable<?>>map(this::hold).toList();
+  }
+
+  /** The tables, by index. */
+  public List<HeldTable<?>> all() {
+    return tables;
+  }
+
+  public NumberTable numbers(Table table) {
+    return (NumberTable) tables.get(table.index());
+  }
+
+  @SuppressWarnings("unchecked") // It was made from this very handle.
+  public <K, V> EncodedTable<K, V> objects(ObjectTable<K, V> table) {
+    return (EncodedTable<K, V>) tables.get(table.index());
+  }
+
+  private HeldTable<?> hold(Table table) {
+    return switch (table) {
+      case LongTable longs ->
+          hold(table, longs.keys(), Fold.ofLongs(table.name(), longs.merge()), 1);
+      case DoubleTable doubles ->
+          hold(table, doubles.keys(), Fold.ofDoubles(table.name(), doubles.merge()), 1);
+      case VectorTable vectors ->
+          hold(
+              table,
+              vectors.keys(),
+              Fold.ofDoubles(table.name(), vectors.merge()),
+              vectors.length());
+      case ObjectTable<?, ?> objects -> new EncodedTable<>(objects, placement, worker);
+    };
+  }
+
+  private NumberTable hold(Table table, Keys keys, Fold fold, int width) {
+    Partitioner partitioner =
+        switch (keys) {
+          case Partitioner own -> own;
+          case Keys.PagesOf pages -> beside(pages.links());
+          case Keys.Beside beside -> beside(beside.links());
+        };
+    IntFunction<NumberPartition> make =
+        partition ->
+            keys instanceof Keys.PagesOf(Links links)
+                ? new DensePartition(
+                    table.name(),
+                    ranges.apply(links).pages(partition),
+                    fold,
+                    width,
+                    table.lifetime())
+                : new HashedPartition(fold, width, table.lifetime());
+    return new NumberTable(table, fold, width, partitioner, placement, worker, make);
+  }
+
+  private Partitioner beside(Links links) {
+    PageRanges pages = ranges.apply(links);
+    return (key, _) -> pages.partitionOf(key);
+  }
+}

@@ -1,0 +1,65 @@
+package tessera.engine.table;
+
+import java.nio.ByteBuffer;
+import tessera.engine.wire.WireException;
+
+/** How a round's parcels begin, and how to read their parts without trusting them. */
+public final class Parcels {
+  /** A kind, then the index of the table or links that the parcel is for. */
+  public static final int HEADER_BYTES = 1 + Integer.BYTES;
+
+  private static final Kind[] KINDS = Kind.values();
+
+  private Parcels() {}
+
+  /** What a parcel holds. */
+  public enum Kind {
+    UPDATES(0),
+    REMOVALS(1),
+    /** Values sent along a table of links. */
+    LINKS(2),
+    /** Part of a parcel that one huge value made too long; see {@link Fragments}. */
+    FRAGMENT(3);
+
+    private final byte code;
+
+    Kind(int code) {
+      this.code = (byte) code;
+    }
+
+    /** Writes the header. */
+    public ByteBuffer begin(ByteBuffer parcel, int index) {
+      return parcel.put(code).putInt(index);
+    }
+  }
+
+  public static Kind readKind(ByteBuffer in) {
+    int code = in.remaining() < HEADER_BYTES ? -1 : in.get();
+    if (code < 0 || code >= KINDS.length) {
+      throw new WireException("a parcel has no known kind");
+    }
+    return KINDS[code];
+  }
+
+  /** Reads an int from 0 to just under the limit. */
+  public static int readBelow(ByteBuffer in, long limit) {
+    if (in.remaining() < Integer.BYTES) {
+      throw new WireException("a parcel was cut short");
+    }
+    int value = in.getInt();
+    if (value < 0 || value >= limit) {
+      throw new WireException("expected a number below " + limit + " in a parcel, found " + value);
+    }
+    return value;
+  }
+
+  /** Passes over some bytes, and returns where they start in the buffer's array. */
+  static int skip(ByteBuffer in, long bytes) {
+    if (bytes > in.remaining()) {
+      throw new WireException("a parcel was cut short");
+    }
+    int start = in.arrayOffset() + in.position();
+    in.position(in.position() + (int) bytes);
+    return start;
+  }
+}
