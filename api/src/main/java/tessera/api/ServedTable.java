@@ -1,0 +1,164 @@
+package tessera.api;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import tessera.api.Codec.Nothing;
+import tessera.api.TableRequest.Get;
+import tessera.api.TableRequest.Id;
+import tessera.api.TableRequest.NamedId;
+import tessera.api.TableRequest.StampedId;
+import tessera.api.TableRequest.Update;
+
+/**
+ * Opens a table of longs to {@code tessera table get} and {@code tessera table update}, whenever
+ * the program calls {@link Controller#serve}.
+ *
+ * <p>An update is handled where its id lives, not its key, so one id counts once across keys. Ids
+ * are kept in tables, and so are saved, rolled back and moved together with what they guard.
+ */
+public final class ServedTable {
+  /** How many stamped ids a partition remembers before it forgets the older half. */
+  private static final int STAMPED_IDS = 1 << 18;
+
+  private static final Codec<StampedId> STAMPED =
+      Codec.of(
+          (id, out) -> {
+            out.writeLong(id.millis());
+            out.writeLong(id.nonce());
+          },
+          in -> new StampedId(in.readLong(), in.readLong()));
+
+  private final LongTable table;
+  private final int maxStampedIds;
+  private final ObjectTable<NamedId, Nothing> named;
+  private final ObjectTable<StampedId, Nothing> stamped;
+
+  /** By partition: the latest stamp that it has forgotten. */
+  private final LongTable forgotten;
+
+  private ServedTable(Tables tables, LongTable table, int maxStampedIds) {
+    this.table = table;
+    this.maxStampedIds = maxStampedIds;
+    named = ids(tables, table.name() + ".named-ids", Codec.STRING.as(NamedId::new, NamedId::name));
+    stamped = ids(tables, table.name() + ".stamped-ids", STAMPED);
+    Partitioner byIndex = (partition, _) -> (int) partition;
+    forgotten = tables.longs(table.name() + ".forgotten", byIndex, Merge.max());
+  }
+
+  /** Declares the table's service, and the tables that make each update count once. */
+  public static Service<TableRequest, TableReply> declare(Tables tables, LongTable table) {
+    return declare(tables, table, STAMPED_IDS);
+  }
+
+  /** The same, remembering up to this many {@link StampedId}s in each partition. */
+  public static Service<TableRequest, TableReply> declare(
+      Tables tables, LongTable table, int maxStampedIds) {
+    return tables.service(
+        serviceName(table.name()),
+        TableRequest.CODEC,
+        TableReply.CODEC,
+        request ->
+            switch (request) {
+              case Get get -> get.key();
+              case Update update -> placeOf(update.id());
+            },
+        Partitioner.hash(),
+        new ServedTable(tables, table, maxStampedIds)::handle);
+  }
+
+  /** The service that clients call to reach the table of this name. */
+  public static String serviceName(String table) {
+    return "table:" + table;
+  }
+
+  private static <I extends Id> ObjectTable<I, Nothing> ids(
+      Tables tables, String name, Codec<I> codec) {
+    return tables.objects(
+        name,
+        codec,
+        Codec.NOTHING,
+        ServedTable::placeOf,
+        Partitioner.hash(),
+        (one, _) -> one,
+        Lifetime.JOB);
+  }
+
+  private static long placeOf(Id id) {
+    return switch (id) {
+      case NamedId named -> Codec.STRING.hash(named.name());
+      case StampedId stamped -> stamped.nonce();
+    };
+  }
+
+  private List<TableReply> handle(Partition partition, List<TableRequest> requests) {
+    LongTable.View values = partition.of(table);
+    values.prefetch(
+        requests.stream()
+            .filter(Get.class::isInstance)
+            .mapToLong(get -> ((Get) get).key())
+            .toArray());
+    // Tables show none of this round's updates, so they cannot catch a retry within it.
+    Set<Id> merged = new HashSet<>();
+    List<TableReply> replies = new ArrayList<>();
+    for (TableRequest request : requests) {
+      replies.add(
+          switch (request) {
+            case Get(long key) ->
+                values.contains(key)
+                    ? new TableReply.Value(values.get(key))
+                    : new TableReply.Absent();
+            case Update update -> merge(partition, update, merged);
+          });
+    }
+    if (partition.of(stamped).size() > maxStampedIds) {
+      forgetOlderHalf(partition);
+    }
+    return replies;
+  }
+
+  private TableReply merge(Partition partition, Update update, Set<Id> merged) {
+    if (update.id() instanceof StampedId id
+        && id.millis() <= partition.of(forgotten).get(partition.index())
+        && partition.of(stamped).get(id).isEmpty()) {
+      return new TableReply.Expired();
+    }
+    boolean first =
+        merged.add(update.id())
+            && switch (update.id()) {
+              case NamedId id -> remember(partition.of(named), id);
+              case StampedId id -> remember(partition.of(stamped), id);
+            };
+    if (first) {
+      partition.of(table).update(update.key(), update.value());
+    }
+    return new TableReply.Saved();
+  }
+
+  private static <I> boolean remember(ObjectTable.View<I, Nothing> ids, I id) {
+    boolean first = ids.get(id).isEmpty();
+    if (first) {
+      ids.update(id, Nothing.NOTHING);
+    }
+    return first;
+  }
+
+  private void forgetOlderHalf(Partition partition) {
+    ObjectTable.View<StampedId, Nothing> ids = partition.of(stamped);
+    LongStream.Builder all = LongStream.builder();
+    ids.forEach((id, _) -> all.add(id.millis()));
+    long[] stamps = all.build().toArray();
+    Arrays.sort(stamps);
+    long latest = stamps[stamps.length - 1 - maxStampedIds / 2];
+    ids.forEach(
+        (id, _) -> {
+          if (id.millis() <= latest) {
+            ids.remove(id);
+          }
+        });
+    partition.of(forgotten).update(partition.index(), latest);
+  }
+}

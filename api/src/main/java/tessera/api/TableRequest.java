@@ -1,0 +1,65 @@
+package tessera.api;
+
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/** What an outside client asks of a {@link ServedTable}. Any request may be sent again. */
+public sealed interface TableRequest {
+  Codec<TableRequest> CODEC = Codec.of(TableRequest::write, TableRequest::read);
+
+  /** Answered by {@link TableReply.Value} or {@link TableReply.Absent}. */
+  record Get(long key) implements TableRequest {}
+
+  /**
+   * Merges a value, unless an update with this id has ever been merged into any key of the table.
+   * Answered by {@link TableReply.Saved}, or for a {@link StampedId} by {@link TableReply.Expired}.
+   */
+  record Update(long key, long value, Id id) implements TableRequest {}
+
+  /** What makes an update count once. */
+  sealed interface Id {}
+
+  /** An id that a user chose. It is remembered for the life of the job. */
+  record NamedId(String name) implements Id {}
+
+  /**
+   * An id that a client made for the retries of one update. Only the latest are remembered; one too
+   * old to tell is refused, so a wrong clock can cost an update but never count it twice.
+   *
+   * @param millis the client's wall clock when it made the id
+   * @param nonce a random number
+   */
+  record StampedId(long millis, long nonce) implements Id {}
+
+  private static void write(TableRequest request, DataOutput out) throws IOException {
+    switch (request) {
+      case Get(long key) -> {
+        out.writeByte(0);
+        out.writeLong(key);
+      }
+      case Update(long key, long value, Id id) -> {
+        out.writeByte(id instanceof NamedId ? 1 : 2);
+        out.writeLong(key);
+        out.writeLong(value);
+        switch (id) {
+          case NamedId(String name) -> Codec.STRING.write(name, out);
+          case StampedId(long millis, long nonce) -> {
+            out.writeLong(millis);
+            out.writeLong(nonce);
+          }
+        }
+      }
+    }
+  }
+
+  private static TableRequest read(DataInput in) throws IOException {
+    return switch (in.readByte()) {
+      case 0 -> new Get(in.readLong());
+      case 1 -> new Update(in.readLong(), in.readLong(), new NamedId(Codec.STRING.read(in)));
+      case 2 ->
+          new Update(in.readLong(), in.readLong(), new StampedId(in.readLong(), in.readLong()));
+      default -> throw new IOException("not a table request");
+    };
+  }
+}
