@@ -1,0 +1,102 @@
+package tessera.node;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.BadInputException;
+import tessera.engine.node.ControllerNode;
+import tessera.engine.node.ControllerSettings;
+import tessera.engine.port.JobLoader;
+import tessera.engine.port.Ports;
+import tessera.engine.port.Records;
+import tessera.node.cluster.Address;
+import tessera.node.cluster.ClusterDirectory;
+import tessera.node.ensemble.EmbeddedEnsemble;
+import tessera.node.record.Ensemble;
+import tessera.node.record.ExistingEnsemble;
+import tessera.node.record.Leadership;
+
+/** A controller on real threads, sockets and disks, with its member of ZooKeeper. */
+public final class ControllerProcess extends NodeProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(ControllerProcess.class);
+
+  /**
+   * How to run a controller.
+   *
+   * @param id its place in the cluster directory's list, from 0
+   * @param listen the host to bind; if empty, every interface unless its address is loopback
+   * @param dashboard the URL that status reports, or empty
+   */
+  public record Options(
+      ClusterDirectory cluster, Path state, int id, String listen, String dashboard) {}
+
+  private ControllerProcess(StateDirectory state, ClusterDirectory cluster) throws IOException {
+    super(state, cluster.credentials(), Runtime.getRuntime().availableProcessors() > 2 ? 2 : 0);
+  }
+
+  /** Returns once the controller listens. It leads or stands by as ZooKeeper then decides. */
+  public static ControllerProcess start(Options options, JobLoader jobs) throws IOException {
+    Warmup.begin();
+    ClusterDirectory cluster = options.cluster();
+    Address address = addressOf(options);
+    String host =
+        !options.listen().isEmpty()
+            ? options.listen()
+            : address.loopback() ? address.host() : Address.EVERY_INTERFACE;
+    String name = "controller-" + options.id();
+    StateDirectory state = StateDirectory.lock(options.state());
+    state.claim(cluster.id(), "controller", name, () -> name);
+    Logs.toConsoleAnd(state.path());
+
+    // ZooKeeper and TLS each take a while to load, so they load side by side.
+    Ensemble ensemble =
+        cluster.zooKeeper().isEmpty()
+            ? EmbeddedEnsemble.start(cluster, options.id(), host, state.path(), NodeProcess::halt)
+            : ExistingEnsemble.start(cluster, NodeProcess::halt);
+    ControllerProcess process = new ControllerProcess(state, cluster);
+    Ports ports = process.listen(address.withHost(host), address.host(), jobs);
+    ControllerSettings settings =
+        new ControllerSettings(
+            name,
+            ProcessHandle.current().pid(),
+            state.path().toString(),
+            options.dashboard(),
+            cluster.controllers());
+    Candidate candidate = new Candidate();
+    process.scheduler().post(() -> candidate.start(new ControllerNode(ports, settings)));
+    new Leadership(ensemble, process.scheduler(), candidate).start(NodeProcess::halt);
+    LOG.info("{} listens at {}", name, process.address());
+    return process;
+  }
+
+  private static Address addressOf(Options options) {
+    int count = options.cluster().ports().size();
+    if (options.id() < 0 || options.id() >= count) {
+      throw new BadInputException(
+          "this cluster's controllers have ids 0 to " + (count - 1) + ", not " + options.id());
+    }
+    return options.cluster().ports().get(options.id()).engine();
+  }
+
+  /** The node, which is made on the loop before anything else runs there. */
+  private static final class Candidate implements Leadership.Candidate {
+    private final CompletableFuture<ControllerNode> node = new CompletableFuture<>();
+
+    void start(ControllerNode made) {
+      node.complete(made);
+      made.start();
+    }
+
+    @Override
+    public void lead(Records records) {
+      node.resultNow().lead(records);
+    }
+
+    @Override
+    public void standBy() {
+      node.resultNow().standBy();
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package tessera.node;
+
+import java.lang.reflect.InvocationTargetException;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import tessera.api.BadInputException;
+import tessera.api.Job;
+import tessera.engine.port.JobLoader;
+
+/** Finds bundled jobs by name, and gives each user's jar a class loader of its own. */
+public final class JarJobLoader implements JobLoader {
+  private final Map<String, Supplier<Job>> bundled;
+
+  public JarJobLoader(Map<String, Supplier<Job>> bundled) {
+    this.bundled = Map.copyOf(bundled);
+  }
+
+  @Override
+  public Job load(String name, byte[] jar) {
+    if (jar.length > 0) {
+      return instantiate(name, new JarClassLoader(jar));
+    }
+    Supplier<Job> job = bundled.get(name);
+    if (job == null) {
+      throw new BadInputException(
+          "no job is named " + name + "; the bundled ones are " + new TreeSet<>(bundled.keySet()));
+    }
+    return job.get();
+  }
+
+  private static Job instantiate(String name, ClassLoader loader) {
+    try {
+      Class<?> type = loader.loadClass(name);
+      if (!Job.class.isAssignableFrom(type)) {
+        throw new BadInputException(name + " does not implement " + Job.class.getName());
+      }
+      return type.asSubclass(Job.class).getConstructor().newInstance();
+    } catch (ClassNotFoundException e) {
+      throw new BadInputException("the jar has no class " + name + "; give its full name");
+    } catch (InvocationTargetException | ExceptionInInitializerError e) {
+      throw new BadInputException("making a " + name + " failed: " + e.getCause());
+    } catch (ReflectiveOperationException e) {
+      throw new BadInputException(
+          name + " must be a public class with a public constructor that takes no arguments");
+    } catch (LinkageError e) {
+      throw new BadInputException("cannot load " + name + " from the jar: " + e);
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package tessera.node.cluster;
+
+import tessera.api.BadInputException;
+
+/** A host and a port. The host is a name or a literal, and is not resolved here. */
+public record Address(String host, int port) {
+  public static final String LOOPBACK = "127.0.0.1";
+  public static final String EVERY_INTERFACE = "0.0.0.0";
+  static final int HIGHEST_PORT = 65_535;
+
+  /** Reads {@code HOST:PORT}, with brackets around an IPv6 literal. */
+  public static Address parse(String text) {
+    int colon = text.lastIndexOf(':');
+    String host = text.substring(0, Math.max(0, colon));
+    boolean bracketed = host.startsWith("[") && host.endsWith("]");
+    String bare = bracketed ? host.substring(1, host.length() - 1) : host;
+    int port = parsePort(text.substring(colon + 1));
+    if (port < 0 || bare.isEmpty() || !bare.chars().allMatch(c -> fitsHost(c, bracketed))) {
+      throw new BadInputException("expected HOST:PORT, found \"" + text + "\"");
+    }
+    return new Address(bare, port);
+  }
+
+  private static boolean fitsHost(int character, boolean bracketed) {
+    return Character.isLetterOrDigit(character)
+        || (bracketed ? ".:%" : ".-_").indexOf(character) >= 0;
+  }
+
+  private static int parsePort(String text) {
+    try {
+      int port = Integer.parseInt(text);
+      return port <= HIGHEST_PORT ? port : -1;
+    } catch (NumberFormatException e) {
+      return -1;
+    }
+  }
+
+  public Address withHost(String other) {
+    return new Address(other, port);
+  }
+
+  public Address withPort(int other) {
+    return new Address(host, other);
+  }
+
+  /** Whether the host plainly names the loopback interface. */
+  public boolean loopback() {
+    return host.equals("localhost") || host.equals("::1") || host.startsWith("127.");
+  }
+
+  @Override
+  public String toString() {
+    return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
+  }
+}

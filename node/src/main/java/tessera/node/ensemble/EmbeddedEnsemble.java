@@ -1,0 +1,165 @@
+package tessera.node.ensemble;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.util.ServiceUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.node.cluster.Address;
+import tessera.node.cluster.ClusterDirectory;
+import tessera.node.net.LoopScheduler;
+import tessera.node.net.NettyNetwork;
+import tessera.node.net.Tls;
+import tessera.node.record.Ensemble;
+import tessera.node.record.Session;
+
+/**
+ * Keeps this controller's ZooKeeper server running. Where ZooKeeper would end the process, as on a
+ * full disk, the server alone is started again until it works.
+ */
+public final class EmbeddedEnsemble implements Ensemble {
+  private static final Logger LOG = LoggerFactory.getLogger(EmbeddedEnsemble.class);
+  private static final Duration TEND_PERIOD = Duration.ofMillis(200);
+  private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
+  private static final int FAILURES_OF_A_DAMAGED_DISK = 3;
+
+  private final ClusterDirectory cluster;
+  private final int id;
+  private final String listenHost;
+  private final DataDirectory data;
+  private final Guard guard;
+  private volatile @Nullable Member member;
+  private volatile int clientPort;
+  private volatile boolean exitRequested;
+
+  private EmbeddedEnsemble(ClusterDirectory cluster, int id, String listenHost, Path state) {
+    this.cluster = cluster;
+    this.id = id;
+    this.listenHost = listenHost;
+    data = new DataDirectory(state);
+    guard = new Guard(id, cluster.ports().size());
+  }
+
+  /** Starts the server in the background. */
+  public static EmbeddedEnsemble start(
+      ClusterDirectory cluster, int id, String listenHost, Path state, Consumer<Throwable> broken)
+      throws IOException {
+    EmbeddedEnsemble ensemble = new EmbeddedEnsemble(cluster, id, listenHost, state);
+    ZooKeeperSettings.apply(cluster.credentials());
+    ServiceUtils.setSystemExitProcedure(_ -> ensemble.exitRequested = true);
+    Thread.ofPlatform()
+        .daemon()
+        .name("zookeeper")
+        .uncaughtExceptionHandler((_, failure) -> broken.accept(failure))
+        .start(ensemble::supervise);
+    if (cluster.ports().size() > 1) {
+      ensemble.startWitness(broken);
+    }
+    return ensemble;
+  }
+
+  /** On a loop of its own, because a leader's loop may be busy when the others need an answer. */
+  private void startWitness(Consumer<Throwable> broken) throws IOException {
+    LoopScheduler scheduler = new LoopScheduler(broken);
+    NettyNetwork network = new NettyNetwork(scheduler, new Tls(cluster.credentials()), 0);
+    Address address = cluster.ports().get(id).witness();
+    network.listen(address.withHost(listenHost), address.host());
+    network.accept(new Witness(guard));
+    scheduler.post(new Inquiry(id, cluster.ports(), guard, scheduler, network)::tick);
+  }
+
+  @Override
+  public Seat seat() {
+    Member current = member;
+    return current == null ? Seat.UNKNOWN : current.seat();
+  }
+
+  @Override
+  public Session connect() throws IOException {
+    return new Session(
+        Address.LOOPBACK + ":" + clientPort,
+        ZooKeeperSettings.SESSION_MILLIS,
+        ZooKeeperSettings.clientConfig());
+  }
+
+  @Override
+  public String root() {
+    return "/tessera";
+  }
+
+  private void supervise() {
+    int failedStarts = 0;
+    try {
+      while (true) {
+        try {
+          runOneLife();
+          failedStarts = 0;
+          LOG.warn("ZooKeeper stopped, and starts again; is its disk full?");
+        } catch (IOException | RuntimeException e) {
+          LOG.warn("ZooKeeper cannot start, and tries again: {}", rootCause(e).toString());
+          failedStarts++;
+        }
+        Thread.sleep(RESTART_DELAY);
+        if (failedStarts >= FAILURES_OF_A_DAMAGED_DISK && replaceDamagedFiles()) {
+          failedStarts = 0;
+        }
+      }
+    } catch (InterruptedException e) {
+      throw new IllegalStateException("nothing interrupts ZooKeeper's supervisor", e);
+    }
+  }
+
+  private void runOneLife() throws IOException, InterruptedException {
+    exitRequested = false;
+    Member life =
+        cluster.ports().size() == 1
+            ? new LoneMember()
+            : new QuorumMember(id, cluster.ports(), listenHost, guard);
+    // Only this process is a client, so any port on the loopback interface will do.
+    ServerCnxnFactory clients = ServerCnxnFactory.createFactory();
+    try {
+      clients.configure(new InetSocketAddress(Address.LOOPBACK, 0), 0, -1, true);
+      life.begin(data, clients);
+      clientPort = clients.getLocalPort();
+      member = life;
+      while (!exitRequested && life.tend()) {
+        purge();
+        Thread.sleep(TEND_PERIOD);
+      }
+    } finally {
+      member = null;
+      clients.shutdown();
+      life.end();
+    }
+  }
+
+  private void purge() {
+    try {
+      data.purge();
+    } catch (IOException e) {
+      LOG.debug("cannot purge old snapshots yet: {}", e.toString());
+    }
+  }
+
+  /** A disk that cannot be read is as good as an empty one, provided that the others serve. */
+  private boolean replaceDamagedFiles() {
+    try {
+      if (guard.othersServe() && data.hasRoom()) {
+        LOG.warn("moved ZooKeeper's files to {}; catching up from the others", data.setAside());
+        return true;
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot move ZooKeeper's files aside: {}", e.toString());
+    }
+    return false;
+  }
+
+  private static Throwable rootCause(Throwable failure) {
+    return failure.getCause() == null ? failure : rootCause(failure.getCause());
+  }
+}

@@ -1,0 +1,136 @@
+package tessera.node.ensemble;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tessera.engine.port.Network;
+import tessera.engine.port.Scheduler;
+import tessera.node.cluster.ControllerPorts;
+
+/**
+ * Keeps asking the other members' witnesses, and tells the guard what they say. Of three members,
+ * it gives a pledge to the second while the third is gone. Time only decides when a pledge is
+ * given, never whether it is safe. Runs on the loop, which must also be the network's only thread.
+ */
+final class Inquiry {
+  private static final Duration PERIOD = Duration.ofMillis(50);
+  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(3);
+
+  /** A connection that ends this soon was refused: the machine is up, and the process is not. */
+  private static final Duration REFUSAL = Duration.ofMillis(500);
+
+  /**
+   * A pledge would keep a member that was only paused from replacing the partner, so mere silence
+   * must last until the machine is probably dead.
+   */
+  private static final Duration LONG_SILENCE = Duration.ofMinutes(1);
+
+  private final int self;
+  private final Guard guard;
+  private final Scheduler scheduler;
+  private final Network network;
+  private final List<Other> others = new ArrayList<>();
+
+  Inquiry(
+      int self, List<ControllerPorts> ports, Guard guard, Scheduler scheduler, Network network) {
+    this.self = self;
+    this.guard = guard;
+    this.scheduler = scheduler;
+    this.network = network;
+    for (int id = 0; id < ports.size(); id++) {
+      if (id != self) {
+        others.add(new Other(id, ports.get(id).witness().toString()));
+      }
+    }
+  }
+
+  void tick() {
+    others.forEach(Other::tick);
+    scheduler.schedule(PERIOD, this::tick);
+  }
+
+  private Testimony.Wish wishFor(Other partner) {
+    if (others.size() != 2) {
+      return Testimony.Wish.NOTHING;
+    }
+    Other third = others.get(1 - others.indexOf(partner));
+    if (third.gone()) {
+      guard.pledgeTo(partner.id);
+    }
+    if (guard.pledge().filter(pledge -> pledge.partner() == partner.id).isEmpty()) {
+      return Testimony.Wish.NOTHING;
+    }
+    return third.answering ? Testimony.Wish.RELEASE : Testimony.Wish.HOLD;
+  }
+
+  private boolean olderThan(Duration age, long nanos) {
+    return scheduler.nowNanos() - nanos > age.toNanos();
+  }
+
+  /** Another member, with at most one question under way. */
+  private final class Other implements Network.Receiver {
+    private final int id;
+    private final String address;
+    private Network.@Nullable Connection connection;
+    private Testimony.@Nullable Question asked;
+    private long askedNanos;
+    private long heardNanos = scheduler.nowNanos();
+    private long token;
+    private boolean answering;
+    private boolean refusing;
+
+    Other(int id, String address) {
+      this.id = id;
+      this.address = address;
+    }
+
+    boolean gone() {
+      return !answering && (refusing || olderThan(LONG_SILENCE, heardNanos));
+    }
+
+    void tick() {
+      if (connection == null) {
+        connection = network.connect(address, this);
+      }
+      if (asked == null) {
+        Testimony.Wish wish = wishFor(this);
+        Position from = guard.pledge().map(Guard.Pledge::from).orElse(Position.START);
+        asked = new Testimony.Question(self, wish, token, from);
+        askedNanos = scheduler.nowNanos();
+        connection.send(asked.encode(), ByteBuffer.allocate(0));
+      } else if (answering && olderThan(ANSWER_TIMEOUT, askedNanos)) {
+        connection.close();
+      }
+    }
+
+    @Override
+    public void received(Network.Connection from, ByteBuffer frame) {
+      Testimony.Answer answer = Testimony.Answer.decode(frame);
+      if (asked != null && asked.wish() == Testimony.Wish.RELEASE) {
+        guard.released();
+      }
+      asked = null;
+      token = answer.token();
+      refusing = false;
+      answering = answer.standing().isPresent();
+      // Before the standing, which may be all that the guard still waits for.
+      answer.held().ifPresent(position -> guard.inherit(new Guard.Pledge(id, position)));
+      Optional<Standing> standing = answer.standing();
+      if (standing.isPresent()) {
+        heardNanos = scheduler.nowNanos();
+        guard.hear(id, standing.get());
+      }
+    }
+
+    @Override
+    public void closed(Network.Connection ended) {
+      refusing = !answering && !olderThan(REFUSAL, askedNanos);
+      answering = false;
+      connection = null;
+      asked = null;
+    }
+  }
+}

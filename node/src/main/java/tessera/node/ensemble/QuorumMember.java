@@ -1,0 +1,207 @@
+package tessera.node.ensemble;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.Vote;
+import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.node.cluster.Address;
+import tessera.node.cluster.ControllerPorts;
+import tessera.node.record.Ensemble;
+
+/**
+ * One of three or five ZooKeeper servers, which acts on an election only with its guard's consent.
+ * The controller of the server that leads has the seat: one election serves both, and the writer
+ * sits beside the server that orders its writes.
+ */
+final class QuorumMember extends QuorumPeer implements Member {
+  private static final Logger LOG = LoggerFactory.getLogger(QuorumMember.class);
+  private static final int FAST_LEADER_ELECTION = 3;
+  private static final Duration CONSENT_PATIENCE = Duration.ofSeconds(1);
+  private static final Duration REPORT_PERIOD = Duration.ofSeconds(10);
+
+  /** After a long cut TCP retries only every minute or two, so a stuck election dials afresh. */
+  private static final Duration REDIAL_PERIOD = Duration.ofSeconds(3);
+
+  private final Guard guard;
+  private Position settled = Position.START;
+  private volatile Ensemble.Seat seat = Ensemble.Seat.UNKNOWN;
+  private volatile long lookingSinceNanos = System.nanoTime();
+
+  QuorumMember(int id, List<ControllerPorts> ports, String listenHost, Guard guard)
+      throws IOException {
+    this.guard = guard;
+    Map<Long, QuorumServer> servers = new HashMap<>();
+    boolean everyInterface = listenHost.equals(Address.EVERY_INTERFACE);
+    for (int i = 0; i < ports.size(); i++) {
+      ControllerPorts member = ports.get(i);
+      String host = i == id && !everyInterface ? listenHost : member.engine().host();
+      servers.put(
+          (long) i,
+          new QuorumServer(
+              i,
+              new InetSocketAddress(host, member.quorum().port()),
+              new InetSocketAddress(host, member.election().port())));
+    }
+    setMyid(id);
+    setQuorumVerifier(new PledgedMajority(servers, guard), false);
+    setQuorumListenOnAllIPs(everyInterface);
+    setSslQuorum(true);
+    setElectionType(FAST_LEADER_ELECTION);
+    setTickTime(ZooKeeperSettings.TICK_MILLIS);
+    setSyncLimit(ZooKeeperSettings.SILENCE_TICKS);
+    setInitLimit(ZooKeeperSettings.CATCH_UP_TICKS);
+    setMinSessionTimeout(ZooKeeperSettings.SESSION_MILLIS);
+    setMaxSessionTimeout(ZooKeeperSettings.SESSION_MILLIS);
+    setMultiAddressEnabled(false);
+    setMultiAddressReachabilityCheckEnabled(false);
+  }
+
+  @Override
+  public void begin(DataDirectory data, ServerCnxnFactory clients)
+      throws IOException, InterruptedException {
+    setTxnFactory(data.open());
+    setZKDatabase(new ZKDatabase(getTxnFactory()));
+    settle();
+    data.syncSnapshots();
+    while (!guard.awaitWitnesses(REPORT_PERIOD)) {
+      LOG.warn(
+          "waiting for the other controllers, which may hold writes that this disk has lost; if one"
+              + " is gone for good, start it again at its address with an empty state directory");
+    }
+    // Starting reads the disk again, and must not replay it over what has been read.
+    setZKDatabase(new ZKDatabase(getTxnFactory()));
+    initConfigInZKDatabase();
+    setSecureCnxnFactory(clients);
+    start();
+  }
+
+  private void settle() throws IOException {
+    long zxid = getLastLoggedZxid();
+    settled = new Position(getCurrentEpoch(), zxid);
+    guard.stand(Standing.atRest(getAcceptedEpoch(), settled));
+  }
+
+  @Override
+  protected Election makeLEStrategy() {
+    Election election = super.makeLEStrategy();
+    return new Election() {
+      @Override
+      public Vote lookForLeader() throws InterruptedException {
+        try {
+          return elect(election);
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+
+      @Override
+      public void shutdown() {
+        election.shutdown();
+      }
+    };
+  }
+
+  /** ZooKeeper holds another election if this throws. */
+  private Vote elect(Election election) throws IOException, InterruptedException {
+    lookingSinceNanos = System.nanoTime();
+    settle();
+    Vote vote = election.lookForLeader();
+    if (vote == null) {
+      return vote;
+    }
+    setCurrentVote(vote);
+    if (!guard.awaitConsent((int) vote.getId(), CONSENT_PATIENCE)) {
+      LOG.info("controller-{} won an election, but may lack writes; voting again", vote.getId());
+      throw new IOException("the guard refused the leader");
+    }
+    long promise = guard.forgottenPromise();
+    if (promise > getAcceptedEpoch()) {
+      setAcceptedEpoch(promise);
+    }
+    return vote;
+  }
+
+  /** ZooKeeper's own thread calls this before the history starts to grow, and as it serves. */
+  @Override
+  public void setZabState(ZabState phase) {
+    super.setZabState(phase);
+    seat = Ensemble.Seat.UNKNOWN;
+    if (phase != ZabState.SYNCHRONIZATION && phase != ZabState.BROADCAST) {
+      return;
+    }
+    boolean leading = getPeerState() == ServerState.LEADING;
+    boolean serving = phase == ZabState.BROADCAST;
+    try {
+      long epoch = getAcceptedEpoch();
+      guard.watchProposals(getActiveServer()::getZxid);
+      Position all = Position.allOf(epoch);
+      guard.stand(new Standing(epoch, leading ? all : settled, all, serving));
+      if (serving) {
+        seat = leading ? Ensemble.Seat.MINE : Ensemble.Seat.ANOTHERS;
+        LOG.info("ZooKeeper is {} in epoch {}", leading ? "leading" : "following", epoch);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public Ensemble.Seat seat() {
+    return seat;
+  }
+
+  @Override
+  public boolean tend() {
+    long now = System.nanoTime();
+    if (getPeerState() == ServerState.LOOKING
+        && now - lookingSinceNanos > REDIAL_PERIOD.toNanos()) {
+      lookingSinceNanos = now;
+      getQuorumCnxManager().softHalt();
+    }
+    return isAlive();
+  }
+
+  @Override
+  public void end() {
+    seat = Ensemble.Seat.UNKNOWN;
+    if (getState() != Thread.State.NEW) {
+      shutdown();
+    }
+    while (isAlive()) {
+      try {
+        join();
+      } catch (InterruptedException e) {
+        LOG.debug("still waiting for ZooKeeper to let go of its disk");
+      }
+    }
+    guard.restart();
+  }
+
+  /** A majority, which includes the partner while a pledge lasts. */
+  private static final class PledgedMajority extends QuorumMaj {
+    private final Guard guard;
+
+    PledgedMajority(Map<Long, QuorumServer> servers, Guard guard) {
+      super(servers);
+      this.guard = guard;
+    }
+
+    @Override
+    public boolean containsQuorum(Set<Long> members) {
+      return super.containsQuorum(members)
+          && guard.pledge().map(pledge -> members.contains((long) pledge.partner())).orElse(true);
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package tessera.node.ensemble;
+
+/**
+ * What a member says of itself. Between elections its history is at rest, and both bounds are the
+ * same.
+ *
+ * @param promisedEpoch it will follow no leader of an earlier epoch
+ * @param holds its history reaches at least this far
+ * @param mayHold and at most this far
+ * @param serving whether it is in a working quorum, in the promised epoch
+ */
+record Standing(long promisedEpoch, Position holds, Position mayHold, boolean serving) {
+  static Standing atRest(long promisedEpoch, Position position) {
+    return new Standing(promisedEpoch, position, position, false);
+  }
+}

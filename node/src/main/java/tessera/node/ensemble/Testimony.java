@@ -1,0 +1,80 @@
+package tessera.node.ensemble;
+
+import java.nio.ByteBuffer;
+import java.util.Optional;
+
+/** What the members' witnesses send each other. */
+final class Testimony {
+  private static final int MOST_BYTES = 96;
+
+  private Testimony() {}
+
+  /** What the asker wants done with its pledge to the one that it asks. */
+  enum Wish {
+    NOTHING,
+    HOLD,
+    RELEASE
+  }
+
+  /**
+   * Asks how a member stands.
+   *
+   * @param token from that member's last answer, so that a delayed wish to hold is ignored
+   */
+  record Question(int asker, Wish wish, long token, Position from) {
+    ByteBuffer encode() {
+      ByteBuffer frame = ByteBuffer.allocate(MOST_BYTES).putInt(asker).put((byte) wish.ordinal());
+      return put(frame.putLong(token), from).flip();
+    }
+
+    static Question decode(ByteBuffer frame) {
+      return new Question(
+          frame.getInt(), Wish.values()[frame.get()], frame.getLong(), position(frame));
+    }
+  }
+
+  /**
+   * Answers a question.
+   *
+   * @param standing empty if the member cannot read its disk
+   * @param held where the asker's pledge starts, if the member holds one
+   */
+  record Answer(long token, Optional<Standing> standing, Optional<Position> held) {
+    ByteBuffer encode() {
+      ByteBuffer frame = put(ByteBuffer.allocate(MOST_BYTES).putLong(token), standing.isPresent());
+      if (standing.isPresent()) {
+        put(frame.putLong(standing.get().promisedEpoch()), standing.get().holds());
+        put(put(frame, standing.get().mayHold()), standing.get().serving());
+      }
+      put(frame, held.isPresent());
+      held.ifPresent(from -> put(frame, from));
+      return frame.flip();
+    }
+
+    static Answer decode(ByteBuffer frame) {
+      return new Answer(
+          frame.getLong(),
+          flag(frame)
+              ? Optional.of(
+                  new Standing(frame.getLong(), position(frame), position(frame), flag(frame)))
+              : Optional.empty(),
+          flag(frame) ? Optional.of(position(frame)) : Optional.empty());
+    }
+  }
+
+  private static ByteBuffer put(ByteBuffer frame, Position position) {
+    return frame.putLong(position.epoch()).putLong(position.zxid());
+  }
+
+  private static ByteBuffer put(ByteBuffer frame, boolean flag) {
+    return frame.put((byte) (flag ? 1 : 0));
+  }
+
+  private static Position position(ByteBuffer frame) {
+    return new Position(frame.getLong(), frame.getLong());
+  }
+
+  private static boolean flag(ByteBuffer frame) {
+    return frame.get() != 0;
+  }
+}

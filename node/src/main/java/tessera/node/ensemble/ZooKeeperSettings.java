@@ -1,0 +1,95 @@
+package tessera.node.ensemble;
+
+import java.security.GeneralSecurityException;
+import java.util.Objects;
+import java.util.function.Supplier;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
+import org.jspecify.annotations.Nullable;
+import tessera.node.cluster.Credentials;
+import tessera.node.net.ClusterKey;
+import tessera.node.net.ClusterTrust;
+import tessera.node.net.Tls;
+
+/** What ZooKeeper reads only from system properties; hence one embedded member to a process. */
+public final class ZooKeeperSettings {
+  static final int TICK_MILLIS = 100;
+
+  /** A member that is silent for this long is given up. Most of a takeover is this wait. */
+  static final int SILENCE_TICKS = 20;
+
+  static final int CATCH_UP_TICKS = 50;
+  static final int SESSION_MILLIS = 30_000;
+
+  private static volatile @Nullable Credentials credentials;
+
+  private ZooKeeperSettings() {}
+
+  static void apply(Credentials clusterCredentials) {
+    credentials = clusterCredentials;
+    set("admin.enableServer", "false");
+    set("4lw.commands.whitelist", "");
+    set("jmx.log4j.disable", "true");
+    set("serverCnxnFactory", "org.apache.zookeeper.server.NettyServerCnxnFactory");
+    set("authProvider.x509", Authentication.class.getName());
+    for (String prefix : new String[] {"ssl.", "ssl.quorum."}) {
+      set(prefix + "context.supplier.class", Context.class.getName());
+      set(prefix + "enabledProtocols", Tls.PROTOCOL);
+      set(prefix + "clientAuth", "need");
+      // A peer is known by the cluster's certificate, which names no host.
+      set(prefix + "hostnameVerification", "false");
+    }
+    set("preAllocSize", "1024");
+    set("snapSizeLimitInKb", "65536");
+    set("cnxTimeout", "2000");
+    set("fastleader.maxNotificationInterval", "800");
+    set("leaderConnectDelayDuringRetryMs", "50");
+    // Closing TLS to a paused peer blocks, and would hold up the election that replaces it.
+    set("learner.closeSocketAsync", "true");
+    set("leader.closeSocketAsync", "true");
+  }
+
+  static ZKClientConfig clientConfig() {
+    ZKClientConfig config = new ZKClientConfig();
+    config.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
+    config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+    config.setProperty(
+        ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, "org.apache.zookeeper.ClientCnxnSocketNetty");
+    return config;
+  }
+
+  private static void set(String name, String value) {
+    System.setProperty("zookeeper." + name, value);
+  }
+
+  private static Credentials credentials() {
+    return Objects.requireNonNull(credentials);
+  }
+
+  /** ZooKeeper makes this by its name. */
+  public static final class Context implements Supplier<SSLContext> {
+    @Override
+    public SSLContext get() {
+      try {
+        SSLContext context = SSLContext.getInstance(Tls.PROTOCOL);
+        context.init(
+            new KeyManager[] {new ClusterKey(credentials())},
+            new TrustManager[] {new ClusterTrust(credentials())},
+            null);
+        return context;
+      } catch (GeneralSecurityException e) {
+        throw new IllegalStateException("this JDK has no " + Tls.PROTOCOL, e);
+      }
+    }
+  }
+
+  /** ZooKeeper makes this by its name. */
+  public static final class Authentication extends X509AuthenticationProvider {
+    public Authentication() {
+      super(new ClusterTrust(credentials()), new ClusterKey(credentials()));
+    }
+  }
+}

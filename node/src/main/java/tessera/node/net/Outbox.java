@@ -1,0 +1,70 @@
+package tessera.node.net;
+
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Frames on their way from any thread to a connection's event loop, each behind its length. They
+ * are copied once, into pooled segments; small frames share a segment, and so a TLS record.
+ */
+final class Outbox {
+  private static final int SMALLEST_SEGMENT_BYTES = 4 << 10;
+  private static final int LARGEST_SEGMENT_BYTES = 512 << 10;
+
+  private final ArrayDeque<ByteBuf> segments = new ArrayDeque<>(4);
+  private boolean drainPending = true;
+  private boolean closed;
+
+  /** Returns whether the caller must have the outbox drained. The first drain needs no asking. */
+  synchronized boolean add(ByteBuffer head, ByteBuffer body) {
+    if (closed) {
+      return false;
+    }
+    int length = head.remaining() + body.remaining();
+    room(Integer.BYTES, Integer.BYTES + length).writeInt(length);
+    append(head, length);
+    append(body, body.remaining());
+    boolean first = !drainPending;
+    drainPending = true;
+    return first;
+  }
+
+  /** The next segment, which the caller then owns; null ends the drain. */
+  synchronized @Nullable ByteBuf poll() {
+    drainPending = !segments.isEmpty();
+    return segments.poll();
+  }
+
+  synchronized void close() {
+    closed = true;
+    for (ByteBuf segment = segments.poll(); segment != null; segment = segments.poll()) {
+      segment.release();
+    }
+  }
+
+  /** Leaves the source untouched: callers send the same bytes again, and to several peers. */
+  private void append(ByteBuffer source, int restOfFrame) {
+    int copied = 0;
+    while (copied < source.remaining()) {
+      ByteBuf segment = room(1, restOfFrame - copied);
+      int bytes = Math.min(segment.writableBytes(), source.remaining() - copied);
+      ByteBuffer target = segment.internalNioBuffer(segment.writerIndex(), bytes);
+      target.put(target.position(), source, source.position() + copied, bytes);
+      segment.writerIndex(segment.writerIndex() + bytes);
+      copied += bytes;
+    }
+  }
+
+  private ByteBuf room(int neededBytes, int wantedBytes) {
+    ByteBuf last = segments.peekLast();
+    if (last != null && last.writableBytes() >= neededBytes) {
+      return last;
+    }
+    int bytes = Math.clamp(wantedBytes, SMALLEST_SEGMENT_BYTES, LARGEST_SEGMENT_BYTES);
+    ByteBuf segment = Transport.BUFFERS.directBuffer(bytes, bytes);
+    segments.add(segment);
+    return segment;
+  }
+}

@@ -1,0 +1,136 @@
+package tessera.node.record;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Properties;
+import java.util.function.Consumer;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.data.Stat;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.node.cluster.ClusterDirectory;
+import tessera.node.cluster.DurableFiles;
+
+/**
+ * An ensemble that the user runs. The seat is an ephemeral node, so a takeover waits for the
+ * shortest session that the ensemble allows. Only holders of the cluster's key can touch its nodes.
+ * The file {@value #CLIENT_SETTINGS} in the cluster directory may set up ZooKeeper's client, TLS
+ * included, with ZooKeeper's own properties.
+ */
+public final class ExistingEnsemble implements Ensemble {
+  private static final Logger LOG = LoggerFactory.getLogger(ExistingEnsemble.class);
+  private static final String CLIENT_SETTINGS = "zookeeper.properties";
+  private static final int SEAT_TIMEOUT_MILLIS = 2_500;
+  private static final int RECORD_TIMEOUT_MILLIS = 6_000;
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  private final ClusterDirectory cluster;
+  private final ZKClientConfig config = new ZKClientConfig();
+  private final byte[] password;
+  private volatile Seat seat;
+
+  private ExistingEnsemble(ClusterDirectory cluster) throws IOException {
+    this.cluster = cluster;
+    seat = cluster.ports().size() == 1 ? Seat.MINE : Seat.UNKNOWN;
+    password =
+        ("tessera:" + fingerprint(cluster.credentials().key().getEncoded())).getBytes(US_ASCII);
+    Path file = cluster.path().resolve(CLIENT_SETTINGS);
+    if (Files.exists(file)) {
+      Properties settings = DurableFiles.readProperties(file);
+      settings.forEach((name, value) -> config.setProperty((String) name, (String) value));
+    }
+    if (config.getBoolean(ZKClientConfig.SECURE_CLIENT)) {
+      config.setProperty(
+          ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET,
+          "org.apache.zookeeper.ClientCnxnSocketNetty");
+    } else {
+      LOG.warn("talking to {} without TLS; set it up in {}", cluster.zooKeeper(), file);
+    }
+  }
+
+  public static ExistingEnsemble start(ClusterDirectory cluster, Consumer<Throwable> broken)
+      throws IOException {
+    ExistingEnsemble ensemble = new ExistingEnsemble(cluster);
+    if (cluster.ports().size() > 1) {
+      Thread.ofPlatform()
+          .daemon()
+          .name("seat")
+          .uncaughtExceptionHandler((_, failure) -> broken.accept(failure))
+          .start(ensemble::contend);
+    }
+    return ensemble;
+  }
+
+  @Override
+  public Seat seat() {
+    return seat;
+  }
+
+  @Override
+  public String root() {
+    return "/tessera-" + cluster.id();
+  }
+
+  @Override
+  public Session connect() throws IOException {
+    return open(RECORD_TIMEOUT_MILLIS);
+  }
+
+  private Session open(int timeoutMillis) throws IOException {
+    Session session = new Session(cluster.zooKeeper(), timeoutMillis, config);
+    session.client().addAuthInfo("digest", password);
+    return session;
+  }
+
+  private void contend() {
+    try {
+      while (true) {
+        try (Session session = open(SEAT_TIMEOUT_MILLIS)) {
+          while (session.client().getState().isAlive()) {
+            observe(session.client());
+            Thread.sleep(POLL);
+          }
+        } catch (IOException e) {
+          LOG.warn("cannot reach {}: {}", cluster.zooKeeper(), e.toString());
+          Thread.sleep(POLL);
+        }
+      }
+    } catch (InterruptedException e) {
+      seat = Seat.UNKNOWN;
+    }
+  }
+
+  private void observe(ZooKeeper client) throws InterruptedException {
+    String path = root() + "-seat";
+    try {
+      Stat holder = client.exists(path, false);
+      if (holder == null) {
+        client.create(path, new byte[0], ZooDefs.Ids.CREATOR_ALL_ACL, CreateMode.EPHEMERAL);
+      }
+      boolean mine = holder == null || holder.getEphemeralOwner() == client.getSessionId();
+      seat = mine ? Seat.MINE : Seat.ANOTHERS;
+    } catch (KeeperException e) {
+      LOG.debug("cannot tell who has the seat: {}", e.toString());
+      seat = Seat.UNKNOWN;
+    }
+  }
+
+  private static String fingerprint(byte[] key) {
+    try {
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(key));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+}
