@@ -11,27 +11,40 @@ final class IdIndex {
   private final int shift;
   private final int[] directory;
 
-  /** Indexes ascending ids, with at most 2 to the given power slots in the directory. */
-  IdIndex(long[] ids, int directoryBits) {
+  /** Indexes ascending ids. Those before {@code from} are left out of the directory. */
+  private IdIndex(long[] ids, int from, int directoryBits) {
     this.ids = ids;
-    first = ids.length == 0 ? 0 : ids[0];
-    span = ids.length == 0 ? 0 : ids[ids.length - 1] - first;
+    first = from < ids.length ? ids[from] : 0;
+    span = from < ids.length ? ids[ids.length - 1] - first : 0;
     shift = Math.max(0, Bits.toHold(span) - Math.max(1, directoryBits));
     directory = new int[(int) (span >>> shift) + 2];
-    for (long id : ids) {
-      directory[(int) ((id - first) >>> shift) + 1]++;
+    directory[0] = from;
+    for (int i = from; i < ids.length; i++) {
+      directory[(int) ((ids[i] - first) >>> shift) + 1]++;
     }
     for (int slot = 1; slot < directory.length; slot++) {
       directory[slot] += directory[slot - 1];
     }
   }
 
+  /** For many ids, with about one to a slot of the directory. */
+  static IdIndex ofPages(long[] ids) {
+    return new IdIndex(ids, 0, Bits.toHold(ids.length));
+  }
+
+  /**
+   * For a few bounds, the first of which is below every id asked for and may be far below the rest.
+   * Most slots hold no bound, so most searches end at the directory.
+   */
+  static IdIndex ofBounds(long[] bounds) {
+    return new IdIndex(bounds, 1, Math.min(16, Bits.toHold(bounds.length) + 6));
+  }
+
   /** The index of the last id that is not above this one, or -1 if all are. */
   int floor(long id) {
-    long offset = id - first;
-    if (Long.compareUnsigned(offset, span) > 0) {
-      return Long.compareUnsigned(id, first) < 0 ? -1 : ids.length - 1;
-    }
+    // Clamped, not tested: a test would be mispredicted for ids in the first and last ranges.
+    long above = Math.max(id ^ Long.MIN_VALUE, first ^ Long.MIN_VALUE) - (first ^ Long.MIN_VALUE);
+    long offset = Math.min(above ^ Long.MIN_VALUE, span ^ Long.MIN_VALUE) ^ Long.MIN_VALUE;
     int slot = (int) (offset >>> shift);
     int low = directory[slot];
     int high = directory[slot + 1];
@@ -44,6 +57,12 @@ final class IdIndex {
       }
     }
     return low - 1;
+  }
+
+  void floors(long[] wanted, int count, int[] floors) {
+    for (int i = 0; i < count; i++) {
+      floors[i] = floor(wanted[i]);
+    }
   }
 
   /** The id's index, or -1 if it is absent. */

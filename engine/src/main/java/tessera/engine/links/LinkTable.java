@@ -1,20 +1,35 @@
 package tessera.engine.links;
 
 import java.io.IOException;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Links;
 import tessera.engine.port.LinkSource;
 import tessera.engine.step.InputTable;
 import tessera.engine.step.Placement;
 import tessera.engine.step.Step;
 import tessera.engine.step.Steps;
+import tessera.engine.wire.Wire;
 
-/** A job's links on one node. Loading is not written yet. */
+/** A job's links on one node. The controller's instance only orders steps, and holds nothing. */
 public final class LinkTable implements InputTable {
+  /** The name, among a load's counts, of the number of pages. */
+  public static final String PAGES = "pages";
+
+  /** The name of the number of links, which counts a line twice if the input is undirected. */
+  public static final String LINKS = "links";
+
   private final Links links;
+  private final LinkSource source;
+  private volatile @Nullable Holdings holdings;
+
+  /** What one step parsed for the very next to shuffle. */
+  private volatile @Nullable Parsed parsed;
 
   public LinkTable(Links links, LinkSource source) {
     this.links = links;
+    this.source = source;
   }
 
   public Links links() {
@@ -23,26 +38,73 @@ public final class LinkTable implements InputTable {
 
   /** The partition where a page with this id is or would be. */
   public int partitionOf(long id) {
-    throw new UnsupportedOperationException();
+    return holdings().ranges().partitionOf(id);
   }
 
   /** The pages of a partition that this worker owns. */
   public Pages pages(int partition) {
-    throw new UnsupportedOperationException();
+    return holdings().member(partition).settled().pages();
+  }
+
+  Holdings holdings() {
+    return Objects.requireNonNull(holdings, "the links have not been loaded");
   }
 
   @Override
   public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
-    throw new UnsupportedOperationException();
+    Loader loader = new Loader(links.input(), source, steps);
+    if (recorded.isEmpty()) {
+      return loader.load();
+    }
+    loader.reload(recorded.get());
+    return recorded.get();
   }
 
   @Override
-  public Step step(Placement placement, int worker, byte[] common, byte[] own) throws IOException {
-    throw new UnsupportedOperationException();
+  public Step step(Placement placement, int worker, byte[] common, byte[] own) {
+    Parsed before = parsed;
+    parsed = null;
+    return switch (Wire.decode(Order.class, common)) {
+      case Order.Parse parse -> {
+        holdings = null;
+        Parsed fresh = nothingParsed(parse.links(), placement, worker);
+        parsed = fresh;
+        yield new ParseStep(links.input(), source, parse, Reading.decode(own), fresh);
+      }
+      case Order.Survey survey -> new SurveyStep(under(survey.cut(), placement), placement, worker);
+      case Order.Shuffle shuffle ->
+          new ShuffleStep(
+              links.input(),
+              source,
+              placement,
+              worker,
+              shuffle,
+              Reading.decode(own),
+              under(shuffle.cut(), placement),
+              before != null ? before : nothingParsed(shuffle.links(), placement, worker));
+      case Order.Introduce introduce -> new IntroduceStep(holdings(), placement, worker, introduce);
+    };
   }
 
   @Override
   public long bytes() {
-    return 0;
+    Holdings held = holdings;
+    Parsed loading = parsed;
+    return (held == null ? 0 : held.bytes()) + (loading == null ? 0 : loading.blocks().bytes());
+  }
+
+  /** A worker that missed epochs may hold links from a load that was never recorded. */
+  private Holdings under(Cut cut, Placement placement) {
+    Holdings held = holdings;
+    if (held == null || !held.cut().sameAs(cut)) {
+      held = new Holdings(cut, placement.partitions());
+      holdings = held;
+    }
+    return held;
+  }
+
+  private static Parsed nothingParsed(long allLinks, Placement placement, int worker) {
+    long heapBytes = placement.machines().get(worker).heapBytes();
+    return new Parsed(new Blocks(allLinks / placement.workers(), heapBytes));
   }
 }

@@ -31,7 +31,7 @@ public final class Pages {
   public int indexOf(long id) {
     IdIndex known = index;
     if (known == null) {
-      known = new IdIndex(ids, Bits.toHold(ids.length));
+      known = newIndex();
       index = known;
     }
     return known.indexOf(id);
@@ -43,6 +43,10 @@ public final class Pages {
 
   public double outWeight(int page) {
     return outWeights == null ? outDegrees[page] : outWeights[page];
+  }
+
+  IdIndex newIndex() {
+    return IdIndex.ofPages(ids);
   }
 
   long bytes() {

@@ -1,17 +1,53 @@
 package tessera.engine.links;
 
-/** Which partition each id belongs to. */
+/** Consecutive ranges of ids, each of which belongs to a partition of its own. */
 public final class Ranges {
+  private final long[] starts;
   private final int[] partitions;
   private final IdIndex index;
 
   /** Range i starts at {@code starts[i]} and belongs to {@code partitions[i]}; the first at 0. */
   public Ranges(long[] starts, int[] partitions) {
+    this.starts = starts;
     this.partitions = partitions;
-    index = new IdIndex(starts, Bits.toHold(starts.length) + 6);
+    index = IdIndex.ofBounds(starts);
   }
 
   public int partitionOf(long id) {
-    return partitions[index.floor(id)];
+    return partitions[rangeOf(id)];
+  }
+
+  int count() {
+    return starts.length;
+  }
+
+  int rangeOf(long id) {
+    return Math.max(0, index.floor(id));
+  }
+
+  void rangesOf(long[] ids, int count, int[] ranges) {
+    index.floors(ids, count, ranges);
+  }
+
+  int partition(int range) {
+    return partitions[range];
+  }
+
+  /** The partition's range, or -1 if it has none. */
+  int rangeOfPartition(int partition) {
+    for (int range = 0; range < partitions.length; range++) {
+      if (partitions[range] == partition) {
+        return range;
+      }
+    }
+    return -1;
+  }
+
+  long first(int range) {
+    return starts[range];
+  }
+
+  long last(int range) {
+    return (range + 1 < starts.length ? starts[range + 1] : 0) - 1;
   }
 }

@@ -1,0 +1,54 @@
+package tessera.engine.links;
+
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * Partitions that one worker loaded together, and the one route that combines all of their links.
+ *
+ * @param identity a fingerprint of the partitions that it was built from. They alone decide its
+ *     keys, so receivers need not care who built it, or in which epoch
+ * @param members those of the partitions that the worker still owns; the slots of the others send
+ *     the merge's identity
+ * @param links how many it was built from
+ */
+record Bundle(
+    long identity,
+    List<Member> members,
+    long links,
+    int slots,
+    List<Strip> strips,
+    List<Fan> fans,
+    List<KeyBlock> keys) {
+
+  static Bundle of(List<Member> members, List<Strip> strips, List<Fan> fans, List<KeyBlock> keys) {
+    long identity = members.stream().mapToLong(Member::partition).reduce(0, Bits::fold);
+    return new Bundle(
+        identity, members, linksOf(members), members.getLast().endSlot(), strips, fans, keys);
+  }
+
+  Bundle keeping(IntPredicate partitions) {
+    List<Member> kept = members.stream().filter(each -> partitions.test(each.partition())).toList();
+    return new Bundle(identity, kept, links, slots, strips, fans, keys);
+  }
+
+  /**
+   * Whether scanning the links that have left costs less than loading the rest again. It takes most
+   * of them, so no two workers keep bundles of one identity that have any keys.
+   */
+  boolean isWorthKeeping() {
+    return !members.isEmpty() && 3 * linksOf(members) >= 2 * links;
+  }
+
+  long bytes() {
+    return members.stream().mapToLong(Member::bytes).sum()
+        + keys.stream().mapToLong(block -> block.runs().length).sum()
+        + strips.stream()
+            .mapToLong(strip -> (strip.weights() == null ? 4L : 12L) * (strip.to() - strip.from()))
+            .sum();
+  }
+
+  private static long linksOf(List<Member> members) {
+    return members.stream().mapToLong(Member::links).sum();
+  }
+}

@@ -1,0 +1,67 @@
+package tessera.engine.links;
+
+import java.util.Locale;
+import tessera.api.BadInputException;
+import tessera.api.LinkInput;
+import tessera.engine.step.Placement;
+
+/** The heap that links need at the peak of loading, and the refusal of those that cannot fit. */
+final class Footprint {
+  /** Packed links take about this much if their ids are dense, and up to 16 if they are random. */
+  static final int LEAST_PACKED_BYTES = 4;
+
+  /** An id, a degree, a slot, a value to send, keys, and three versions of one table. */
+  private static final int PAGE_BYTES = 56;
+
+  private static final double USABLE_HEAP = 0.9;
+
+  private Footprint() {}
+
+  /** Refuses links of which some worker could not hold its share. */
+  static void check(
+      LinkInput input, long links, long pages, long packedBytes, Placement placement) {
+    int orders = input.use() == LinkInput.Use.BOTH ? 2 : 1;
+    long held = links * orders * (Integer.BYTES + (input.weighted() ? Double.BYTES : 0));
+    double needed = (held + Math.max(packedBytes, pages * PAGE_BYTES)) / USABLE_HEAP;
+    int[] owned = new int[placement.workers()];
+    for (int owner : placement.owners()) {
+      owned[owner]++;
+    }
+    long total = placement.machines().stream().mapToLong(Placement.Machine::heapBytes).sum();
+    for (int worker = 0; worker < owned.length; worker++) {
+      double share = needed * owned[worker] / placement.partitions();
+      long heap = placement.machines().get(worker).heapBytes();
+      if (share > heap) {
+        throw new BadInputException(
+            String.format(
+                Locale.ROOT,
+                "%s: about %,d links need at least %s of memory and the workers have %s"
+                    + " (one needs %s and has %s): add workers or give them more memory",
+                input.location(),
+                links,
+                size(needed),
+                size(total),
+                size(share),
+                size(heap)));
+      }
+    }
+  }
+
+  /** Stops a worker that is reading more than was expected before its heap runs out. */
+  static void checkLoading(long packedBytes, long heapBytes) {
+    if (packedBytes > USABLE_HEAP * heapBytes) {
+      throw new BadInputException(
+          "one worker's share of the links needs more than "
+              + size(packedBytes / USABLE_HEAP)
+              + " of memory and it has "
+              + size(heapBytes)
+              + ": add workers or give them more memory");
+    }
+  }
+
+  private static String size(double bytes) {
+    return bytes < 1 << 30
+        ? String.format(Locale.ROOT, "%.0f MiB", bytes / (1 << 20))
+        : String.format(Locale.ROOT, "%.1f GiB", bytes / (1 << 30));
+  }
+}

@@ -1,0 +1,87 @@
+package tessera.engine.links;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a worker holds of the links under one cut, from epoch to epoch. Steps change it only by
+ * single calls that cannot be aborted, so it is whole wherever an epoch ends.
+ */
+final class Holdings {
+  private final Cut cut;
+  private final Ranges ranges;
+  private final @Nullable Member[] members;
+  private final List<Bundle> bundles = new ArrayList<>();
+  private long[] heard = new long[0];
+  private volatile long bytes;
+
+  Holdings(Cut cut, int partitions) {
+    this.cut = cut;
+    ranges = cut.ranges();
+    members = new Member[partitions];
+  }
+
+  Cut cut() {
+    return cut;
+  }
+
+  Ranges ranges() {
+    return ranges;
+  }
+
+  List<Bundle> bundles() {
+    return bundles;
+  }
+
+  List<Member> members() {
+    return bundles.stream().flatMap(bundle -> bundle.members().stream()).toList();
+  }
+
+  boolean holds(int partition) {
+    return members[partition] != null;
+  }
+
+  Member member(int partition) {
+    return Objects.requireNonNull(members[partition], "the partition is on another worker");
+  }
+
+  /** The bundles whose keys every settled member has, ascending. */
+  long[] heard() {
+    return heard;
+  }
+
+  void add(Bundle bundle) {
+    bundles.add(bundle);
+    refresh();
+  }
+
+  void keepOnly(IntPredicate partitions) {
+    bundles.replaceAll(bundle -> bundle.keeping(partitions));
+    bundles.removeIf(bundle -> !bundle.isWorthKeeping());
+    refresh();
+  }
+
+  /** Gives each of the {@link #members} its state, now that all have these bundles' keys. */
+  void settle(List<Member.Settled> states, long[] live) {
+    List<Member> all = members();
+    for (int i = 0; i < all.size(); i++) {
+      all.get(i).settle(states.get(i));
+    }
+    heard = live;
+    refresh();
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  private void refresh() {
+    Arrays.fill(members, null);
+    members().forEach(member -> members[member.partition()] = member);
+    bytes = bundles.stream().mapToLong(Bundle::bytes).sum();
+  }
+}

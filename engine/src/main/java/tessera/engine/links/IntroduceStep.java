@@ -1,0 +1,173 @@
+package tessera.engine.links;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import tessera.api.BadInputException;
+import tessera.engine.step.Lane;
+import tessera.engine.step.Lanes;
+import tessera.engine.step.Placement;
+import tessera.engine.step.Step;
+import tessera.engine.wire.Wire;
+
+/**
+ * Sends bundles' keys to the partitions that their values will go to. A bare partition's pages are
+ * the union of all keys and its own sources, in the order of their ids, so they are numbered alike
+ * whoever owns it and however the other partitions are bundled.
+ */
+final class IntroduceStep implements Step {
+  /** What the workers hold in all. */
+  record Report(long pages, long links) {}
+
+  /** Blocks of one bundle for one partition. One lane sends them, so they tend to stay in order. */
+  private record Delivery(long bundle, List<KeyBlock> blocks) {}
+
+  private final Holdings holdings;
+  private final Placement placement;
+  private final int worker;
+  private final Order.Introduce order;
+
+  /** By partition, then by bundle. */
+  private final Map<Integer, Map<Long, List<KeyBlock>>> received = new TreeMap<>();
+
+  IntroduceStep(Holdings holdings, Placement placement, int worker, Order.Introduce order) {
+    this.holdings = holdings;
+    this.placement = placement;
+    this.worker = worker;
+    this.order = order;
+  }
+
+  @Override
+  public void send(Lanes lanes) throws IOException {
+    BitSet bare = new BitSet();
+    Arrays.stream(order.bare()).forEach(bare::set);
+    List<Delivery> deliveries = new ArrayList<>();
+    for (Bundle bundle : holdings.bundles()) {
+      boolean stranger = Arrays.binarySearch(order.strangers(), bundle.identity()) >= 0;
+      Map<Integer, List<KeyBlock>> byPartition = new TreeMap<>();
+      for (KeyBlock block : bundle.keys()) {
+        if (stranger || bare.get(block.partition())) {
+          byPartition.computeIfAbsent(block.partition(), _ -> new ArrayList<>()).add(block);
+        }
+      }
+      byPartition.values().forEach(each -> deliveries.add(new Delivery(bundle.identity(), each)));
+    }
+    // Each worker starts elsewhere, so that they do not all send to the same one at once.
+    int start = (int) ((long) deliveries.size() * worker / placement.workers());
+    lanes.forEach(
+        deliveries.size(),
+        (lane, item) -> send(deliveries.get((start + item) % deliveries.size()), lane));
+  }
+
+  private void send(Delivery delivery, Lane lane) {
+    for (KeyBlock block : delivery.blocks()) {
+      int bytes = Long.BYTES + 3 * Integer.BYTES + block.runs().length;
+      lane.parcel(placement.ownerOf(block.partition()), bytes)
+          .putLong(delivery.bundle())
+          .putInt(block.partition())
+          .putInt(block.channel())
+          .putInt(block.count())
+          .put(block.runs());
+      lane.send();
+    }
+  }
+
+  @Override
+  public void receive(ByteBuffer parcel) {
+    long bundle = parcel.getLong();
+    KeyBlock block =
+        new KeyBlock(parcel.getInt(), parcel.getInt(), parcel.getInt(), new byte[parcel.remaining()]);
+    parcel.get(block.runs());
+    synchronized (received) {
+        received
+            .computeIfAbsent(block.partition(), _ -> new TreeMap<>())
+            .computeIfAbsent(bundle, _ -> new ArrayList<>())
+            .add(block);
+    }
+  }
+
+  @Override
+  public byte[] finish(Lanes lanes) throws IOException {
+    List<Member> members = holdings.members();
+    Member.Settled[] states = new Member.Settled[members.size()];
+    lanes.forEach(members.size(), (lane, item) -> states[item] = settle(members.get(item), lane));
+    holdings.settle(List.of(states), order.bundles());
+    return Wire.encode(
+        Report.class,
+        new Report(
+            Arrays.stream(states).mapToLong(state -> state.pages().count()).sum(),
+            members.stream().mapToLong(Member::links).sum()));
+  }
+
+  private Member.Settled settle(Member member, Lane lane) {
+    Map<Long, List<KeyBlock>> keys = received.getOrDefault(member.partition(), Map.of());
+    Member.Settled state =
+        member.isBare() ? member.withPages(union(member, keys, lane)) : member.settled();
+    Map<Long, int[][]> added = new TreeMap<>();
+    if (!keys.isEmpty()) {
+      IdIndex index = state.pages().newIndex();
+      keys.forEach((bundle, blocks) -> added.put(bundle, pagesOf(blocks, index, lane)));
+    }
+    return state.with(state.inflow().with(added, order.bundles()));
+  }
+
+  private long[] union(Member member, Map<Long, List<KeyBlock>> keys, Lane lane) {
+    List<KeyBlock> blocks = keys.values().stream().flatMap(List::stream).toList();
+    long[] sources = member.sources().ids();
+    long count = sources.length + blocks.stream().mapToLong(KeyBlock::count).sum();
+    Ranges ranges = holdings.ranges();
+    Tally tally = new Tally();
+    holdings.cut().reset(tally, ranges, ranges.rangeOfPartition(member.partition()), 2 * count);
+    tally.mention(sources, sources.length);
+    long[] batch = new long[Run.MAX_LINKS];
+    for (KeyBlock block : blocks) {
+      lane.checkAborted();
+      block.read(batch, tally::mention);
+    }
+    return tally.ascending();
+  }
+
+  /** The pages of one bundle's keys, by channel. */
+  private static int[][] pagesOf(List<KeyBlock> blocks, IdIndex index, Lane lane) {
+    int[] filled = new int[blocks.stream().mapToInt(KeyBlock::channel).max().orElseThrow() + 1];
+    blocks.forEach(block -> filled[block.channel()] += block.count());
+    int[][] pages = Arrays.stream(filled).mapToObj(int[]::new).toArray(int[][]::new);
+    Arrays.fill(filled, 0);
+    long[] batch = new long[Run.MAX_LINKS];
+    for (KeyBlock block : blocks) {
+      lane.checkAborted();
+      int channel = block.channel();
+      block.read(
+          batch,
+          (ids, count) -> {
+            find(ids, count, index, pages[channel], filled[channel]);
+            filled[channel] += count;
+          });
+    }
+    // Values come in the order of their keys' ids, which is that of their pages.
+    Arrays.stream(pages).forEach(Arrays::sort);
+    return pages;
+  }
+
+  private static void find(long[] ids, int count, IdIndex index, int[] pages, int from) {
+    for (int i = 0; i < count; i++) {
+      pages[from + i] = index.indexOf(ids[i]);
+      if (pages[from + i] < 0) {
+        throw new BadInputException(
+            "the input changed while the job ran: page " + Long.toUnsignedString(ids[i]) + " is new");
+      }
+    }
+  }
+
+  @Override
+  public byte[] combine(byte[] report, byte[] other) {
+    Report one = Wire.decode(Report.class, report);
+    Report two = Wire.decode(Report.class, other);
+    return Wire.encode(Report.class, new Report(one.pages + two.pages, one.links + two.links));
+  }
+}

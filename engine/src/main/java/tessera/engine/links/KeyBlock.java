@@ -1,0 +1,48 @@
+package tessera.engine.links;
+
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * Some of the targets that a bundle has in one partition, packed as runs. A bundle keeps them, to
+ * send again to a partition that has been lost.
+ *
+ * @param channel {@link #ROUTE}, or the number of a {@link Fan}
+ * @param runs ends with {@link Run#SLACK_BYTES} that belong to no run
+ */
+record KeyBlock(int partition, int channel, int count, byte[] runs) {
+  /** The channel on which each key has a value of its own. */
+  static final int ROUTE = 0;
+
+  /** So that a block fits a parcel, and so do its values. */
+  static final int MAX_KEYS = 4096;
+
+  static KeyBlock ofRoute(int partition, long[] ids, int from, int to) {
+    ByteArrayOutputStream runs = new ByteArrayOutputStream(2 * (to - from) + 256);
+    Run run = Run.blank(1);
+    long[][] columns = {ids};
+    for (int at = from; at < to; at += Run.MAX_LINKS) {
+      run.pack(columns, at, Math.min(Run.MAX_LINKS, to - at));
+      runs.write(run.array(), run.offset(), run.length());
+    }
+    runs.writeBytes(new byte[Run.SLACK_BYTES]);
+    return new KeyBlock(partition, ROUTE, to - from, runs.toByteArray());
+  }
+
+  static KeyBlock ofFan(int partition, int channel, Run run) {
+    int end = run.offset() + run.length() + Run.SLACK_BYTES;
+    return new KeyBlock(
+        partition, channel, run.count(), Arrays.copyOfRange(run.array(), run.offset(), end));
+  }
+
+  /** Unpacks each run into the batch, and hands that over with its count. */
+  void read(long[] batch, ObjIntConsumer<long[]> reader) {
+    Run run = new Run(1);
+    for (int at = 0; at < runs.length - Run.SLACK_BYTES; at += run.length()) {
+      run.moveTo(runs, at);
+      run.unpack(0, batch);
+      reader.accept(batch, run.count());
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package tessera.engine.links;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition as part of a bundle. It is <em>bare</em> until every bundle has sent it keys: only
+ * then does it know the pages that are targets alone, and can number its pages.
+ */
+final class Member {
+  private final int partition;
+  private final long links;
+  private final int firstSlot;
+  private final int slotCount;
+  private final @Nullable Adjacency adjacency;
+  private @Nullable Sources sources;
+  private @Nullable Settled settled;
+
+  /**
+   * A partition with its pages.
+   *
+   * @param slots each page's, from the member's first; pages that are not sources share the last
+   */
+  record Settled(Pages pages, int[] slots, Inflow inflow) {
+    Settled with(Inflow other) {
+      return new Settled(pages, slots, other);
+    }
+  }
+
+  Member(int partition, long links, int firstSlot, Sources sources, @Nullable Adjacency adjacency) {
+    this.partition = partition;
+    this.links = links;
+    this.firstSlot = firstSlot;
+    this.sources = sources;
+    this.adjacency = adjacency;
+    slotCount = sources.count() + 1;
+  }
+
+  int partition() {
+    return partition;
+  }
+
+  long links() {
+    return links;
+  }
+
+  int firstSlot() {
+    return firstSlot;
+  }
+
+  int endSlot() {
+    return firstSlot + slotCount;
+  }
+
+  @Nullable Adjacency adjacency() {
+    return adjacency;
+  }
+
+  boolean isBare() {
+    return settled == null;
+  }
+
+  /** Of a member that is bare. */
+  Sources sources() {
+    return Objects.requireNonNull(sources);
+  }
+
+  Settled settled() {
+    return Objects.requireNonNull(settled, "the partition has not been loaded");
+  }
+
+  /** What a bare member would be with these pages, which include its sources, and no inflow. */
+  Settled withPages(long[] ids) {
+    Sources own = sources();
+    double[] sourceWeights = own.outWeights();
+    int[] degrees = new int[ids.length];
+    double[] outWeights = sourceWeights == null ? null : new double[ids.length];
+    int[] slots = new int[ids.length];
+    Arrays.fill(slots, slotCount - 1);
+    for (int source = 0, page = 0; source < own.count(); source++) {
+      while (ids[page] != own.ids()[source]) {
+        page++;
+      }
+      degrees[page] = own.degrees()[source];
+      slots[page] = own.slots()[source];
+      if (sourceWeights != null && outWeights != null) {
+        outWeights[page] = sourceWeights[source];
+      }
+    }
+    return new Settled(new Pages(ids, degrees, outWeights), slots, Inflow.NONE);
+  }
+
+  void settle(Settled state) {
+    settled = state;
+    sources = null;
+  }
+
+  long bytes() {
+    long followed = adjacency == null ? 0 : adjacency.bytes();
+    return settled == null
+        ? followed + 16L * slotCount
+        : followed + settled.pages.bytes() + 4L * settled.slots.length + settled.inflow.bytes();
+  }
+}

@@ -1,0 +1,164 @@
+package tessera.engine.links;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import tessera.api.LinkInput;
+import tessera.engine.port.LinkSource;
+import tessera.engine.step.Lane;
+import tessera.engine.step.Lanes;
+import tessera.engine.step.Step;
+import tessera.engine.wire.Wire;
+
+/**
+ * Reads a worker's splits into packed runs and samples them. Ranges are cut only afterwards, from
+ * all that was read, so no order of the input can mislead them.
+ */
+final class ParseStep implements Step {
+  /**
+   * What was in a split.
+   *
+   * @param count its links or lone pages; if none, the bounds mean nothing
+   * @param least its lowest source or lone page
+   * @param most its highest
+   */
+  record Extent(int split, long count, long least, long most) {}
+
+  /** What was read, with the lowest and highest of all ids. */
+  record Report(List<Extent> extents, long least, long most, long packedBytes, Sample sample) {
+    Report with(Report other) {
+      return new Report(
+          Stream.concat(extents.stream(), other.extents.stream()).toList(),
+          Bits.minUnsigned(least, other.least),
+          Bits.maxUnsigned(most, other.most),
+          packedBytes + other.packedBytes,
+          sample.with(other.sample));
+    }
+  }
+
+  private final LinkInput input;
+  private final LinkSource source;
+  private final Order.Parse order;
+  private final List<Reading> readings;
+  private final Parsed parsed;
+  private final List<Parser> parsers = new ArrayList<>();
+
+  ParseStep(
+      LinkInput input,
+      LinkSource source,
+      Order.Parse order,
+      List<Reading> readings,
+      Parsed parsed) {
+    this.input = input;
+    this.source = source;
+    this.order = order;
+    this.readings = readings;
+    this.parsed = parsed;
+  }
+
+  @Override
+  public void send(Lanes lanes) throws IOException {
+    for (int lane = 0; lane < lanes.count(); lane++) {
+      parsers.add(new Parser());
+    }
+    lanes.forEach(
+        readings.size(), (lane, item) -> parsers.get(lane.index()).read(readings.get(item), lane));
+  }
+
+  @Override
+  public void receive(ByteBuffer parcel) {
+    throw new IllegalStateException("parsing sends no parcels");
+  }
+
+  @Override
+  public byte[] finish(Lanes lanes) {
+    return Wire.encode(
+        Report.class, parsers.stream().map(Parser::report).reduce(Report::with).orElseThrow());
+  }
+
+  @Override
+  public byte[] combine(byte[] report, byte[] other) {
+    return Wire.encode(
+        Report.class, Wire.decode(Report.class, report).with(Wire.decode(Report.class, other)));
+  }
+
+  /** One lane's part. */
+  private final class Parser {
+    private final int columns = Reading.linkColumns(input);
+    private final Pile links = new Pile(parsed.blocks(), columns);
+    private final Pile lonePages = new Pile(parsed.blocks(), 1);
+    private final Sample.Drawing drawing = new Sample.Drawing(order.linksEach());
+    private final List<Extent> extents = new ArrayList<>();
+    private final Bounds all = new Bounds();
+    private long packedBytes;
+
+    Parser() {
+      parsed.links().add(links);
+      parsed.lonePages().add(lonePages);
+    }
+
+    void read(Reading reading, Lane lane) throws IOException {
+      Bounds sources = new Bounds();
+      Run run = Run.blank(reading.lone() ? 1 : columns);
+      reading.read(
+          source,
+          input,
+          lane,
+          (values, count) -> {
+            sources.add(values[Run.SOURCE], count);
+            drawing.addPages(values[Run.SOURCE], count);
+            if (!reading.lone()) {
+              all.add(values[Run.TARGET], count);
+              drawing.addPages(values[Run.TARGET], count);
+              drawing.addSources(values[Run.SOURCE], count);
+            }
+            keep(values, count, run, reading.lone() ? lonePages : links);
+          });
+      extents.add(new Extent(reading.index(), sources.count, sources.least(), sources.most()));
+      if (sources.count > 0) {
+        all.add(new long[] {sources.least(), sources.most()}, 2);
+      }
+    }
+
+    private void keep(long[][] values, int count, Run run, Pile pile) {
+      for (int from = 0; from < count; from += Run.MAX_LINKS) {
+        run.pack(values, from, Math.min(Run.MAX_LINKS, count - from));
+        pile.add(run);
+        packedBytes += run.length();
+      }
+    }
+
+    Report report() {
+      return new Report(extents, all.least(), all.most(), packedBytes, drawing.sample());
+    }
+  }
+
+  /** The lowest and highest of some ids, held with flipped signs so that signed order serves. */
+  private static final class Bounds {
+    private long low = Long.MAX_VALUE;
+    private long high = Long.MIN_VALUE;
+    private long count;
+
+    void add(long[] ids, int length) {
+      long lowest = low;
+      long highest = high;
+      for (int i = 0; i < length; i++) {
+        lowest = Math.min(lowest, ids[i] ^ Long.MIN_VALUE);
+        highest = Math.max(highest, ids[i] ^ Long.MIN_VALUE);
+      }
+      low = lowest;
+      high = highest;
+      count += length;
+    }
+
+    long least() {
+      return low ^ Long.MIN_VALUE;
+    }
+
+    long most() {
+      return high ^ Long.MIN_VALUE;
+    }
+  }
+}
