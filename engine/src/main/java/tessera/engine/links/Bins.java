@@ -26,7 +26,10 @@ final class Bins {
   void deal(long[][] columns, int[] bins, int count, Outlet outlet) {
     int next = 0;
     while (next < count) {
-      next = staged.length == 2 ? fillTwo(columns, bins, next, count) : fill(columns, bins, next, count);
+      next =
+          staged.length == 2
+              ? fillTwo(columns, bins, next, count)
+              : fill(columns, bins, next, count);
       if (sizes[bins[next - 1]] == capacity) {
         empty(bins[next - 1], outlet);
       }

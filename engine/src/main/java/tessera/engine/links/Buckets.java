@@ -115,7 +115,10 @@ final class Buckets {
     for (Bucket bucket : buckets) {
       Strip before = strips.isEmpty() ? null : strips.getLast();
       for (Strip strip : bucket.strips()) {
-        strips.add(before != null && before.partition() == strip.partition() ? strip.after(before.firstKey() + before.keys()) : strip);
+        strips.add(
+            before != null && before.partition() == strip.partition()
+                ? strip.after(before.firstKey() + before.keys())
+                : strip);
       }
     }
     return strips;

@@ -81,13 +81,14 @@ final class IntroduceStep implements Step {
   public void receive(ByteBuffer parcel) {
     long bundle = parcel.getLong();
     KeyBlock block =
-        new KeyBlock(parcel.getInt(), parcel.getInt(), parcel.getInt(), new byte[parcel.remaining()]);
+        new KeyBlock(
+            parcel.getInt(), parcel.getInt(), parcel.getInt(), new byte[parcel.remaining()]);
     parcel.get(block.runs());
     synchronized (received) {
-        received
-            .computeIfAbsent(block.partition(), _ -> new TreeMap<>())
-            .computeIfAbsent(bundle, _ -> new ArrayList<>())
-            .add(block);
+      received
+          .computeIfAbsent(block.partition(), _ -> new TreeMap<>())
+          .computeIfAbsent(bundle, _ -> new ArrayList<>())
+          .add(block);
     }
   }
 
@@ -159,7 +160,9 @@ final class IntroduceStep implements Step {
       pages[from + i] = index.indexOf(ids[i]);
       if (pages[from + i] < 0) {
         throw new BadInputException(
-            "the input changed while the job ran: page " + Long.toUnsignedString(ids[i]) + " is new");
+            "the input changed while the job ran: page "
+                + Long.toUnsignedString(ids[i])
+                + " is new");
       }
     }
   }

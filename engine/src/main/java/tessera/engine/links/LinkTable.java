@@ -43,7 +43,12 @@ public final class LinkTable implements InputTable {
 
   /** The pages of a partition that this worker owns. */
   public Pages pages(int partition) {
-    return holdings().member(partition).settled().pages();
+    return member(partition).pages();
+  }
+
+  /** A partition that this worker owns. */
+  public Member member(int partition) {
+    return holdings().member(partition);
   }
 
   Holdings holdings() {

@@ -56,7 +56,8 @@ final class Loader {
     if (splitBytes != SPLIT_BYTES) {
       readings = split(splitBytes);
     }
-    List<Split> ofLinks = readings.stream().filter(each -> !each.lone()).map(Reading::split).toList();
+    List<Split> ofLinks =
+        readings.stream().filter(each -> !each.lone()).map(Reading::split).toList();
     long expected = source.estimateLinks(ofLinks) * (input.undirected() ? 2 : 1);
     Footprint.check(input, expected, 0, expected * Footprint.LEAST_PACKED_BYTES, placement);
 
@@ -74,7 +75,8 @@ final class Loader {
     Footprint.check(input, links, sample.estimatePages(), parsed.packedBytes(), placement);
 
     int[] workers = bySourcesRead(readers, extents);
-    Cut cut = Cut.of(fingerprint(readings), parsed.least(), parsed.most(), sample, placement, workers);
+    Cut cut =
+        Cut.of(fingerprint(readings), parsed.least(), parsed.most(), sample, placement, workers);
     int[] all = IntStream.range(0, placement.partitions()).toArray();
     long[] bundles = sorted(run(new Order.Shuffle(cut, all, links), Map.of(), long[].class));
     Map<String, Long> counts = introduce(new Order.Introduce(bundles, bundles, all));

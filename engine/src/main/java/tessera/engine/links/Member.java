@@ -3,12 +3,13 @@ package tessera.engine.links;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Links;
 
 /**
  * A partition as part of a bundle. It is <em>bare</em> until every bundle has sent it keys: only
  * then does it know the pages that are targets alone, and can number its pages.
  */
-final class Member {
+public final class Member {
   private final int partition;
   private final long links;
   private final int firstSlot;
@@ -45,7 +46,8 @@ final class Member {
     return links;
   }
 
-  int firstSlot() {
+  /** Where its slots begin among those of its bundle. */
+  public int firstSlot() {
     return firstSlot;
   }
 
@@ -53,8 +55,20 @@ final class Member {
     return firstSlot + slotCount;
   }
 
-  @Nullable Adjacency adjacency() {
-    return adjacency;
+  public Pages pages() {
+    return settled().pages();
+  }
+
+  /** Each page's slot, from the {@link #firstSlot}. Read only. */
+  public int[] slots() {
+    return settled().slots();
+  }
+
+  public void forEachLink(int page, Links.Visitor visitor) {
+    if (adjacency == null) {
+      throw new IllegalStateException("following links needs LinkInput.Use.FOLLOW or BOTH");
+    }
+    adjacency.forEachLink(slots()[page], visitor);
   }
 
   boolean isBare() {

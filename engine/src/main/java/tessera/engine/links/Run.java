@@ -5,8 +5,8 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * Up to 256 links in packed form: the one format in which links are held and sent while loading.
- * An instance is a window that is moved from run to run.
+ * Up to 256 links in packed form: the one format in which links are held and sent while loading. An
+ * instance is a window that is moved from run to run.
  *
  * <p>A run is its number of links, then for each column the leading bits that all of its values
  * share and how many bits are left, then each column's remainders in as few whole bytes as hold

@@ -84,7 +84,8 @@ final class ShuffleStep implements Step {
     if (slices.isEmpty() && unread.isEmpty()) {
       return;
     }
-    List<Dealer> dealers = IntStream.range(0, lanes.count()).mapToObj(_ -> new Dealer(lone)).toList();
+    List<Dealer> dealers =
+        IntStream.range(0, lanes.count()).mapToObj(_ -> new Dealer(lone)).toList();
     lanes.forEach(
         slices.size(),
         (lane, item) -> {
@@ -98,7 +99,9 @@ final class ShuffleStep implements Step {
         (lane, item) -> {
           Dealer dealer = dealers.get(lane.index());
           Bins.Outlet outlet = outlet(lane, lone);
-          unread.get(item).read(source, input, lane, (links, count) -> dealer.deal(links, count, outlet));
+          unread
+              .get(item)
+              .read(source, input, lane, (links, count) -> dealer.deal(links, count, outlet));
         });
     lanes.forEach(dealers.size(), (lane, item) -> dealers.get(item).bins.flush(outlet(lane, lone)));
   }
@@ -131,7 +134,8 @@ final class ShuffleStep implements Step {
     if (owned.isEmpty()) {
       return Wire.encode(long[].class, new long[0]);
     }
-    Bundle bundle = new BundleBuilder(input, order.cut(), ranges, parsed.blocks()).build(owned, lanes);
+    Bundle bundle =
+        new BundleBuilder(input, order.cut(), ranges, parsed.blocks()).build(owned, lanes);
     holdings.add(bundle);
     return Wire.encode(long[].class, new long[] {bundle.identity()});
   }

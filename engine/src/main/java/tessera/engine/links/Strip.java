@@ -1,17 +1,18 @@
 package tessera.engine.links;
 
+import java.util.Objects;
 import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A piece of a bundle's route: links in the order of their targets, whose values make one parcel.
- * A link is its source's slot, with {@link #LAST} set on each target's last link in the strip.
+ * A piece of a bundle's route: links in the order of their targets, whose values make one parcel. A
+ * link is its source's slot, with {@link #LAST} set on each target's last link in the strip.
  *
  * @param firstKey the place of its first target among the bundle's keys for the partition. A hub's
  *     links span strips, each of which sends it a value
  * @param weights parallel to the links
  */
-record Strip(
+public record Strip(
     int partition,
     int firstKey,
     int keys,
@@ -25,7 +26,7 @@ record Strip(
   static final int MAX_LINKS = 1 << 17;
 
   /** Merges a value into a total, given the weight of the link that it came along. */
-  interface Weighing {
+  public interface Weighing {
     long merge(long total, long value, double weight);
   }
 
@@ -38,7 +39,7 @@ record Strip(
    * Leaves each target's wrapping sum in {@code totals}. The scan keeps one running sum and takes
    * differences afterwards, so no branch depends on the links and cache misses overlap.
    */
-  void sum(long[] values, long[] totals) {
+  public void sum(long[] values, long[] totals) {
     long sum = 0;
     for (int i = from, key = 0; i < to; i++) {
       int link = links[i];
@@ -49,12 +50,17 @@ record Strip(
     takeDifferences(totals);
   }
 
-  /** As {@link #sum}, of values that are doubles, each multiplied by its weight and rounded. */
-  void sumWeighted(long[] values, double[] linkWeights, long[] totals) {
+  /**
+   * As {@link #sum}, of values that are doubles, each multiplied by its weight and the scale, and
+   * rounded.
+   */
+  public void sumWeighted(long[] values, double scale, long[] totals) {
+    double[] linkWeights = Objects.requireNonNull(weights);
     long sum = 0;
     for (int i = from, key = 0; i < to; i++) {
       int link = links[i];
-      sum += (long) Math.rint(Double.longBitsToDouble(values[link & ~LAST]) * linkWeights[i]);
+      sum +=
+          (long) Math.rint(Double.longBitsToDouble(values[link & ~LAST]) * linkWeights[i] * scale);
       totals[key] = sum;
       key += link >>> 31;
     }
@@ -62,7 +68,7 @@ record Strip(
   }
 
   /** Leaves each target's merge in {@code totals}. */
-  void merge(long[] values, long identity, LongBinaryOperator merge, long[] totals) {
+  public void merge(long[] values, long identity, LongBinaryOperator merge, long[] totals) {
     long total = identity;
     for (int i = from, key = 0; i < to; i++) {
       int link = links[i];
@@ -73,8 +79,9 @@ record Strip(
     }
   }
 
-  void mergeWeighted(
-      long[] values, double[] linkWeights, long identity, Weighing merge, long[] totals) {
+  /** As {@link #merge}, for links with weights. */
+  public void mergeWeighted(long[] values, long identity, Weighing merge, long[] totals) {
+    double[] linkWeights = Objects.requireNonNull(weights);
     long total = identity;
     for (int i = from, key = 0; i < to; i++) {
       int link = links[i];

@@ -28,7 +28,10 @@ final class Tally {
   void reset(long least, long most, long count) {
     this.least = least;
     dense = Long.compareUnsigned(most - least, Math.clamp(2 * count, 64, MAX_CELLS)) < 0;
-    size = dense ? (int) (most - least) + 1 : Integer.highestOneBit(Math.clamp(count / 4, 16, 1 << 16));
+    size =
+        dense
+            ? (int) (most - least) + 1
+            : Integer.highestOneBit(Math.clamp(count / 4, 16, 1 << 16));
     occupied = 0;
     if (cells.length < size) {
       cells = new int[size];

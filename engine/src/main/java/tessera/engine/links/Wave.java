@@ -1,0 +1,168 @@
+package tessera.engine.links;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import tessera.engine.step.Lane;
+import tessera.engine.step.Lanes;
+import tessera.engine.step.Placement;
+
+/**
+ * A value for each of a worker's pages, on its way along their links. Kernels fill in their
+ * partitions' slots, and then all lanes scan the routes. It is used again in every round of one
+ * epoch.
+ *
+ * <p>After the caller's header, a parcel holds a partition, a bundle, a channel and the place of
+ * the first key, and then bare values: one for each key of a strip, or the one value of a fan.
+ */
+public final class Wave {
+  /** Merges a strip's values by target. */
+  public interface Combiner {
+    void combine(Strip strip, long[] values, long[] totals);
+  }
+
+  /** Where a parcel's values are to go. */
+  public interface Destination {
+    /** Merges value i into page {@code pages[first + i]}, for all values left in the buffer. */
+    void mergeEach(int partition, int[] pages, int first, ByteBuffer values);
+
+    /** Merges the value into each of the pages. */
+    void mergeAll(int partition, int[] pages, long value);
+  }
+
+  private static final int ADDRESS_BYTES = 3 * Integer.BYTES + Long.BYTES;
+
+  /** A strip, with what it needs of its bundle. */
+  private record Item(long bundle, long[] values, Strip strip) {}
+
+  private final Placement placement;
+  private final List<Bundle> bundles;
+  private final List<long[]> values = new ArrayList<>();
+  private final List<Item> items = new ArrayList<>();
+  private final boolean[] filled;
+  private final long silence;
+  private final byte[] header;
+  private final Combiner combiner;
+  private final int firstItem;
+  private long[][] totals = new long[0][];
+
+  /**
+   * Makes room for the values.
+   *
+   * @param silence the value that the combiner takes as nothing sent
+   * @param header what each parcel begins with
+   */
+  public Wave(
+      LinkTable table,
+      Placement placement,
+      int worker,
+      long silence,
+      byte[] header,
+      Combiner combiner) {
+    this.placement = placement;
+    this.silence = silence;
+    this.header = header;
+    this.combiner = combiner;
+    bundles = List.copyOf(table.holdings().bundles());
+    filled = new boolean[placement.partitions()];
+    for (Bundle bundle : bundles) {
+      long[] slots = new long[bundle.slots()];
+      if (silence != 0) {
+        Arrays.fill(slots, silence);
+      }
+      values.add(slots);
+      bundle.strips().forEach(strip -> items.add(new Item(bundle.identity(), slots, strip)));
+    }
+    // Each worker starts elsewhere, so that they do not all send to the same one at once.
+    firstItem = (int) ((long) items.size() * worker / placement.workers());
+  }
+
+  /** The array in which the caller must now set every one of the member's slots. */
+  public long[] fill(Member member) {
+    filled[member.partition()] = true;
+    int bundle = 0;
+    while (!bundles.get(bundle).members().contains(member)) {
+      bundle++;
+    }
+    return values.get(bundle);
+  }
+
+  /** Sends what was filled in since the last call, if anything was. */
+  public void send(Lanes lanes) throws IOException {
+    if (bundles.stream().flatMap(each -> each.members().stream()).noneMatch(this::isFilled)) {
+      return;
+    }
+    for (int i = 0; i < bundles.size(); i++) {
+      for (Member member : bundles.get(i).members()) {
+        if (!isFilled(member)) {
+          Arrays.fill(values.get(i), member.firstSlot(), member.endSlot(), silence);
+        }
+        filled[member.partition()] = false;
+      }
+    }
+    if (totals.length != lanes.count()) {
+      totals = new long[lanes.count()][KeyBlock.MAX_KEYS];
+    }
+    lanes.forEach(
+        bundles.size() + items.size(),
+        (lane, item) -> {
+          if (item < bundles.size()) {
+            sendFans(bundles.get(item), values.get(item), lane);
+          } else {
+            send(items.get((firstItem + item) % items.size()), lane);
+          }
+        });
+  }
+
+  /** Takes a parcel from just after its header. */
+  public static void receive(LinkTable table, ByteBuffer parcel, Destination destination) {
+    int partition = parcel.getInt();
+    long bundle = parcel.getLong();
+    int channel = parcel.getInt();
+    int firstKey = parcel.getInt();
+    int[] pages = table.member(partition).settled().inflow().pages(bundle, channel);
+    if (channel == KeyBlock.ROUTE) {
+      destination.mergeEach(partition, pages, firstKey, parcel);
+    } else {
+      destination.mergeAll(partition, pages, parcel.getLong());
+    }
+  }
+
+  private boolean isFilled(Member member) {
+    return filled[member.partition()];
+  }
+
+  private void send(Item item, Lane lane) {
+    Strip strip = item.strip();
+    long[] combined = totals[lane.index()];
+    combiner.combine(strip, item.values(), combined);
+    ByteBuffer parcel =
+        begin(
+            lane, strip.partition(), item.bundle(), KeyBlock.ROUTE, strip.firstKey(), strip.keys());
+    parcel.asLongBuffer().put(combined, 0, strip.keys());
+    parcel.position(parcel.position() + strip.keys() * Long.BYTES);
+    lane.send();
+  }
+
+  private void sendFans(Bundle bundle, long[] slots, Lane lane) {
+    for (Fan fan : bundle.fans()) {
+      for (int partition : fan.partitions()) {
+        begin(lane, partition, bundle.identity(), fan.channel(), 0, 1).putLong(slots[fan.slot()]);
+        lane.send();
+      }
+    }
+  }
+
+  private ByteBuffer begin(
+      Lane lane, int partition, long bundle, int channel, int firstKey, int count) {
+    int bytes = header.length + ADDRESS_BYTES + count * Long.BYTES;
+    return lane.parcel(placement.ownerOf(partition), bytes)
+        .put(header)
+        .putInt(partition)
+        .putLong(bundle)
+        .putInt(channel)
+        .putInt(firstKey);
+  }
+}

@@ -1,0 +1,152 @@
+package tessera.engine.links;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import tessera.api.LinkInput;
+import tessera.engine.links.ListedLinks.Link;
+import tessera.engine.step.Lanes;
+import tessera.engine.step.Placement;
+import tessera.engine.step.Step;
+
+/** Checks all that workers hold against the list of links, by checksums that miss no link. */
+final class Probe {
+  private static final class Page {
+    long degree;
+    double weight;
+    long followed;
+    long received;
+  }
+
+  private final Map<Long, Page> expected = new HashMap<>();
+  private final LinkInput input;
+
+  Probe(ListedLinks source, LinkInput input) {
+    this.input = input;
+    for (Link link : source.links) {
+      expect(link.source(), link.target(), link.weight());
+      if (input.undirected()) {
+        expect(link.target(), link.source(), link.weight());
+      }
+    }
+    source.vertices.forEach(vertex -> page(vertex.source()));
+  }
+
+  long pages() {
+    return expected.size();
+  }
+
+  void check(FakeSteps steps) {
+    Placement placement = steps.placement();
+    Map<Long, Long> received = new HashMap<>();
+    if (input.use() != LinkInput.Use.FOLLOW) {
+      steps.run(worker -> new Round(steps.workers.get(worker), placement, worker, received));
+    }
+    long pages = 0;
+    for (int partition = 0; partition < placement.partitions(); partition++) {
+      LinkTable table = steps.workers.get(placement.ownerOf(partition));
+      Member member = table.member(partition);
+      for (int page = 0; page < member.pages().count(); page++, pages++) {
+        long id = member.pages().id(page);
+        assertThat(table.partitionOf(id)).isEqualTo(partition);
+        check(member, page, received.getOrDefault(id, 0L));
+      }
+    }
+    assertThat(pages).isEqualTo(pages());
+  }
+
+  private void check(Member member, int page, long received) {
+    Pages pages = member.pages();
+    Page wanted = expected.get(pages.id(page));
+    assertThat(pages.indexOf(pages.id(page))).isEqualTo(page);
+    assertThat(pages.outDegree(page)).isEqualTo(wanted.degree);
+    assertThat(pages.outWeight(page)).isCloseTo(wanted.weight, within(1e-9 * wanted.weight));
+    if (input.use() != LinkInput.Use.FOLLOW) {
+      assertThat(received).isEqualTo(wanted.received);
+    }
+    if (input.use() != LinkInput.Use.SEND_ALONG) {
+      long[] followed = {0};
+      member.forEachLink(page, (target, weight) -> followed[0] += mark(target, weight));
+      assertThat(followed[0]).isEqualTo(wanted.followed);
+    }
+  }
+
+  private void expect(long source, long target, double listedWeight) {
+    double weight = input.weighted() ? listedWeight : 1;
+    page(source).degree++;
+    page(source).weight += weight;
+    page(source).followed += mark(target, weight);
+    page(target).received += input.weighted() ? mark(valueOf(source), weight) : valueOf(source);
+  }
+
+  private Page page(long id) {
+    return expected.computeIfAbsent(id, _ -> new Page());
+  }
+
+  private static long valueOf(long id) {
+    return Bits.fold(1, id);
+  }
+
+  private static long mark(long value, double weight) {
+    return Bits.fold(value, Double.doubleToLongBits(weight));
+  }
+
+  /** Sends each page's value along its links. */
+  private record Round(LinkTable table, Placement placement, int worker, Map<Long, Long> received)
+      implements Step, Wave.Destination {
+    @Override
+    public void send(Lanes lanes) throws IOException {
+      Wave.Combiner combiner =
+          table.links().input().weighted()
+              ? (strip, values, totals) ->
+                  strip.mergeWeighted(
+                      values,
+                      0,
+                      (sum, value, weight) -> value == 0 ? sum : sum + mark(value, weight),
+                      totals)
+              : Strip::sum;
+      Wave wave = new Wave(table, placement, worker, 0, new byte[0], combiner);
+      for (int partition : placement.partitionsOf(worker)) {
+        Member member = table.member(partition);
+        long[] values = wave.fill(member);
+        for (int page = 0; page < member.pages().count(); page++) {
+          values[member.firstSlot() + member.slots()[page]] = valueOf(member.pages().id(page));
+        }
+      }
+      wave.send(lanes);
+    }
+
+    @Override
+    public void receive(ByteBuffer parcel) {
+      Wave.receive(table, parcel, this);
+    }
+
+    @Override
+    public void mergeEach(int partition, int[] pages, int first, ByteBuffer values) {
+      for (int key = first; values.hasRemaining(); key++) {
+        received.merge(table.pages(partition).id(pages[key]), values.getLong(), Long::sum);
+      }
+    }
+
+    @Override
+    public void mergeAll(int partition, int[] pages, long value) {
+      for (int page : pages) {
+        received.merge(table.pages(partition).id(page), value, Long::sum);
+      }
+    }
+
+    @Override
+    public byte[] finish(Lanes lanes) {
+      return new byte[0];
+    }
+
+    @Override
+    public byte[] combine(byte[] report, byte[] other) {
+      return report;
+    }
+  }
+}

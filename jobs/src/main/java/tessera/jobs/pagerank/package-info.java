@@ -1,0 +1,2 @@
+/** PageRank, from link files to rank files. */
+package tessera.jobs.pagerank;
