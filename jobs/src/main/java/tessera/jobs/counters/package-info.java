@@ -1,0 +1,2 @@
+/** Counters that outside clients read and add to. */
+package tessera.jobs.counters;
