@@ -1,15 +1,171 @@
 package tessera.engine.node;
 
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.engine.exchange.Peers;
+import tessera.engine.exchange.Ticks;
+import tessera.engine.exchange.Tuning;
+import tessera.engine.membership.Exclusions;
+import tessera.engine.membership.Roster;
+import tessera.engine.port.Network.Connection;
 import tessera.engine.port.Ports;
 import tessera.engine.port.Records;
+import tessera.engine.record.Term;
+import tessera.engine.recovery.Cluster;
+import tessera.engine.wire.Message;
+import tessera.engine.wire.Payload;
+import tessera.engine.wire.Reply;
+import tessera.engine.wire.Status;
 
-/** A controller's entry point. It has no protocols yet. */
+/**
+ * A controller. It always listens to workers, and has a {@link Leader} while it leads. On the loop.
+ */
 public final class ControllerNode {
-  public ControllerNode(Ports ports, ControllerSettings settings) {}
+  private static final Logger LOG = LoggerFactory.getLogger(ControllerNode.class);
+  private static final int PRESENCE_TICKS = 3;
+  private static final int ABSENT_TICKS = 3 * Ticks.PER_SECOND;
 
-  public void start() {}
+  private record Heard(Status.Controller controller, long tick) {}
 
-  public void lead(Records records) {}
+  private final Ports ports;
+  private final ControllerSettings settings;
+  private final Tuning tuning;
+  private final Peers peers;
+  private final Roster roster = new Roster();
+  private final Map<String, Heard> others = new TreeMap<>();
+  private @Nullable Leader leader;
 
-  public void standBy() {}
+  public ControllerNode(Ports ports, ControllerSettings settings) {
+    this(ports, settings, Tuning.DEFAULT);
+  }
+
+  public ControllerNode(Ports ports, ControllerSettings settings, Tuning tuning) {
+    this.ports = ports;
+    this.settings = settings;
+    this.tuning = tuning;
+    peers = new Peers(ports.scheduler(), ports.network(), new Listener());
+  }
+
+  public void start() {
+    peers.listen();
+    Ticks.every(ports.scheduler(), this::tick);
+  }
+
+  /** This controller has been elected. It takes over every job in the record. */
+  public void lead(Records records) {
+    standBy();
+    LOG.info("leading in term {}", records.term());
+    leader =
+        new Leader(
+            new Cluster(ports, peers, roster, new Exclusions(roster), new Term(records), tuning),
+            this::controllers);
+  }
+
+  /** This controller may no longer be the leader. */
+  public void standBy() {
+    if (leader != null) {
+      LOG.info("standing by");
+      leader.close();
+      leader = null;
+    }
+  }
+
+  private void tick() {
+    roster.tick();
+    others.values().removeIf(heard -> roster.now() - heard.tick > ABSENT_TICKS);
+    if (roster.now() % PRESENCE_TICKS == 1) {
+      for (String address : settings.controllers()) {
+        if (!address.equals(ports.network().address())) {
+          if (!others.containsKey(address) && roster.now() % (PRESENCE_TICKS * 20) == 1) {
+            peers.reset(address);
+          }
+          peers.send(address, presence());
+        }
+      }
+    }
+    if (leader != null) {
+      leader.tick();
+    }
+  }
+
+  private Message.Presence presence() {
+    return new Message.Presence(
+        new Status.Controller(
+            settings.name(),
+            ports.network().address(),
+            settings.pid(),
+            settings.stateDirectory(),
+            settings.dashboard(),
+            leader != null));
+  }
+
+  /** The leader's own view, in which nobody else leads. */
+  private List<Status.Controller> controllers() {
+    return Stream.concat(
+            Stream.of(presence().controller()),
+            others.values().stream().map(heard -> heard.controller.standingBy()))
+        .sorted(Comparator.comparing(Status.Controller::id))
+        .toList();
+  }
+
+  private void heard(Connection from, Message.Heartbeat heartbeat) {
+    boolean known = roster.heard(heartbeat);
+    Optional<Message.Directive> directive =
+        known && leader != null ? leader.heard(heartbeat) : Optional.empty();
+    Peers.reply(from, directive.isPresent() ? directive.get() : presence());
+  }
+
+  private void asked(Connection from, Message.Ask ask) {
+    Consumer<Reply> client = reply -> Peers.reply(from, new Message.Answer(ask.id(), reply));
+    if (leader == null) {
+      client.accept(new Reply.NotLeader());
+    } else {
+      leader.asked(ask.request(), client);
+    }
+  }
+
+  private final class Listener implements Peers.Listener {
+    @Override
+    public void received(Connection from, Message message, Payload payload) {
+      switch (message) {
+        case Message.Heartbeat heartbeat -> heard(from, heartbeat);
+        case Message.Ask ask -> asked(from, ask);
+        case Message.Presence(Status.Controller other) ->
+            others.put(other.address(), new Heard(other, roster.now()));
+        case Message.Envelope envelope -> {
+          if (leader != null) {
+            leader.received(from, envelope);
+          }
+        }
+        case Message.Hello _,
+            Message.Directive _,
+            Message.Fetch _,
+            Message.Fetched _,
+            Message.Answer _ ->
+            LOG.debug("a controller has no use for a {}", message.getClass().getSimpleName());
+      }
+    }
+
+    @Override
+    public void lost(String address, boolean refused) {
+      if (refused) {
+        roster.refused(address);
+        others.remove(address);
+      } else if (roster.hasWorkerAt(address)) {
+        // A closed connection proves nothing, but a port that refuses the next one does.
+        ports.scheduler().post(() -> peers.send(address, presence()));
+      }
+      if (leader != null) {
+        leader.lost(address);
+      }
+    }
+  }
 }

@@ -15,6 +15,14 @@ public final class Frames {
   /** A decoded frame. */
   public record Frame(Message message, Payload payload) {}
 
+  /** Fails the calling task if something is too large for a frame. */
+  public static void checkSize(String what, long bytes) {
+    if (bytes > MAX_VALUE_BYTES) {
+      throw new IllegalArgumentException(
+          what + " takes " + bytes + " bytes, and at most " + MAX_VALUE_BYTES + " can be sent");
+    }
+  }
+
   /** The frame up to its payload. */
   public static ByteBuffer head(Message message) {
     WireWriter out = new WireWriter();

@@ -27,4 +27,18 @@ public record JobSpec(
     int partitions) {
   public static final int NEVER = 0;
   public static final int AUTOMATIC = -1;
+
+  public JobSpec withoutJar() {
+    return new JobSpec(
+        name,
+        submission,
+        code,
+        new byte[0],
+        arguments,
+        directory,
+        minWorkers,
+        checkpointEvery,
+        checkpoints,
+        partitions);
+  }
 }

@@ -34,10 +34,15 @@ public sealed interface Message {
    *
    * @param horizon a job whose id is below this and that is not listed has been forgotten
    */
-  record Directive(Mark mark, long horizon, int heartbeatMillis, List<JobDirective> jobs)
-      implements Message {}
+  record Directive(
+      String leader, Mark mark, long horizon, int heartbeatTicks, List<JobDirective> jobs)
+      implements Message {
+    public Optional<JobDirective> about(long job) {
+      return jobs.stream().filter(each -> each.job() == job).findFirst();
+    }
+  }
 
-  /** From a controller to the others, so that the leader can list them. */
+  /** A controller's sign of life: to the others, and from a standby in answer to a heartbeat. */
   record Presence(Status.Controller controller) implements Message {}
 
   /** Asks any worker for part of a piece on its disk. */
@@ -58,12 +63,11 @@ public sealed interface Message {
   /**
    * What a worker must keep of one job.
    *
-   * @param epoch the present one, or 0 if the job has stopped; tables of a job in which the worker
-   *     has no part are dropped
-   * @param saved the latest recorded checkpoint, or 0
-   * @param keep the pieces from before that checkpoint that it still needs
+   * @param epoch all before this one have ended
+   * @param member whether the worker has, or may yet have, a part in the job
+   * @param settled pieces of checkpoints before this one can go, but for those in {@code keep}
    */
-  record JobDirective(long job, long epoch, boolean member, long saved, List<PieceName> keep) {}
+  record JobDirective(long job, long epoch, boolean member, long settled, List<PieceName> keep) {}
 
   /**
    * How one job stands on one worker.

@@ -8,7 +8,9 @@ import tessera.engine.step.Placement;
  *
  * @param controller the leader's address
  * @param owners each partition's owner, as a place in {@code members}
+ * @param loadEpoch the epoch that settled how the input is cut; input loaded otherwise is useless
  * @param relayed whether parcels take two hops
+ * @param windowBytes the most that a worker may have unmerged at one neighbour
  */
 public record Plan(
     long job,
@@ -16,7 +18,10 @@ public record Plan(
     String controller,
     List<Member> members,
     int[] owners,
-    boolean relayed) {
+    long loadEpoch,
+    int fanOut,
+    boolean relayed,
+    int windowBytes) {
   /** The controller's number among an epoch's members. */
   public static final int CONTROLLER = -1;
 
@@ -30,5 +35,10 @@ public record Plan(
 
   public String addressOf(int member) {
     return member == CONTROLLER ? controller : members.get(member).address();
+  }
+
+  /** A member's name; the controller's is empty. */
+  public String nameOf(int member) {
+    return member == CONTROLLER ? "" : members.get(member).name();
   }
 }

@@ -11,7 +11,11 @@ public record Status(List<Controller> controllers, List<Worker> workers, List<Jo
       long pid,
       String stateDirectory,
       String dashboard,
-      boolean leader) {}
+      boolean leader) {
+    public Controller standingBy() {
+      return new Controller(id, address, pid, stateDirectory, dashboard, false);
+    }
+  }
 
   /**
    * A worker.

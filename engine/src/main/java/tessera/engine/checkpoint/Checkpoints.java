@@ -1,0 +1,148 @@
+package tessera.engine.checkpoint;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tessera.engine.exchange.Scope;
+import tessera.engine.wire.EpochMessage;
+import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.PieceName;
+
+/**
+ * One job's checkpoints, as the leader sees them. One is in flight at a time. Lives on the loop.
+ *
+ * <pre>
+ * idle --begin--> saving --every copy durable--> recording --record written--> idle
+ *                   `--epoch ends--> idle
+ * </pre>
+ *
+ * <p>Recording outlasts an epoch, because a write cannot be taken back. No epoch starts meanwhile,
+ * so a recovery never restores one checkpoint while another replaces it.
+ */
+public final class Checkpoints {
+  private static final long LEAST_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long MOST_INTERVAL_NANOS = Duration.ofMinutes(5).toNanos();
+
+  /** The automatic interval, in checkpoint durations: saving takes at most 4% of the time. */
+  private static final int INTERVAL_FACTOR = 25;
+
+  private record Saving(long id, long round, byte[] history) {}
+
+  private final int every;
+  private Optional<Manifest> recorded;
+  private Optional<Manifest> recording = Optional.empty();
+  private Optional<Saving> saving = Optional.empty();
+  private Manifest base = Manifest.EMPTY;
+  private Map<String, List<PieceName>> needed = Map.of();
+  private long settled;
+  private long begunNanos;
+  private long lastTookNanos;
+
+  public Checkpoints(int every, Optional<Manifest> recorded) {
+    this.every = every;
+    this.recorded = recorded;
+    settled = recorded.map(manifest -> manifest.id() + 1).orElse(0L);
+    index();
+  }
+
+  /** The checkpoint that a recovery resumes from. */
+  public Optional<Manifest> recorded() {
+    return recorded;
+  }
+
+  public boolean isRecording() {
+    return recording.isPresent();
+  }
+
+  public boolean isIdle() {
+    return saving.isEmpty() && recording.isEmpty();
+  }
+
+  /** Gives up what was being saved: nothing from before {@code stamp} will now be recorded. */
+  public void epochEnded(long stamp) {
+    saving = Optional.empty();
+    base = Manifest.EMPTY;
+    settled = stamp;
+  }
+
+  /** Counts the automatic interval from now, when rounds start. */
+  public void resumed(long nowNanos) {
+    begunNanos = nowNanos;
+  }
+
+  /** Whether the job's interval calls for a checkpoint at a barrier that has just been reached. */
+  public boolean isDue(long round, boolean numbered, long nowNanos) {
+    if (every != JobSpec.AUTOMATIC) {
+      return every != JobSpec.NEVER && numbered && round % every == 0;
+    }
+    long interval =
+        Math.clamp(INTERVAL_FACTOR * lastTookNanos, LEAST_INTERVAL_NANOS, MOST_INTERVAL_NANOS);
+    return nowNanos - begunNanos >= interval;
+  }
+
+  public void begin(long id, long round, byte[] history, long nowNanos) {
+    saving = Optional.of(new Saving(id, round, history));
+    begunNanos = nowNanos;
+  }
+
+  /** Every copy is durable: returns the manifest to record. */
+  public Manifest saved(EpochMessage.Saved saved) {
+    Saving cut = saving.filter(each -> each.id == saved.checkpoint()).orElseThrow();
+    saving = Optional.empty();
+    base = base.next(cut.id, cut.round, cut.history, saved.pieces());
+    recording = Optional.of(base);
+    index();
+    return base;
+  }
+
+  /** The record is written: returns how long it has been since the barrier. */
+  public long written(long nowNanos) {
+    recorded = recording;
+    recording = Optional.empty();
+    settled = Math.max(settled, recorded.orElseThrow().id() + 1);
+    lastTookNanos = nowNanos - begunNanos;
+    index();
+    return lastTookNanos;
+  }
+
+  /** The record no longer has a checkpoint. */
+  public void erased() {
+    recorded = Optional.empty();
+    index();
+  }
+
+  /** Pieces of checkpoints before this one can go, unless {@link #neededFrom} lists them. */
+  public long settled() {
+    return settled;
+  }
+
+  /** The pieces that a worker must keep; "" gives those in shared storage. */
+  public List<PieceName> neededFrom(String holder) {
+    return needed.getOrDefault(holder, List.of());
+  }
+
+  /** Work for a task that removes what is no longer needed from shared storage. */
+  public Scope.Body sweepOf(PieceDirectory shared) {
+    long before = settled;
+    List<PieceName> keep = neededFrom("");
+    return () -> shared.sweep(before, keep);
+  }
+
+  private void index() {
+    Map<String, List<PieceName>> byHolder = new HashMap<>();
+    Stream.concat(recorded.stream(), recording.stream())
+        .flatMap(manifest -> manifest.pieces().stream())
+        .distinct()
+        .forEach(
+            piece -> {
+              for (String holder : piece.holders().isEmpty() ? List.of("") : piece.holders()) {
+                byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(piece.name());
+              }
+            });
+    needed = byHolder;
+  }
+}

@@ -1,0 +1,125 @@
+package tessera.engine.checkpoint;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tessera.engine.exchange.Scope;
+import tessera.engine.exchange.Streams;
+import tessera.engine.exchange.TaskQueue;
+import tessera.engine.port.FileStore;
+import tessera.engine.wire.EpochMessage.Append;
+import tessera.engine.wire.EpochMessage.Appended;
+import tessera.engine.wire.Payload;
+import tessera.engine.wire.PieceName;
+
+/**
+ * Writes copies of pieces for one epoch: this worker's to wherever they go, and its group's to its
+ * own disk. A copy is acknowledged as whole only once it is durable. Lives on the loop.
+ */
+final class Copies {
+  private final Scope scope;
+  private final Streams streams;
+  private final PieceDirectory directory;
+  private final boolean ownDisk;
+  private final int self;
+  private final Map<Integer, Copy> byWriter = new TreeMap<>();
+  private final Map<Long, CompletableFuture<String>> unanswered = new HashMap<>();
+  private long nextId;
+
+  Copies(Scope scope, Streams streams, PieceDirectory directory, boolean ownDisk, int self) {
+    this.scope = scope;
+    this.streams = streams;
+    this.directory = directory;
+    this.ownDisk = ownDisk;
+    this.self = self;
+  }
+
+  /** From a task: hands over the next bytes of a copy. The future gets a problem, or "". */
+  CompletableFuture<String> append(
+      int holder, PieceName piece, long offset, Payload bytes, boolean last) {
+    CompletableFuture<String> answer = new CompletableFuture<>();
+    scope.post(
+        () -> {
+          Append append = new Append(++nextId, piece, offset, last);
+          unanswered.put(append.id(), answer);
+          if (holder == self) {
+            received(self, append, bytes);
+          } else {
+            streams.send(holder, append, bytes);
+          }
+        });
+    return answer;
+  }
+
+  void received(int writer, Append append, Payload bytes) {
+    Copy copy = byWriter.computeIfAbsent(writer, _ -> new Copy());
+    copy.tasks.add(
+        _ -> {
+          Appended answer = new Appended(append.id(), copy.write(append, bytes));
+          bytes.recycle();
+          scope.post(writer == self ? () -> received(answer) : () -> streams.send(writer, answer));
+        });
+  }
+
+  void received(Appended appended) {
+    CompletableFuture<String> answer = unanswered.remove(appended.id());
+    if (answer != null) {
+      answer.complete(appended.problem());
+    }
+  }
+
+  /** From a task, once the scope has ended: removes the copies that were cut short. */
+  void discardUnfinished() {
+    byWriter.values().forEach(Copy::discard);
+  }
+
+  /** The copy that one writer is making. Only its own queue touches it. */
+  private final class Copy {
+    final TaskQueue tasks = new TaskQueue(scope, "copy", 1);
+    private FileStore.@Nullable Writer file;
+    private String location = "";
+    private String problem = "";
+    private boolean directoryMade;
+
+    String write(Append append, Payload bytes) {
+      try {
+        if (append.offset() == 0) {
+          discard();
+          if (ownDisk && !directoryMade) {
+            directory.files().makeDirectory(directory.location());
+            directoryMade = true;
+          }
+          location = directory.locationOf(append.piece());
+          file = directory.files().create(location);
+          problem = "";
+        }
+        if (file != null) {
+          file.write(bytes.array(), 0, bytes.length());
+          if (append.last()) {
+            file.commit();
+            file = null;
+          }
+        }
+      } catch (IOException e) {
+        problem = e.toString();
+        directoryMade = false;
+        discard();
+      }
+      return problem;
+    }
+
+    void discard() {
+      try (FileStore.Writer unfinished = file) {
+        file = null;
+        if (unfinished != null) {
+          directory.files().delete(location);
+        }
+      } catch (IOException _) {
+        // No manifest names it, so a sweep will remove it.
+      }
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package tessera.engine.checkpoint;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import tessera.engine.exchange.Scope;
+import tessera.engine.exchange.Streams;
+import tessera.engine.exchange.Tree;
+import tessera.engine.port.Ports;
+import tessera.engine.port.Scheduler;
+import tessera.engine.step.Snapshot;
+import tessera.engine.wire.EpochMessage;
+import tessera.engine.wire.EpochMessage.PieceReport;
+import tessera.engine.wire.Failure;
+import tessera.engine.wire.Payload;
+import tessera.engine.wire.PieceName;
+import tessera.engine.wire.Plan;
+
+/**
+ * One worker's part in an epoch's checkpoints: it writes its piece in the background, and reports
+ * once its whole subtree has. A write that fails is tried again until it works or the epoch ends,
+ * with the one snapshot still pinned. Lives on the loop.
+ */
+public final class Saver {
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** Its own scope, so that a recovery need not wait for a slow disk. */
+  private final Scope scope;
+
+  private final Scheduler scheduler;
+  private final Streams streams;
+  private final Plan plan;
+  private final int self;
+  private final Tree tree;
+  private final Copies copies;
+  private final List<Integer> holders = new ArrayList<>();
+  private final List<String> holderNames;
+  private final List<PieceReport> reports = new ArrayList<>();
+  private int reporters;
+  private volatile String problem = "";
+
+  public Saver(
+      Ports ports,
+      PieceStore store,
+      Streams streams,
+      Plan plan,
+      int self,
+      Consumer<Failure> onFailure) {
+    this.streams = streams;
+    this.plan = plan;
+    this.self = self;
+    scheduler = ports.scheduler();
+    scope = new Scope(scheduler, onFailure);
+    tree = new Tree(plan.members().size(), plan.fanOut());
+    Optional<PieceDirectory> shared = PieceDirectory.shared(ports.files(), plan.spec());
+    copies =
+        new Copies(
+            scope, streams, shared.orElse(store.directoryOf(plan.job())), shared.isEmpty(), self);
+    holders.add(self);
+    if (shared.isEmpty()) {
+      holders.addAll(CopyGroups.holdersFor(plan.members(), self));
+    }
+    holderNames = shared.isEmpty() ? holders.stream().map(plan::nameOf).toList() : List.of();
+  }
+
+  /** Connects to the holders ahead of the first checkpoint. */
+  public void warm() {
+    holders.stream().filter(holder -> holder > self).forEach(streams::warm);
+  }
+
+  /** Why the checkpoint in flight is delayed, or empty. */
+  public String problem() {
+    return problem;
+  }
+
+  /** From any thread: saves the snapshots, and releases them. */
+  public void save(long checkpoint, List<Snapshot> snapshots) {
+    scope.start(
+        "save",
+        () -> {
+          PieceReport report = writeUntilDurable(new PieceName(checkpoint, self), snapshots);
+          snapshots.forEach(Snapshot::release);
+          scope.post(() -> received(new EpochMessage.Saved(checkpoint, List.of(report))));
+        });
+  }
+
+  public void received(EpochMessage.Saved saved) {
+    reports.addAll(saved.pieces());
+    if (++reporters > tree.childrenOf(self).length) {
+      streams.send(
+          tree.parentOf(self), new EpochMessage.Saved(saved.checkpoint(), List.copyOf(reports)));
+      reports.clear();
+      reporters = 0;
+    }
+  }
+
+  public void received(int writer, EpochMessage.Append append, Payload bytes) {
+    copies.received(writer, append, bytes);
+  }
+
+  public void received(EpochMessage.Appended appended) {
+    copies.received(appended);
+  }
+
+  /** Stops writing. Nothing may be received afterwards. */
+  public void close() {
+    scope.abort();
+    var _ = scope.ended().thenRun(() -> scheduler.start("discard", copies::discardUnfinished));
+  }
+
+  private PieceReport writeUntilDurable(PieceName piece, List<Snapshot> snapshots) {
+    while (true) {
+      try {
+        PieceStream stream = new PieceStream(scope, copies, plan, piece, holders);
+        List<EpochMessage.ChainChange> changes = new ArrayList<>();
+        for (Snapshot snapshot : snapshots) {
+          changes.add(stream.add(snapshot));
+        }
+        stream.commit();
+        problem = "";
+        return new PieceReport(piece, holderNames, changes);
+      } catch (IOException | UncheckedIOException e) {
+        problem = String.valueOf(e.getMessage());
+        scope.sleep(RETRY_DELAY);
+      }
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package tessera.engine.exchange;
+
+import java.util.stream.IntStream;
+import tessera.engine.wire.Plan;
+
+/**
+ * The paths that parcels take. Workers stand in rows; a parcel goes along its sender's row to a
+ * relay, and then along that column. Direct exchange is the grid with one column.
+ */
+public record Grid(int workers, int columns) {
+  /** The hop along a row. */
+  static final int TO_RELAY = 0;
+
+  /** The hop along a column. */
+  static final int TO_OWNER = 1;
+
+  static final int HOPS = 2;
+
+  public static Grid of(Plan plan) {
+    int workers = plan.members().size();
+    return new Grid(workers, plan.relayed() ? (int) Math.ceil(Math.sqrt(workers)) : 1);
+  }
+
+  /** Where something that is at one worker goes next on its way to another. */
+  int next(int at, int destination) {
+    if (hop(at, destination) == TO_OWNER) {
+      return destination;
+    }
+    int relay = at - at % columns + destination % columns;
+    // The last row may be short, and then borrows the relay above.
+    return relay < workers ? relay : relay - columns;
+  }
+
+  int hop(int at, int destination) {
+    return at % columns == destination % columns ? TO_OWNER : TO_RELAY;
+  }
+
+  /** The workers that one sends to on a hop. */
+  int[] targets(int worker, int hop) {
+    return IntStream.range(0, workers).filter(other -> sends(worker, other, hop)).toArray();
+  }
+
+  /** The workers that one hears from on a hop. */
+  int[] sources(int worker, int hop) {
+    return IntStream.range(0, workers).filter(other -> sends(other, worker, hop)).toArray();
+  }
+
+  private boolean sends(int from, int to, int hop) {
+    return from != to && hop(from, to) == hop && next(from, to) == to;
+  }
+}

@@ -1,0 +1,116 @@
+package tessera.engine.exchange;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Violation;
+import tessera.engine.wire.EpochMessage;
+import tessera.engine.wire.Payload;
+
+/**
+ * The way in on one hop. A step's hop is whole when every source has said how many batches it sent,
+ * and that many have been dealt with; never on a timer. Lives on the loop.
+ */
+final class Inlet {
+  /** Deals with one batch, on a task. */
+  @FunctionalInterface
+  interface Handler {
+    void handle(Payload batch, int slot);
+  }
+
+  private record Arrival(int source, Payload batch) {}
+
+  private final Scope scope;
+  private final Streams streams;
+  private final TaskQueue tasks;
+  private final int hop;
+  private final int sources;
+  private final int creditBytes;
+  private final int[] arrived;
+  private final int[] owedBytes;
+
+  /** Batches from workers that heard the order before this one did. Their windows bound them. */
+  private final List<Arrival> early = new ArrayList<>();
+
+  private @Nullable Handler handler;
+  private CompletableFuture<Long> whole = new CompletableFuture<>();
+  private long step = 1;
+  private int finishedSources;
+  private int unhandled;
+  private long bytes;
+
+  Inlet(Scope scope, Streams streams, Grid grid, int self, int hop, int slots, int windowBytes) {
+    this.scope = scope;
+    this.streams = streams;
+    this.hop = hop;
+    tasks = new TaskQueue(scope, hop == Grid.TO_RELAY ? "relay" : "merge", slots);
+    sources = grid.sources(self, hop).length;
+    creditBytes = windowBytes / 4;
+    arrived = new int[grid.workers()];
+    owedBytes = new int[grid.workers()];
+  }
+
+  /** Starts on the next step. The future gets the bytes that came, once the hop is whole. */
+  void open(Handler stepHandler, CompletableFuture<Long> stepWhole) {
+    handler = stepHandler;
+    whole = stepWhole;
+    early.forEach(arrival -> dispatch(stepHandler, arrival));
+    early.clear();
+    closeIfWhole();
+  }
+
+  void received(int source, EpochMessage.Batch header, Payload batch) {
+    arrived[source]++;
+    boolean last = header.total() != Outlet.NOT_LAST;
+    if (header.step() != step || (last && header.total() != arrived[source])) {
+      scope.fail(new Violation(header + " came as batch " + arrived[source] + " of step " + step));
+      return;
+    }
+    if (last) {
+      arrived[source] = 0;
+      finishedSources++;
+    }
+    if (batch.length() > 0) {
+      unhandled++;
+      bytes += batch.length();
+      if (handler == null) {
+        early.add(new Arrival(source, batch));
+      } else {
+        dispatch(handler, new Arrival(source, batch));
+      }
+    }
+    closeIfWhole();
+  }
+
+  private void dispatch(Handler stepHandler, Arrival arrival) {
+    int length = arrival.batch.length();
+    tasks.add(
+        slot -> {
+          stepHandler.handle(arrival.batch, slot);
+          arrival.batch.recycle();
+          scope.post(() -> handled(arrival.source, length));
+        });
+  }
+
+  private void handled(int source, int length) {
+    owedBytes[source] += length;
+    if (owedBytes[source] >= creditBytes) {
+      streams.send(source, new EpochMessage.Credit(hop, owedBytes[source]));
+      owedBytes[source] = 0;
+    }
+    unhandled--;
+    closeIfWhole();
+  }
+
+  private void closeIfWhole() {
+    if (handler != null && finishedSources == sources && unhandled == 0) {
+      long total = bytes;
+      handler = null;
+      finishedSources = 0;
+      bytes = 0;
+      step++;
+      whole.complete(total);
+    }
+  }
+}

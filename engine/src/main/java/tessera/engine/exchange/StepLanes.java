@@ -1,0 +1,147 @@
+package tessera.engine.exchange;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.engine.step.Aborted;
+import tessera.engine.step.Lane;
+import tessera.engine.step.Lanes;
+import tessera.engine.wire.Failure;
+
+/** The threads that one worker's steps run on. */
+final class StepLanes implements Lanes {
+  private final Scope scope;
+  private final Questions questions;
+  private final int self;
+  private final List<StepLane> lanes = new ArrayList<>();
+  private final AtomicReference<@Nullable Throwable> firstThrown = new AtomicReference<>();
+  private Consumer<ByteBuffer> local = _ -> {};
+  private long step;
+
+  StepLanes(Scope scope, Questions questions, int self, List<Outbox> outboxes) {
+    this.scope = scope;
+    this.questions = questions;
+    this.self = self;
+    outboxes.forEach(outbox -> lanes.add(new StepLane(lanes.size(), outbox)));
+  }
+
+  /** Turns to the next step, whose parcels for this worker go straight to {@code receiver}. */
+  void begin(long nextStep, Consumer<ByteBuffer> receiver) {
+    step = nextStep;
+    local = receiver;
+    lanes.forEach(lane -> lane.bytesSent = 0);
+  }
+
+  long bytesSent() {
+    return lanes.stream().mapToLong(lane -> lane.bytesSent).sum();
+  }
+
+  @Override
+  public int count() {
+    return lanes.size();
+  }
+
+  @Override
+  public void forEach(int items, Work work) throws IOException {
+    AtomicInteger next = new AtomicInteger();
+    List<CompletableFuture<Boolean>> others = new ArrayList<>();
+    for (StepLane lane : lanes.subList(1, Math.clamp(items, 1, lanes.size()))) {
+      CompletableFuture<Boolean> done = new CompletableFuture<>();
+      others.add(done);
+      scope.start(
+          "lane",
+          () -> {
+            lane.work(work, next, items);
+            done.complete(true);
+          });
+    }
+    lanes.getFirst().work(work, next, items);
+    others.forEach(scope::await);
+    switch (firstThrown.getAndSet(null)) {
+      case null -> {}
+      case IOException thrown -> throw thrown;
+      case RuntimeException thrown -> throw thrown;
+      case Error thrown -> throw thrown;
+      case Throwable thrown -> throw new IllegalStateException(thrown);
+    }
+  }
+
+  private final class StepLane implements Lane {
+    private final int index;
+    private final Outbox outbox;
+    private final ByteBuffer own = ByteBuffer.allocate(MAX_PARCEL_BYTES);
+    private boolean toSelf;
+    private long bytesSent;
+
+    StepLane(int index, Outbox outbox) {
+      this.index = index;
+      this.outbox = outbox;
+    }
+
+    void work(Work work, AtomicInteger next, int items) {
+      try {
+        for (int item = next.getAndIncrement(); item < items; item = next.getAndIncrement()) {
+          checkAborted();
+          work.run(this, item);
+        }
+      } catch (Throwable thrown) {
+        firstThrown.compareAndSet(null, thrown);
+        // Told at once: it must count even if another lane is stuck or the epoch ends first.
+        if (thrown instanceof Failure.At) {
+          scope.fail(thrown);
+        }
+      }
+    }
+
+    @Override
+    public int index() {
+      return index;
+    }
+
+    @Override
+    public ByteBuffer parcel(int worker, int maxBytes) {
+      checkAborted();
+      if (maxBytes > MAX_PARCEL_BYTES) {
+        throw new IllegalArgumentException("a parcel cannot hold " + maxBytes + " bytes");
+      }
+      toSelf = worker == self;
+      return toSelf
+          ? own.clear().order(ByteOrder.LITTLE_ENDIAN)
+          : outbox.begin(step, worker, maxBytes);
+    }
+
+    @Override
+    public void send() {
+      if (toSelf) {
+        local.accept(own.flip());
+      } else {
+        bytesSent += outbox.end();
+      }
+    }
+
+    @Override
+    public CompletableFuture<byte[]> ask(int worker, byte[] question) {
+      return questions.ask(worker, question);
+    }
+
+    @Override
+    public byte[] await(CompletableFuture<byte[]> answer) {
+      return scope.await(answer);
+    }
+
+    @Override
+    public void checkAborted() {
+      scope.checkAborted();
+      if (firstThrown.get() != null) {
+        throw new Aborted();
+      }
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package tessera.engine.exchange;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tessera.engine.port.Network.Connection;
+import tessera.engine.wire.EpochMessage;
+import tessera.engine.wire.Message.Envelope;
+import tessera.engine.wire.Payload;
+import tessera.engine.wire.Plan;
+
+/**
+ * One node's reliable streams to the other members of one epoch. Lives on the loop.
+ *
+ * <p>A message is kept until it is acknowledged, and sent again when its connection is lost. The
+ * receiver takes only the next number in sequence, so each is delivered once and in order. A stream
+ * that makes no progress gets a new connection, and after that is reported as unreachable; only the
+ * controller can give up on it, by ending the epoch.
+ */
+public final class Streams {
+  private static final int FIRST_RESET_TICKS = 2 * Ticks.PER_SECOND;
+  private static final int LONGEST_RESET_TICKS = 16 * Ticks.PER_SECOND;
+
+  /** Longer than the silence that evicts a worker, so that a death is not taken for a bad path. */
+  private static final int UNREACHABLE_TICKS = 6 * Ticks.PER_SECOND;
+
+  /** Some networks forget an idle path, and take seconds to find it again. */
+  private static final int KEEP_ALIVE_TICKS = 10 * Ticks.PER_SECOND;
+
+  /** Takes each message once. It then owns the payload. */
+  @FunctionalInterface
+  public interface Receiver {
+    void receive(int sender, EpochMessage message, Payload payload);
+  }
+
+  private record Sent(long sequence, EpochMessage message, Payload payload) {}
+
+  private final Peers peers;
+  private final Plan plan;
+  private final long epoch;
+  private final int self;
+  private final Receiver receiver;
+  private final Map<Integer, Stream> streams = new TreeMap<>();
+
+  public Streams(Peers peers, Plan plan, long epoch, int self, Receiver receiver) {
+    this.peers = peers;
+    this.plan = plan;
+    this.epoch = epoch;
+    this.self = self;
+    this.receiver = receiver;
+  }
+
+  public void send(int member, EpochMessage message) {
+    send(member, message, Payload.NONE);
+  }
+
+  /** Sends a message, and takes over its payload. */
+  public void send(int member, EpochMessage message, Payload payload) {
+    Stream stream = streamTo(member);
+    Sent sent = new Sent(++stream.sent, message, payload);
+    stream.unacknowledged.add(sent);
+    if (!stream.broken) {
+      stream.transmit(sent);
+    }
+  }
+
+  /** Connects ahead of need, so that handshakes overlap with loading. */
+  public void warm(int member) {
+    streamTo(member).keepAlive();
+  }
+
+  /** Takes an envelope of this job. One from another epoch falls on the floor. */
+  public void received(Connection from, Envelope envelope, Payload payload) {
+    int sender = envelope.sender();
+    if (envelope.epoch() != epoch || sender < Plan.CONTROLLER || sender >= plan.members().size()) {
+      return;
+    }
+    Stream stream = streamTo(sender);
+    stream.acknowledged(envelope.received());
+    if (envelope.body().isEmpty()) {
+      return;
+    }
+    // Answered by the way it came: this node's own connection back may be the one that is dead.
+    stream.acknowledgeOn = from;
+    if (envelope.sequence() == stream.received + 1) {
+      stream.received++;
+      receiver.receive(sender, envelope.body().get(), payload);
+    } else {
+      stream.sawResend = true;
+    }
+  }
+
+  public void lost(String address) {
+    for (Stream stream : streams.values()) {
+      stream.broken |= stream.address.equals(address);
+    }
+  }
+
+  public void tick() {
+    streams.values().forEach(Stream::tick);
+  }
+
+  /** The members that have acknowledged nothing for too long. */
+  public List<Integer> unreachable() {
+    return streams.entrySet().stream()
+        .filter(entry -> entry.getValue().stalledTicks >= UNREACHABLE_TICKS)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private Stream streamTo(int member) {
+    return streams.computeIfAbsent(member, _ -> new Stream(plan.addressOf(member)));
+  }
+
+  private final class Stream {
+    final String address;
+    final Queue<Sent> unacknowledged = new ArrayDeque<>();
+    long sent;
+    long received;
+    long told;
+    boolean sawResend;
+    boolean broken;
+    int stalledTicks;
+    int idleTicks;
+    int resetAtTicks = FIRST_RESET_TICKS;
+    @Nullable Connection acknowledgeOn;
+
+    Stream(String address) {
+      this.address = address;
+    }
+
+    void transmit(Sent message) {
+      peers.send(
+          address, envelope(message.sequence, Optional.of(message.message)), message.payload);
+    }
+
+    void keepAlive() {
+      peers.send(address, envelope(0, Optional.empty()));
+    }
+
+    Envelope envelope(long sequence, Optional<EpochMessage> body) {
+      told = received;
+      idleTicks = 0;
+      return new Envelope(plan.job(), epoch, self, sequence, received, body);
+    }
+
+    void acknowledged(long sequence) {
+      while (!unacknowledged.isEmpty() && unacknowledged.element().sequence <= sequence) {
+        unacknowledged.remove().payload.recycle();
+        stalledTicks = 0;
+        resetAtTicks = FIRST_RESET_TICKS;
+      }
+    }
+
+    void tick() {
+      if (acknowledgeOn != null && (told < received || sawResend)) {
+        Peers.reply(acknowledgeOn, envelope(0, Optional.empty()));
+        sawResend = false;
+      }
+      if (!unacknowledged.isEmpty() && ++stalledTicks == resetAtTicks) {
+        resetAtTicks += Math.min(resetAtTicks, LONGEST_RESET_TICKS);
+        peers.reset(address);
+      }
+      if (broken) {
+        broken = false;
+        unacknowledged.forEach(this::transmit);
+      }
+      if (++idleTicks >= KEEP_ALIVE_TICKS) {
+        keepAlive();
+      }
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package tessera.engine.exchange;
+
+/**
+ * The shape of an epoch's traffic. Users never set this; tests do, so that a few workers take the
+ * paths that a thousand would.
+ *
+ * @param fanOut children of each worker in the tree
+ * @param mostDirect the most workers that exchange directly
+ * @param inFlightBytes what one worker may have unmerged at all its neighbours together
+ */
+public record Tuning(int fanOut, int mostDirect, int inFlightBytes) {
+  public static final Tuning DEFAULT = new Tuning(12, 80, 48 << 20);
+
+  public boolean relayed(int workers) {
+    return workers > mostDirect;
+  }
+
+  /** What one worker may have unmerged at one neighbour. */
+  public int windowBytes(int workers) {
+    int neighbours = relayed(workers) ? 2 * (int) Math.sqrt(workers) : workers;
+    return Math.max(1, inFlightBytes / Math.max(4, neighbours));
+  }
+}

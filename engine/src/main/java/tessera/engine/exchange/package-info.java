@@ -1,0 +1,6 @@
+/**
+ * How bytes get from one node to another exactly once: {@link tessera.engine.exchange.Peers} keeps
+ * connections, {@link tessera.engine.exchange.Streams} makes them reliable within an epoch, and
+ * {@link tessera.engine.exchange.Exchange} batches, relays and counts a step's parcels.
+ */
+package tessera.engine.exchange;

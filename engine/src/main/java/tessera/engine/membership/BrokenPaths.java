@@ -1,0 +1,70 @@
+package tessera.engine.membership;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tessera.engine.wire.Member;
+
+/**
+ * Watches one epoch for paths that do not work between machines that do, and finds the fewest
+ * workers that explain them all.
+ */
+public final class BrokenPaths {
+  /** Reports made while this controller was paused are replaced by fresh ones within this time. */
+  private static final int CONFIRMING_TICKS = 15;
+
+  /** The controller's end of a path has the empty name. */
+  private record Path(String from, String to) {}
+
+  private final Roster roster;
+  private final Exclusions exclusions;
+  private final List<Member> members;
+  private final long epoch;
+  private int reportedTicks;
+
+  public BrokenPaths(Roster roster, Exclusions exclusions, List<Member> members, long epoch) {
+    this.roster = roster;
+    this.exclusions = exclusions;
+    this.members = members;
+    this.epoch = epoch;
+  }
+
+  /**
+   * Returns the workers to leave out, which is nearly always none.
+   *
+   * @param unreachable the workers that the controller's own streams cannot reach
+   */
+  public List<Member> tick(List<String> unreachable) {
+    List<Path> paths = new ArrayList<>();
+    unreachable.forEach(name -> paths.add(new Path("", name)));
+    for (Member member : members) {
+      roster
+          .progress(member, epoch)
+          .ifPresent(
+              job -> job.unreachable().forEach(name -> paths.add(new Path(member.name(), name))));
+    }
+    reportedTicks = paths.isEmpty() ? 0 : reportedTicks + 1;
+    List<Member> culprits = new ArrayList<>();
+    while (reportedTicks > CONFIRMING_TICKS && !paths.isEmpty()) {
+      Member culprit = mostToBlame(paths);
+      culprits.add(culprit);
+      paths.removeIf(path -> path.from.equals(culprit.name()) || path.to.equals(culprit.name()));
+    }
+    return culprits;
+  }
+
+  private Member mostToBlame(List<Path> paths) {
+    Map<String, Integer> blame = new HashMap<>();
+    for (Path path : paths) {
+      blame.merge(path.from, 1, Integer::sum);
+      blame.merge(path.to, 1, Integer::sum);
+    }
+    return Collections.max(
+        members,
+        Comparator.comparing((Member member) -> blame.getOrDefault(member.name(), 0))
+            .thenComparing(exclusions::strikes));
+  }
+}

@@ -1,0 +1,60 @@
+package tessera.engine.node;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import tessera.engine.port.Scheduler;
+import tessera.engine.record.EventLog;
+import tessera.engine.record.JobRecord;
+import tessera.engine.recovery.JobRun;
+import tessera.engine.wire.Event;
+import tessera.engine.wire.JobState;
+import tessera.engine.wire.Reply;
+
+/** Clients that are waiting for a job's next events. Lives on the loop. */
+final class Watchers {
+  /** Short enough to feel immediate, and long enough that fast rounds share an answer. */
+  private static final Duration POLL = Duration.ofMillis(10);
+
+  private static final int MOST_POLLS = 50;
+
+  private final Scheduler scheduler;
+  private boolean closed;
+
+  Watchers(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  void add(JobRun job, long afterSerial, Consumer<Reply> client) {
+    poll(job, afterSerial, client, MOST_POLLS);
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  private void poll(JobRun job, long afterSerial, Consumer<Reply> client, int left) {
+    if (closed) {
+      client.accept(new Reply.NotLeader());
+      return;
+    }
+    EventLog log = job.record().events;
+    List<Event> events = job.isStopping() ? List.of() : log.after(afterSerial);
+    boolean over =
+        job.state().stopped()
+            && !job.isStopping()
+            && (events.isEmpty() || log.after(events.getLast().serial()).isEmpty());
+    if (over) {
+      client.accept(
+          new Reply.Progress(
+              events, job.state(), job.record().ending.get().flatMap(JobRecord.Ending::failure)));
+    } else if (!events.isEmpty() || left == 0) {
+      client.accept(
+          new Reply.Progress(
+              events, job.state().stopped() ? JobState.RUNNING : job.state(), Optional.empty()));
+    } else {
+      scheduler.schedule(POLL, () -> poll(job, afterSerial, client, left - 1));
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package tessera.engine.program;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import tessera.api.BadInputException;
+import tessera.api.Service;
+import tessera.engine.job.Declarations;
+import tessera.engine.job.RoundOrder;
+import tessera.engine.job.RoundReport;
+import tessera.engine.step.Placement;
+import tessera.engine.wire.Reply;
+import tessera.engine.wire.Request;
+import tessera.engine.wire.Wire;
+
+/**
+ * Sorts one round's outside requests by owner, and their replies back into calls. Used on a task.
+ */
+public final class Dispatch {
+  private final List<Calls.Call> calls;
+  private final Map<Integer, List<RoundOrder.Call>> byOwner = new TreeMap<>();
+  private final Map<Integer, Reply> refusals = new HashMap<>();
+
+  public Dispatch(Declarations job, Placement placement, List<Calls.Call> calls) {
+    this.calls = calls;
+    int id = 0;
+    for (int i = 0; i < calls.size(); i++) {
+      Request.Call call = calls.get(i).request();
+      try {
+        Service<?, ?> service = serviceOf(job, call);
+        // All are placed before any is sent, so that a refused call has no effect at all.
+        int[] partitions =
+            call.requests().stream()
+                .mapToInt(request -> place(service, request, placement.partitions()))
+                .toArray();
+        for (int at = 0; at < partitions.length; at++) {
+          byOwner
+              .computeIfAbsent(placement.ownerOf(partitions[at]), _ -> new ArrayList<>())
+              .add(
+                  new RoundOrder.Call(
+                      id++, service.index(), partitions[at], call.requests().get(at)));
+        }
+      } catch (BadInputException e) {
+        refusals.put(i, Reply.badInput(String.valueOf(e.getMessage())));
+      }
+    }
+  }
+
+  /** What each worker alone is told. */
+  public Map<Integer, byte[]> orders() {
+    Map<Integer, byte[]> orders = new TreeMap<>();
+    byOwner.forEach(
+        (owner, own) ->
+            orders.put(owner, Wire.encode(RoundOrder.Calls.class, new RoundOrder.Calls(own))));
+    return orders;
+  }
+
+  /** One reply for each call, in order. */
+  public List<Reply> replies(RoundReport report) {
+    List<Reply> replies = new ArrayList<>();
+    int id = 0;
+    for (int i = 0; i < calls.size(); i++) {
+      Reply reply = refusals.get(i);
+      if (reply == null) {
+        List<byte[]> served = new ArrayList<>();
+        for (int left = calls.get(i).request().requests().size(); left > 0; left--) {
+          served.add(Objects.requireNonNull(report.replies().get(id++), "a request got no reply"));
+        }
+        reply = new Reply.Served(served);
+      }
+      replies.add(reply);
+    }
+    return replies;
+  }
+
+  private static Service<?, ?> serviceOf(Declarations job, Request.Call call) {
+    return job.allServices().stream()
+        .filter(service -> service.name().equals(call.service()))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new BadInputException(
+                    "%s does not serve \"%s\"; it serves %s"
+                        .formatted(
+                            call.job(),
+                            call.service(),
+                            job.allServices().stream().map(Service::name).toList())));
+  }
+
+  private static <Q> int place(Service<Q, ?> service, byte[] request, int partitions) {
+    try {
+      long key = service.placement().applyAsLong(service.requestCodec().decode(request));
+      return Objects.checkIndex(service.partitioner().partitionOf(key, partitions), partitions);
+    } catch (RuntimeException e) {
+      throw new BadInputException("not a request that " + service.name() + " takes: " + e);
+    }
+  }
+}

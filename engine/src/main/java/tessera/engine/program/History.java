@@ -1,0 +1,76 @@
+package tessera.engine.program;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tessera.engine.job.RoundReport;
+import tessera.engine.wire.Wire;
+
+/** What a program has observed so far. Immutable, so a checkpoint can hold one at no cost. */
+public final class History {
+  public static final History EMPTY = new History(null, null);
+
+  sealed interface Entry {}
+
+  /** A round that ran. The fingerprint covers all that its kernels were told. */
+  record Ran(long fingerprint, RoundReport.Outcome outcome, String partSuffix) implements Entry {}
+
+  /** The start of a step of a loop, standing in for all of the loop before it. */
+  record Looped(byte[] state, long round, Map<Integer, byte[]> shared, Products products)
+      implements Entry {}
+
+  /**
+   * The output so far.
+   *
+   * @param parts each final name, and the staged file that gets it
+   * @param files the program's own, by name
+   */
+  record Products(int writingRounds, Map<String, String> parts, Map<String, byte[]> files) {}
+
+  private record Entries(List<Entry> entries) {}
+
+  private final @Nullable History before;
+  private final @Nullable Entry last;
+
+  private History(@Nullable History before, @Nullable Entry last) {
+    this.before = before;
+    this.last = last;
+  }
+
+  public static History decode(byte[] bytes) {
+    History history = EMPTY;
+    for (Entry entry : Wire.decode(Entries.class, bytes).entries) {
+      history = history.then(entry);
+    }
+    return history;
+  }
+
+  public byte[] encode() {
+    return Wire.encode(Entries.class, new Entries(List.copyOf(entries())));
+  }
+
+  /** Whether it counts on files that kernels have staged. */
+  public boolean hasParts() {
+    return entries().stream()
+        .anyMatch(
+            entry ->
+                switch (entry) {
+                  case Ran ran -> ran.outcome.parts().length > 0;
+                  case Looped looped -> !looped.products.parts.isEmpty();
+                });
+  }
+
+  History then(Entry entry) {
+    return new History(this, entry);
+  }
+
+  Deque<Entry> entries() {
+    Deque<Entry> entries = new ArrayDeque<>();
+    for (History at = this; at != null && at.last != null; at = at.before) {
+      entries.addFirst(at.last);
+    }
+    return entries;
+  }
+}

@@ -1,0 +1,229 @@
+package tessera.engine.program;
+
+import java.util.Deque;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.zip.CRC32C;
+import tessera.api.Aggregate;
+import tessera.api.Codec;
+import tessera.api.Controller;
+import tessera.api.DoubleAggregate;
+import tessera.api.Kernel;
+import tessera.api.Links;
+import tessera.api.LongAggregate;
+import tessera.api.Output;
+import tessera.api.Partitioner;
+import tessera.api.Shared;
+import tessera.engine.job.Declarations;
+import tessera.engine.job.RoundOrder;
+import tessera.engine.job.RoundReport;
+import tessera.engine.kernel.Outcomes;
+import tessera.engine.program.History.Looped;
+import tessera.engine.program.History.Products;
+import tessera.engine.program.History.Ran;
+
+/** One run of a program, in one epoch: first through its history, and then for real. */
+public final class ProgramRun implements Controller {
+  private static final String PART = "part-";
+
+  private final Declarations job;
+  private final Rounds rounds;
+  private final Deque<History.Entry> replay;
+  private final Map<Integer, byte[]> shared = new TreeMap<>();
+  private final Map<Integer, byte[]> unsent = new TreeMap<>();
+  private final long[] sharedPrints;
+  private final RoundReport.Outcome nothing;
+  private History history = History.EMPTY;
+  private Products products = new Products(0, Map.of(), Map.of());
+  private RoundReport.Outcome last;
+  private long round;
+
+  public ProgramRun(Declarations job, Rounds rounds, History recorded) {
+    this.job = job;
+    this.rounds = rounds;
+    replay = recorded.entries();
+    sharedPrints = new long[job.allShared().size()];
+    nothing = Outcomes.empty(job);
+    last = nothing;
+  }
+
+  /** Runs the program to its end, on the calling task. */
+  public void run() {
+    job.program().run(this);
+    if (!replay.isEmpty()) {
+      throw diverged("ended");
+    }
+  }
+
+  /** Each output file that kernels wrote, by final name, with its staged name. */
+  public Map<String, String> parts() {
+    return products.parts();
+  }
+
+  /** The program's own output files, by name. */
+  public Map<String, byte[]> files() {
+    return products.files();
+  }
+
+  @Override
+  public <A> void round(Kernel<A> kernel, A argument) {
+    step(kernel.name(), kernel.index(), kernel.argument().encode(argument), true);
+  }
+
+  @Override
+  public <A> void pass(Kernel<A> kernel, A argument) {
+    step(kernel.name(), kernel.index(), kernel.argument().encode(argument), false);
+  }
+
+  @Override
+  public void serve() {
+    if (job.allServices().isEmpty()) {
+      throw new IllegalStateException("serve() would wait for ever: the job declares no service");
+    }
+    step("serve", RoundOrder.SERVE, new byte[0], true);
+  }
+
+  @Override
+  public <S> S loop(Codec<S> codec, S initial, Predicate<S> condition, UnaryOperator<S> step) {
+    History before = history;
+    S state = replay.isEmpty() ? initial : codec.decode(skipFinishedSteps());
+    while (true) {
+      history =
+          before.then(new Looped(codec.encode(state), round, new TreeMap<>(shared), products));
+      last = nothing;
+      if (!condition.test(state)) {
+        return state;
+      }
+      state = step.apply(state);
+      if (!replay.isEmpty()) {
+        throw diverged("ended a step of a loop");
+      }
+    }
+  }
+
+  @Override
+  public long get(LongAggregate aggregate) {
+    return last.longs()[aggregate.index()];
+  }
+
+  @Override
+  public double get(DoubleAggregate aggregate) {
+    return Outcomes.value(aggregate, last.doubles()[aggregate.index()]);
+  }
+
+  @Override
+  public <T> Optional<T> get(Aggregate<T> aggregate) {
+    return Optional.ofNullable(last.objects().get(aggregate.index()))
+        .map(aggregate.codec()::decode);
+  }
+
+  @Override
+  public <T> void set(Shared<T> handle, T value) {
+    share(handle.index(), handle.codec().encode(value));
+  }
+
+  @Override
+  public long pageCount(Links links) {
+    return rounds.count(links.index(), "pages");
+  }
+
+  @Override
+  public long linkCount(Links links) {
+    return rounds.count(links.index(), "links");
+  }
+
+  @Override
+  public int partitions() {
+    return rounds.partitions();
+  }
+
+  @Override
+  public void write(Output output, String fileName, byte[] content) {
+    if (!fileName.matches("[A-Za-z0-9][A-Za-z0-9._-]*") || fileName.startsWith(PART)) {
+      throw new IllegalArgumentException(
+          "\"" + fileName + "\" is not a plain file name, or is a part's");
+    }
+    Map<String, byte[]> files = new TreeMap<>(products.files());
+    files.put(fileName, content.clone());
+    products = new Products(products.writingRounds(), products.parts(), files);
+  }
+
+  @Override
+  public void note(String message) {
+    if (replay.isEmpty()) {
+      rounds.note(message);
+    }
+  }
+
+  private void step(String name, int kernel, byte[] argument, boolean numbered) {
+    round += numbered ? 1 : 0;
+    long fingerprint = Partitioner.mix(Partitioner.mix(round) + kernel) + checksum(argument);
+    for (long print : sharedPrints) {
+      fingerprint = Partitioner.mix(fingerprint) + print;
+    }
+    if (replay.isEmpty()) {
+      String suffix = rounds.nextPartSuffix();
+      RoundReport.Outcome outcome =
+          rounds.run(
+              new RoundOrder(
+                  round, kernel, argument, unsent, rounds.staging() + "/" + PART, suffix));
+      unsent.clear();
+      observe(new Ran(fingerprint, outcome, outcome.parts().length == 0 ? "" : suffix));
+      rounds.reached(round, numbered, history);
+    } else if (replay.remove() instanceof Ran ran && ran.fingerprint() == fingerprint) {
+      observe(ran);
+    } else {
+      throw diverged("ran " + name + " with another argument, or in place of something else,");
+    }
+  }
+
+  private void observe(Ran ran) {
+    history = history.then(ran);
+    last = ran.outcome();
+    if (last.parts().length > 0) {
+      int earlier = products.writingRounds();
+      Map<String, String> parts = new TreeMap<>(products.parts());
+      for (int partition : last.parts()) {
+        String digits = Integer.toString(partition);
+        String part = PART + "0".repeat(Math.max(0, 5 - digits.length())) + digits;
+        parts.put(earlier == 0 ? part : part + "-" + earlier, part + ran.partSuffix());
+      }
+      products = new Products(earlier + 1, parts, products.files());
+    }
+  }
+
+  /** Takes up the recorded start of a loop's latest step, and returns its encoded state. */
+  private byte[] skipFinishedSteps() {
+    if (!(replay.remove() instanceof Looped looped)) {
+      throw diverged("began a loop");
+    }
+    round = looped.round();
+    products = looped.products();
+    looped.shared().forEach(this::share);
+    return looped.state();
+  }
+
+  private void share(int index, byte[] value) {
+    shared.put(index, value);
+    unsent.put(index, value);
+    sharedPrints[index] = checksum(value);
+  }
+
+  private static long checksum(byte[] bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    return (long) bytes.length << 32 | crc.getValue();
+  }
+
+  private IllegalStateException diverged(String did) {
+    return new IllegalStateException(
+        "the program is not deterministic: replayed after a fault, it "
+            + did
+            + " at round "
+            + round
+            + ", unlike the first time. Decide only from options and from what the controller returns");
+  }
+}

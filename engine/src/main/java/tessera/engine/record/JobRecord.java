@@ -1,0 +1,93 @@
+package tessera.engine.record;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tessera.engine.checkpoint.Manifest;
+import tessera.engine.output.Publication;
+import tessera.engine.port.Scheduler;
+import tessera.engine.step.InputTable;
+import tessera.engine.wire.Failure;
+import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.JobState;
+import tessera.engine.wire.Member;
+
+/** All that the record holds of one job: enough for another leader to carry on with it. */
+public final class JobRecord {
+  private static final String SUBMITTED = "job-";
+
+  /**
+   * A job that was accepted.
+   *
+   * @param output its output directory, or empty
+   * @param serves whether it takes outside updates, which nothing could make again
+   */
+  public record Submitted(JobSpec spec, String output, boolean serves) {}
+
+  /**
+   * Who had the partitions last, so that a new leader can leave them there.
+   *
+   * @param mostWorkers the most that the job has ever had
+   */
+  public record Owners(List<Member> members, int[] owners, int mostWorkers) {}
+
+  /** How the inputs were cut, and in which epoch. */
+  public record Inputs(long epoch, List<InputTable.Loaded> loaded) {}
+
+  /** How the job stopped. */
+  public record Ending(JobState state, Optional<Failure> failure) {}
+
+  public final long id;
+  public final Slot<Submitted> submitted;
+  public final Slot<Owners> owners;
+  public final Slot<Inputs> inputs;
+  public final Slot<Manifest> checkpoint;
+  public final Slot<Publication> publication;
+  public final Slot<Ending> ending;
+  public final EventLog events;
+
+  /** Reads what the term inherited of a job, which is nothing if the job is new. */
+  public JobRecord(Term term, Scheduler scheduler, long id) {
+    this.id = id;
+    Map<String, byte[]> initial = term.initial();
+    submitted = new Slot<>(initial, SUBMITTED + id, Submitted.class);
+    owners = new Slot<>(initial, "owners-" + id, Owners.class);
+    inputs = new Slot<>(initial, "inputs-" + id, Inputs.class);
+    checkpoint = new Slot<>(initial, "checkpoint-" + id, Manifest.class);
+    publication = new Slot<>(initial, "publication-" + id, Publication.class);
+    ending = new Slot<>(initial, "ending-" + id, Ending.class);
+    events = new EventLog(term, scheduler, "events-" + id + "-");
+  }
+
+  /** Every job that the term inherited, oldest first. */
+  public static List<JobRecord> inherited(Term term, Scheduler scheduler) {
+    return term.initial().keySet().stream()
+        .filter(key -> key.startsWith(SUBMITTED))
+        .map(key -> Long.parseLong(key.substring(SUBMITTED.length())))
+        .sorted()
+        .map(id -> new JobRecord(term, scheduler, id))
+        .toList();
+  }
+
+  public Submitted job() {
+    return submitted.get().orElseThrow();
+  }
+
+  public JobSpec spec() {
+    return job().spec();
+  }
+
+  /** Drops what only running the job again would need. */
+  public void strip(Term.Changes changes) {
+    Stream.of(owners, inputs, checkpoint, publication).forEach(slot -> slot.clear(changes));
+    submitted.set(new Submitted(spec().withoutJar(), job().output(), job().serves()), changes);
+  }
+
+  /** Drops everything. The job can still be described afterwards. */
+  public void erase(Term.Changes changes) {
+    strip(changes);
+    events.erase(changes);
+    changes.delete(SUBMITTED + id).delete("ending-" + id);
+  }
+}

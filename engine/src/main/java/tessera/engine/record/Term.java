@@ -1,0 +1,109 @@
+package tessera.engine.record;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import tessera.engine.port.Records;
+import tessera.engine.wire.Message;
+import tessera.engine.wire.Wire;
+
+/**
+ * One leader's term: its fenced writes, and the stamps that name its jobs, epochs, checkpoints and
+ * events. Each stamp is greater than all before it, in this term and in earlier ones, without any
+ * being written down. Lives on the loop.
+ */
+public final class Term {
+  /** Of everything in the record. Raise it when a recorded type changes. */
+  private static final int FORMAT = 1;
+
+  private static final int COUNTER_BITS = 38;
+  private static final String HEAD = "head";
+
+  private record Head(int format, long revision) {}
+
+  private final Records records;
+  private final Head inherited;
+  private long stamp;
+  private long issued;
+  private long written;
+  private boolean over;
+
+  public Term(Records records) {
+    this.records = records;
+    byte[] head = records.initial().get(HEAD);
+    inherited = head == null ? new Head(FORMAT, 0) : Wire.decode(Head.class, head);
+    issued = inherited.revision;
+    written = issued;
+    stamp = records.term() << COUNTER_BITS;
+  }
+
+  /** The term in which a stamp was made. */
+  public static long of(long stamp) {
+    return stamp >>> COUNTER_BITS;
+  }
+
+  public long nextStamp() {
+    return ++stamp;
+  }
+
+  public Message.Mark mark() {
+    return new Message.Mark(records.term(), written);
+  }
+
+  /** Why this release cannot use the record, if it cannot. */
+  public Optional<String> incompatibility() {
+    return inherited.format == FORMAT
+        ? Optional.empty()
+        : Optional.of(
+            "the saved jobs and checkpoints are in format %d, and this release reads %d; finish them with the release that started them"
+                .formatted(inherited.format, FORMAT));
+  }
+
+  /** Whether a worker that has not yet heard from this leader has seen more than it inherited. */
+  public boolean isBehind(Message.Mark seen) {
+    return seen.term() >= records.term() || seen.revision() > inherited.revision;
+  }
+
+  public Map<String, byte[]> initial() {
+    return records.initial();
+  }
+
+  /** Writes atomically and in order. {@code done} never runs once the term is over. */
+  public void write(Changes changes, Runnable done) {
+    long revision = ++issued;
+    changes.put(HEAD, Head.class, new Head(FORMAT, revision));
+    records.write(
+        changes.puts,
+        changes.deletes,
+        () -> {
+          written = revision;
+          if (!over) {
+            done.run();
+          }
+        });
+  }
+
+  public void end() {
+    over = true;
+  }
+
+  /** What one write does. */
+  public static final class Changes {
+    private final Map<String, byte[]> puts = new TreeMap<>();
+    private final Set<String> deletes = new TreeSet<>();
+
+    public <T> Changes put(String key, Class<T> type, T value) {
+      deletes.remove(key);
+      puts.put(key, Wire.encode(type, value));
+      return this;
+    }
+
+    public Changes delete(String key) {
+      puts.remove(key);
+      deletes.add(key);
+      return this;
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package tessera.engine.recovery;
+
+import java.io.IOException;
+import java.util.Optional;
+import tessera.api.BadInputException;
+import tessera.api.Output;
+import tessera.engine.checkpoint.PieceDirectory;
+import tessera.engine.job.Declarations;
+import tessera.engine.output.OutputDirectory;
+import tessera.engine.port.FileStore;
+import tessera.engine.port.Ports;
+import tessera.engine.record.JobRecord;
+import tessera.engine.round.InputTables;
+import tessera.engine.wire.Frames;
+import tessera.engine.wire.JobSpec;
+
+/** The checks that a job passes before it is recorded. They run on a task. */
+public final class Admission {
+  private Admission() {}
+
+  /** Checks a job and makes its directories, or throws {@link BadInputException}. */
+  public static JobRecord.Submitted admit(JobSpec spec, Ports ports) {
+    if (!spec.name().matches("[A-Za-z0-9][A-Za-z0-9._-]{0,99}")) {
+      throw new BadInputException(
+          "--name takes letters, digits, dots, dashes and underscores, not \""
+              + spec.name()
+              + "\"");
+    }
+    if (spec.jar().length > Frames.MAX_VALUE_BYTES) {
+      throw new BadInputException("a jar may have at most " + Frames.MAX_VALUE_BYTES + " bytes");
+    }
+    if (spec.partitions() < 0
+        || spec.partitions() > 1 << 16
+        || spec.checkpointEvery() < JobSpec.AUTOMATIC) {
+      throw new BadInputException(
+          "--partitions takes 1 to 65536, and --checkpoint-every 0 or more");
+    }
+    Declarations job = Declarations.of(spec, ports.jobs());
+    try {
+      for (String input : InputTables.locations(job)) {
+        checkInput(input, job.declaredOutput(), ports.files());
+      }
+      if (job.declaredOutput().isPresent()) {
+        Output output = job.declaredOutput().get();
+        new OutputDirectory(ports.files(), output.location(), spec.submission())
+            .claim(output.overwrite());
+      }
+      Optional<PieceDirectory> checkpoints = PieceDirectory.shared(ports.files(), spec);
+      if (checkpoints.isPresent()) {
+        ports.files().makeDirectory(checkpoints.get().location());
+      }
+    } catch (IOException e) {
+      throw new BadInputException("cannot use the job's input, output or checkpoints: " + e);
+    }
+    return new JobRecord.Submitted(
+        spec, job.declaredOutput().map(Output::location).orElse(""), !job.allServices().isEmpty());
+  }
+
+  private static void checkInput(String input, Optional<Output> output, FileStore files)
+      throws IOException {
+    if (!input.startsWith("generated:") && files.describe(input).isEmpty()) {
+      throw new BadInputException(input + ": no such file or directory");
+    }
+    if (output.filter(each -> (input + "/").startsWith(each.location() + "/")).isPresent()) {
+      throw new BadInputException(
+          input + " lies in the output directory, and would be replaced; choose another --output");
+    }
+  }
+}

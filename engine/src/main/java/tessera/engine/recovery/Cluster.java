@@ -1,0 +1,12 @@
+package tessera.engine.recovery;
+
+import tessera.engine.exchange.Peers;
+import tessera.engine.exchange.Tuning;
+import tessera.engine.membership.Exclusions;
+import tessera.engine.membership.Roster;
+import tessera.engine.port.Ports;
+import tessera.engine.record.Term;
+
+/** What all of a leader's jobs share. */
+public record Cluster(
+    Ports ports, Peers peers, Roster roster, Exclusions exclusions, Term term, Tuning tuning) {}

@@ -1,0 +1,141 @@
+package tessera.engine.recovery;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.engine.checkpoint.PieceDirectory;
+import tessera.engine.exchange.Scope;
+import tessera.engine.output.OutputDirectory;
+import tessera.engine.output.Publication;
+import tessera.engine.program.History;
+import tessera.engine.record.JobRecord;
+import tessera.engine.record.Term;
+import tessera.engine.wire.Event.Field;
+import tessera.engine.wire.Failure;
+import tessera.engine.wire.JobState;
+
+/**
+ * The end of a job: publishing its output, recording how it stopped, and removing what it leaves
+ * behind. Lives on the loop.
+ */
+final class Conclusion {
+  private static final Logger LOG = LoggerFactory.getLogger(Conclusion.class);
+  private static final int PUBLISH_ATTEMPTS = 10;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+
+  private final Cluster cluster;
+  private final JobRecord record;
+  private final Runnable onStopped;
+  private final Scope scope;
+  private boolean stopping;
+
+  Conclusion(Cluster cluster, JobRecord record, Runnable onStopped) {
+    this.cluster = cluster;
+    this.record = record;
+    this.onStopped = onStopped;
+    scope =
+        new Scope(
+            cluster.ports().scheduler(), failure -> stop(JobState.FAILED, Optional.of(failure)));
+  }
+
+  /** Records which files won, unless that has been done, and then publishes them. */
+  void publish(Publication publication) {
+    Term.Changes changes = new Term.Changes();
+    record.publication.set(publication, changes);
+    cluster
+        .term()
+        .write(
+            record.events.flush(changes),
+            () -> scope.start("publish", () -> publishPatiently(publication)));
+  }
+
+  /** Records the end. Nobody is told of it before it is recorded and the files are tidy. */
+  void stop(JobState state, Optional<Failure> failure) {
+    if (stopping) {
+      return;
+    }
+    stopping = true;
+    Field seconds = Field.seconds("seconds", record.events.elapsedNanos());
+    failure
+        .filter(each -> each.kind() == Failure.Kind.VIOLATION)
+        .ifPresent(each -> record.events.add("violation", Field.of("message", each.message())));
+    record.events.add(
+        state.name().toLowerCase(Locale.ROOT),
+        failure
+            .map(
+                each ->
+                    List.of(
+                        seconds,
+                        Field.of("message", each.message()),
+                        Field.of("stack", each.stack())))
+            .orElse(List.of(seconds)));
+    Term.Changes changes = new Term.Changes();
+    record.ending.set(new JobRecord.Ending(state, failure), changes);
+    boolean resumable = state == JobState.FAILED;
+    if (!resumable) {
+      record.strip(changes);
+    }
+    boolean stagingNeeded =
+        record.publication.get().isPresent()
+            || record
+                .checkpoint
+                .get()
+                .filter(manifest -> History.decode(manifest.history()).hasParts())
+                .isPresent();
+    boolean piecesNeeded = record.checkpoint.get().isPresent();
+    cluster
+        .term()
+        .write(
+            record.events.flush(changes),
+            () -> scope.start("tidy", () -> tidy(stagingNeeded, piecesNeeded)));
+  }
+
+  boolean isStopping() {
+    return stopping;
+  }
+
+  void close() {
+    scope.abort();
+  }
+
+  private void publishPatiently(Publication publication) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        output().publish(publication);
+        scope.post(() -> stop(JobState.DONE, Optional.empty()));
+        return;
+      } catch (IOException e) {
+        if (attempt == PUBLISH_ATTEMPTS) {
+          throw e;
+        }
+        LOG.warn("cannot publish {} yet: {}", publication.location(), e.toString());
+        scope.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  private void tidy(boolean stagingNeeded, boolean piecesNeeded) {
+    try {
+      if (!stagingNeeded && !record.job().output().isEmpty()) {
+        output().abandon();
+      }
+      Optional<PieceDirectory> shared =
+          PieceDirectory.shared(cluster.ports().files(), record.spec());
+      if (!piecesNeeded && shared.isPresent()) {
+        cluster.ports().files().delete(shared.get().location());
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("cannot remove what {} left behind: {}", record.spec().name(), e.toString());
+    }
+    scope.post(onStopped);
+  }
+
+  private OutputDirectory output() {
+    return new OutputDirectory(
+        cluster.ports().files(), record.job().output(), record.spec().submission());
+  }
+}

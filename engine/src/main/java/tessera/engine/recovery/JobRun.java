@@ -1,0 +1,440 @@
+package tessera.engine.recovery;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.engine.checkpoint.Checkpoints;
+import tessera.engine.checkpoint.Manifest;
+import tessera.engine.checkpoint.Restoration;
+import tessera.engine.exchange.Ticks;
+import tessera.engine.membership.Stragglers;
+import tessera.engine.output.Publication;
+import tessera.engine.port.Network.Connection;
+import tessera.engine.program.Calls;
+import tessera.engine.record.JobRecord;
+import tessera.engine.record.Term;
+import tessera.engine.wire.Event.Field;
+import tessera.engine.wire.Failure;
+import tessera.engine.wire.JobState;
+import tessera.engine.wire.Member;
+import tessera.engine.wire.Message;
+import tessera.engine.wire.Reply;
+import tessera.engine.wire.Request;
+import tessera.engine.wire.Status;
+
+/**
+ * One job on the leader, from when it is submitted, resumed or inherited until it stops.
+ *
+ * <pre>
+ * between epochs --enough workers--> setting up --restored--> running --returned--> concluding
+ *       ^------------ a death, a broken path, a move -------------'                     |
+ *                     (a bug, bad input or a cancel concludes from any state)        stopped
+ * </pre>
+ *
+ * <p>Every epoch starts from the recorded checkpoint, so a fault in the middle of a recovery is
+ * just another fault. Lives on the loop.
+ */
+public final class JobRun {
+  private static final Logger LOG = LoggerFactory.getLogger(JobRun.class);
+
+  /** How long a batch job waits for a checkpoint's holders before it recomputes instead. */
+  private static final int HOLDER_PATIENCE_TICKS = 12 * Ticks.PER_SECOND;
+
+  private static final int MOST_STORAGE_FAILURES = 6;
+
+  /** Why the job is between epochs, and since when. A move loses nothing, and a fault may. */
+  private record Interruption(String cause, boolean fault, long sinceNanos) {}
+
+  private final Cluster cluster;
+  private final JobRecord record;
+  private final Calls calls = new Calls();
+  private final Stragglers stragglers = new Stragglers();
+  private final Saving saving;
+  private @Nullable Epoch epoch;
+  private @Nullable Conclusion conclusion;
+  private @Nullable Interruption interruption;
+  private JobState state = JobState.WAITING;
+  private String waitingFor = "";
+  private boolean begun;
+  private long endedBefore;
+  private long round;
+  private long notBeforeTick;
+  private long holdersMissedSinceTick = -1;
+  private int storageFailures;
+  private long storageFailureRound;
+
+  /** The cause is why the job is not running already, should it have run before. */
+  public JobRun(Cluster cluster, JobRecord record, String cause) {
+    this.cluster = cluster;
+    this.record = record;
+    saving = new Saving(cluster, record, calls, this::checkpointRecorded);
+    endedBefore = cluster.term().nextStamp();
+    saving.epochEnded(endedBefore);
+    round =
+        record
+            .events
+            .last(event -> event.kind().equals("round"))
+            .flatMap(event -> event.get("round"))
+            .map(Long::parseLong)
+            .orElse(0L);
+    if (record.ending.get().isPresent()) {
+      state = record.ending.get().get().state();
+    } else if (record.owners.get().isPresent()) {
+      interruption = new Interruption(cause, true, nowNanos());
+    }
+  }
+
+  public JobRecord record() {
+    return record;
+  }
+
+  /** A final state is shown only once it is recorded. */
+  public JobState state() {
+    return state;
+  }
+
+  /** Whether the job's last events are held back until they are recorded. */
+  public boolean isStopping() {
+    return conclusion != null && conclusion.isStopping();
+  }
+
+  public void tick() {
+    if (epoch != null) {
+      epoch.tick();
+    } else {
+      advance();
+    }
+  }
+
+  public void received(Connection from, Message.Envelope envelope) {
+    if (epoch != null) {
+      epoch.received(from, envelope);
+    }
+  }
+
+  public void lost(String address) {
+    if (epoch != null) {
+      epoch.lost(address);
+    }
+  }
+
+  /** A worker's failure counts if it is of this epoch, or is a violation from any. */
+  public void reported(long failedEpoch, Failure failure) {
+    if ((epoch != null && epoch.stamp == failedEpoch) || failure.kind() == Failure.Kind.VIOLATION) {
+      fail(failure);
+    }
+  }
+
+  public void call(Request.Call call, Consumer<Reply> client) {
+    if (state.stopped() || conclusion != null) {
+      client.accept(notRunning());
+    } else if (!record.job().serves()) {
+      client.accept(Reply.badInput(call.job() + " takes no outside reads or updates"));
+    } else {
+      calls.add(call, client);
+    }
+  }
+
+  /** Stops the job, unless it is too late for that. A failed job gives up its checkpoint. */
+  public void cancel() {
+    if (conclusion == null && (!state.stopped() || state == JobState.FAILED)) {
+      conclude().stop(JobState.CANCELLED, Optional.empty());
+    }
+  }
+
+  /** The leader's term is over. */
+  public void close() {
+    endEpoch();
+    if (conclusion != null) {
+      conclusion.close();
+    }
+    calls.refuseAll(new Reply.NotLeader());
+  }
+
+  /** Whether the job still has partitions or checkpoint copies on a worker. */
+  public boolean needs(Member worker) {
+    boolean owns = epoch != null ? epoch.has(worker) : !state.stopped() && wasMember(worker);
+    return owns || (!state.stopped() && !saving.checkpoints().neededFrom(worker.name()).isEmpty());
+  }
+
+  public int partitionsOf(Member worker) {
+    if (epoch == null || !epoch.has(worker)) {
+      return 0;
+    }
+    int number = epoch.plan.members().indexOf(worker);
+    return (int) Arrays.stream(epoch.plan.owners()).filter(owner -> owner == number).count();
+  }
+
+  /** What a worker must keep of this job; nothing once it is done or cancelled. */
+  public Optional<Message.JobDirective> directiveFor(Member worker) {
+    if (state.stopped() && state != JobState.FAILED) {
+      return Optional.empty();
+    }
+    boolean member = epoch != null ? epoch.has(worker) : conclusion == null && !state.stopped();
+    Checkpoints checkpoints = saving.checkpoints();
+    return Optional.of(
+        new Message.JobDirective(
+            record.id,
+            endedBefore,
+            member,
+            checkpoints.settled(),
+            checkpoints.neededFrom(worker.name())));
+  }
+
+  public Status.Job status() {
+    Optional<Failure> failure =
+        state.stopped() ? record.ending.get().flatMap(JobRecord.Ending::failure) : Optional.empty();
+    return new Status.Job(
+        record.spec().name(),
+        record.id,
+        record.spec().code(),
+        state,
+        epoch != null ? epoch.round() : round,
+        saving.checkpoints().recorded().map(Manifest::round).orElse(0L),
+        failure.map(Failure::message).orElse(epoch != null ? epoch.saveProblem() : waitingFor),
+        epoch != null ? epoch.waitingFor() : List.of());
+  }
+
+  /** Between epochs: begins the next one if it can. */
+  private void advance() {
+    if (epoch != null
+        || conclusion != null
+        || state.stopped()
+        || saving.checkpoints().isRecording()) {
+      return;
+    }
+    if (record.publication.get().isPresent()) {
+      state = JobState.RUNNING;
+      conclude().publish(record.publication.get().get());
+      return;
+    }
+    List<Member> members = cluster.exclusions().eligible();
+    Optional<String> lack =
+        Readiness.lack(record, cluster.roster(), members.size(), !begun).or(this::missingHolders);
+    if (lack.isPresent()) {
+      state = JobState.WAITING;
+      if (!lack.get().equals(waitingFor)) {
+        record.events.add("waiting", Field.of("message", lack.get()));
+      }
+      waitingFor = lack.get();
+    } else if (cluster.roster().now() >= notBeforeTick) {
+      begin(members);
+    }
+  }
+
+  private void begin(List<Member> members) {
+    boolean even = interruption != null && !interruption.fault;
+    // Before anything is loaded, nothing is lost by dealing the partitions out afresh.
+    JobRecord.Owners owners =
+        record
+            .inputs
+            .get()
+            .flatMap(_ -> record.owners.get())
+            .map(before -> Assignment.next(before, members, even))
+            .orElseGet(() -> Assignment.first(members, record.spec().partitions()));
+    Term.Changes changes = new Term.Changes();
+    record.owners.set(owners, changes);
+    cluster.term().write(changes, () -> {});
+    state = interruption == null ? JobState.RUNNING : JobState.RECOVERING;
+    waitingFor = "";
+    begun = true;
+    epoch = new Epoch(cluster, record, saving, calls, stragglers, new EpochOutcome());
+    endedBefore = epoch.stamp;
+    epoch.start();
+  }
+
+  private Optional<String> missingHolders() {
+    Optional<Manifest.Piece> missing =
+        record
+            .checkpoint
+            .get()
+            .flatMap(manifest -> Restoration.outOfReach(manifest, cluster.roster().names()));
+    if (missing.isEmpty()
+        || !waitForHolders("none of " + missing.get().holders() + " is answering")) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "waiting for any of " + missing.get().holders() + ", which hold part of its checkpoint");
+  }
+
+  /** Returns whether to go on waiting. What can be recomputed is not waited for long. */
+  private boolean waitForHolders(String why) {
+    long now = cluster.roster().now();
+    holdersMissedSinceTick = holdersMissedSinceTick < 0 ? now : holdersMissedSinceTick;
+    if (record.job().serves() || now - holdersMissedSinceTick < HOLDER_PATIENCE_TICKS) {
+      return true;
+    }
+    startAgain(why);
+    return false;
+  }
+
+  private void startAgain(String why) {
+    String message =
+        "the checkpoint cannot be restored, because " + why + "; recomputing from the input";
+    LOG.warn("{}: {}", record.spec().name(), message);
+    record.events.add("checkpoint_lost", Field.of("message", message));
+    interruption =
+        new Interruption(
+            message, true, interruption == null ? nowNanos() : interruption.sinceNanos);
+    Term.Changes changes = new Term.Changes();
+    record.checkpoint.clear(changes);
+    cluster.term().write(record.events.flush(changes), saving.checkpoints()::erased);
+  }
+
+  private void interrupt(String cause, boolean fault) {
+    LOG.info("{}: {}", record.spec().name(), cause);
+    endEpoch();
+    state = JobState.RECOVERING;
+    if (fault) {
+      record.events.add("fault", Field.of("cause", cause));
+    }
+    if (interruption == null || (fault && !interruption.fault)) {
+      interruption = new Interruption(cause, fault, nowNanos());
+    }
+    advance();
+  }
+
+  private void endEpoch() {
+    if (epoch != null) {
+      round = epoch.round();
+      epoch.close();
+      epoch = null;
+      endedBefore = cluster.term().nextStamp();
+      saving.epochEnded(endedBefore);
+    }
+  }
+
+  private void fail(Failure failure) {
+    if (conclusion != null || state.stopped()) {
+      return;
+    }
+    if (failure.kind() == Failure.Kind.STORAGE && epoch != null) {
+      storageFailures = epoch.round() > storageFailureRound ? 1 : storageFailures + 1;
+      storageFailureRound = Math.max(storageFailureRound, epoch.round());
+      if (storageFailures < MOST_STORAGE_FAILURES) {
+        notBeforeTick = cluster.roster().now() + (1L << (storageFailures + 1));
+        interrupt(failure.message(), true);
+        return;
+      }
+    }
+    LOG.warn("{} failed: {}", record.spec().name(), failure.message());
+    conclude().stop(JobState.FAILED, Optional.of(failure));
+  }
+
+  private Conclusion conclude() {
+    endEpoch();
+    calls.refuseAll(notRunning());
+    waitingFor = "";
+    conclusion =
+        new Conclusion(
+            cluster,
+            record,
+            () -> {
+              conclusion = null;
+              state = record.ending.get().orElseThrow().state();
+            });
+    return conclusion;
+  }
+
+  private void checkpointRecorded() {
+    if (epoch != null) {
+      epoch.moveIfSaved();
+    } else {
+      advance();
+    }
+  }
+
+  private boolean wasMember(Member worker) {
+    return record.owners.get().filter(owners -> owners.members().contains(worker)).isPresent();
+  }
+
+  private Reply notRunning() {
+    return new Reply.Refused(
+        new Failure(Failure.Kind.ERROR, record.spec().name() + " is not running", ""));
+  }
+
+  private long nowNanos() {
+    return cluster.ports().scheduler().nowNanos();
+  }
+
+  private final class EpochOutcome implements Epoch.Outcome {
+    @Override
+    public void restored(Restoration.Result result) {
+      for (Restoration.BadCopy copy : result.bad()) {
+        record.events.add(
+            "bad_copy",
+            Field.of("piece", copy.piece().fileName()),
+            Field.of("holder", copy.holder()));
+      }
+      if (!result.lost().isEmpty()) {
+        lose(
+            "every copy of piece "
+                + result.lost().getFirst().fileName()
+                + " is missing or corrupt");
+      } else if (!result.unavailable().isEmpty()) {
+        String why =
+            "no good copy of piece "
+                + result.unavailable().getFirst().fileName()
+                + " is within reach";
+        endEpoch();
+        notBeforeTick = cluster.roster().now() + (waitForHolders(why) ? 2 * Ticks.PER_SECOND : 0);
+        interrupt(why, true);
+      } else {
+        resume();
+      }
+    }
+
+    @Override
+    public void broken(String cause) {
+      interrupt(cause, true);
+    }
+
+    @Override
+    public void outgrown(String cause) {
+      interrupt(cause, false);
+    }
+
+    @Override
+    public void failed(Failure failure) {
+      fail(failure);
+    }
+
+    @Override
+    public void finished(Optional<Publication> publication) {
+      Conclusion end = conclude();
+      publication.ifPresentOrElse(end::publish, () -> end.stop(JobState.DONE, Optional.empty()));
+    }
+
+    private void lose(String why) {
+      if (record.job().serves()) {
+        String message =
+            "the checkpoint cannot be restored, because "
+                + why
+                + ". It holds acknowledged updates, so the job stops; put a copy back and resume it, or cancel it";
+        fail(new Failure(Failure.Kind.ERROR, message, ""));
+      } else {
+        endEpoch();
+        startAgain(why);
+        advance();
+      }
+    }
+
+    private void resume() {
+      if (interruption != null) {
+        record.events.add(
+            interruption.fault ? "recovery" : "moved",
+            Field.of("from_round", record.checkpoint.get().map(Manifest::round).orElse(0L)),
+            Field.seconds("seconds", nowNanos() - interruption.sinceNanos),
+            Field.of("cause", interruption.cause),
+            Field.of("workers", record.owners.get().orElseThrow().members().size()));
+      }
+      interruption = null;
+      holdersMissedSinceTick = -1;
+      state = JobState.RUNNING;
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package tessera.engine.recovery;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.engine.checkpoint.Checkpoints;
+import tessera.engine.checkpoint.Manifest;
+import tessera.engine.checkpoint.PieceDirectory;
+import tessera.engine.exchange.Scope;
+import tessera.engine.program.Calls;
+import tessera.engine.program.History;
+import tessera.engine.record.JobRecord;
+import tessera.engine.record.Term;
+import tessera.engine.round.Barrier;
+import tessera.engine.wire.EpochMessage;
+import tessera.engine.wire.Event.Field;
+
+/**
+ * Decides when one job takes a checkpoint, records it, and only then says so: to watchers, to the
+ * clients whose calls it covers, and to the disks that hold older ones. Lives on the loop.
+ */
+final class Saving {
+  private static final Logger LOG = LoggerFactory.getLogger(Saving.class);
+
+  private final Cluster cluster;
+  private final JobRecord record;
+  private final Calls calls;
+  private final Checkpoints checkpoints;
+  private final Runnable onRecorded;
+  private final Scope sweeps;
+
+  /** Where the tables stand, if no round is changing them, and whom to tell to save them. */
+  private record Rest(Script.Cut cut, Barrier barrier) {}
+
+  private @Nullable Rest rest;
+  private boolean unsaved;
+  private boolean wanted;
+  private boolean sweeping;
+
+  Saving(Cluster cluster, JobRecord record, Calls calls, Runnable onRecorded) {
+    this.cluster = cluster;
+    this.record = record;
+    this.calls = calls;
+    this.onRecorded = onRecorded;
+    checkpoints = new Checkpoints(record.spec().checkpointEvery(), record.checkpoint.get());
+    sweeps =
+        new Scope(
+            cluster.ports().scheduler(),
+            failure -> LOG.warn("sweep failed: {}", failure.message()));
+    // The last leader may have recorded a checkpoint and not lived to say so.
+    checkpoints
+        .recorded()
+        .filter(manifest -> !wasAnnounced(manifest))
+        .ifPresent(manifest -> announce(manifest, 0));
+  }
+
+  Checkpoints checkpoints() {
+    return checkpoints;
+  }
+
+  /** The tables are as the recorded checkpoint has them, or empty. */
+  void restored(Barrier barrier) {
+    checkpoints.resumed(now());
+    Optional<Manifest> from = record.checkpoint.get();
+    rest = new Rest(from.map(Saving::cutOf).orElse(new Script.Cut(0, History.EMPTY)), barrier);
+    // Holders may have gone with their disks, so it is saved again by those who are here now.
+    unsaved = from.isPresent() && record.spec().checkpoints().isEmpty();
+    wanted = unsaved;
+    consider(false);
+  }
+
+  void reached(Script.Cut cut, boolean numbered, Barrier barrier) {
+    rest = new Rest(cut, barrier);
+    unsaved = true;
+    consider(checkpoints.isDue(cut.round(), numbered, now()));
+  }
+
+  void leavingBarrier() {
+    rest = null;
+  }
+
+  /** Asks for a checkpoint of the next barrier, or of the present one. */
+  void want() {
+    wanted = true;
+    consider(false);
+  }
+
+  /** Whether the tables are at rest and exactly as recorded, so that an epoch can end for free. */
+  boolean isAllSaved() {
+    return rest != null && !unsaved && checkpoints.isIdle();
+  }
+
+  void saved(EpochMessage.Saved saved) {
+    Manifest manifest = checkpoints.saved(saved);
+    Runnable answerClients = calls.settle();
+    Term.Changes changes = new Term.Changes();
+    record.checkpoint.set(manifest, changes);
+    cluster
+        .term()
+        .write(
+            record.job().serves() ? changes : record.events.flush(changes),
+            () -> {
+              announce(manifest, checkpoints.written(now()));
+              answerClients.run();
+              sweepSharedStorage();
+              consider(false);
+              onRecorded.run();
+            });
+  }
+
+  void epochEnded(long stamp) {
+    checkpoints.epochEnded(stamp);
+    calls.rewind();
+    rest = null;
+  }
+
+  private void consider(boolean due) {
+    if (rest != null
+        && unsaved
+        && checkpoints.isIdle()
+        && (due || wanted || calls.needsCheckpoint())) {
+      long id = cluster.term().nextStamp();
+      checkpoints.begin(id, rest.cut.round(), rest.cut.history().encode(), now());
+      calls.cut();
+      rest.barrier.save(id);
+      unsaved = false;
+      wanted = false;
+    }
+  }
+
+  private void announce(Manifest manifest, long nanos) {
+    List<Field> fields = new ArrayList<>();
+    fields.add(Field.of("round", manifest.round()));
+    fields.add(Field.seconds("seconds", nanos));
+    fields.add(Field.of("bytes", manifest.bytes()));
+    manifest
+        .survivableDiskLosses()
+        .ifPresent(disks -> fields.add(Field.of("survives_lost_disks", disks)));
+    record.events.add("checkpoint", fields);
+  }
+
+  private boolean wasAnnounced(Manifest manifest) {
+    return record
+        .events
+        .last(event -> event.kind().equals("checkpoint") && event.serial() > manifest.id())
+        .isPresent();
+  }
+
+  private void sweepSharedStorage() {
+    Optional<PieceDirectory> shared = PieceDirectory.shared(cluster.ports().files(), record.spec());
+    if (shared.isPresent() && !sweeping) {
+      sweeping = true;
+      Scope.Body sweep = checkpoints.sweepOf(shared.get());
+      sweeps.start(
+          "sweep",
+          () -> {
+            try {
+              sweep.run();
+            } finally {
+              sweeps.post(() -> sweeping = false);
+            }
+          });
+    }
+  }
+
+  private static Script.Cut cutOf(Manifest manifest) {
+    return new Script.Cut(manifest.round(), History.decode(manifest.history()));
+  }
+
+  private long now() {
+    return cluster.ports().scheduler().nowNanos();
+  }
+}

@@ -1,0 +1,136 @@
+package tessera.engine.round;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Violation;
+import tessera.engine.exchange.Peers;
+import tessera.engine.exchange.Scope;
+import tessera.engine.exchange.Streams;
+import tessera.engine.exchange.Tree;
+import tessera.engine.port.Network.Connection;
+import tessera.engine.wire.EpochMessage;
+import tessera.engine.wire.EpochMessage.Report;
+import tessera.engine.wire.Frames;
+import tessera.engine.wire.Member;
+import tessera.engine.wire.Message;
+import tessera.engine.wire.Payload;
+import tessera.engine.wire.Plan;
+import tessera.engine.wire.Status;
+
+/**
+ * The controller's end of one epoch. It talks to the root of the tree alone, so its work for a step
+ * is the same for any number of workers. Lives on the loop, but for {@link #begin} and {@link
+ * #run}.
+ */
+public final class Barrier {
+  private final Scope scope;
+  private final Plan plan;
+  private final Streams streams;
+  private final Consumer<EpochMessage.Saved> onSaved;
+  private long step = -1;
+  private long startedNanos;
+  private @Nullable CompletableFuture<Report> open;
+
+  public Barrier(
+      Scope scope, Peers peers, Plan plan, long epoch, Consumer<EpochMessage.Saved> onSaved) {
+    this.scope = scope;
+    this.plan = plan;
+    this.onSaved = onSaved;
+    streams = new Streams(peers, plan, epoch, Plan.CONTROLLER, (_, message, _) -> receive(message));
+  }
+
+  /** From a task: returns once every worker has left earlier epochs and is in this one. */
+  public void begin() {
+    scope.<Report>call(report -> issue(report, () -> new EpochMessage.Begin(plan)));
+  }
+
+  /** From a task: runs one step. */
+  public Report run(EpochMessage.Work work, int input, byte[] common, Map<Integer, byte[]> own) {
+    long bytes = common.length + own.values().stream().mapToLong(each -> each.length).sum();
+    Frames.checkSize("a round's argument and shared values", bytes);
+    return scope.call(
+        report -> issue(report, () -> new EpochMessage.Order(step, work, input, common, own)));
+  }
+
+  /** Has every worker save its frozen version. Only between steps. */
+  public void save(long checkpoint) {
+    streams.send(Tree.ROOT, new EpochMessage.Save(checkpoint));
+  }
+
+  /** The latest step to have begun. */
+  public long step() {
+    return step;
+  }
+
+  public void received(Connection from, Message.Envelope envelope) {
+    streams.received(from, envelope, Payload.NONE);
+  }
+
+  public void lost(String address) {
+    streams.lost(address);
+  }
+
+  public void tick() {
+    streams.tick();
+  }
+
+  public List<String> unreachable() {
+    return streams.unreachable().stream().map(plan::nameOf).toList();
+  }
+
+  /**
+   * Who has not done their part of the open step; of those, only the ones that hold up the rest.
+   */
+  public List<Status.Waiting> waitingFor(Function<Member, Optional<Message.JobProgress>> progress) {
+    if (open == null) {
+      return List.of();
+    }
+    long millis = (scope.nowNanos() - startedNanos) / 1_000_000;
+    List<Status.Waiting> waiting = new ArrayList<>();
+    for (Member member : plan.members()) {
+      String activity =
+          progress
+              .apply(member)
+              .filter(job -> job.step() == step)
+              .map(Message.JobProgress::activity)
+              .orElse("not heard from");
+      if (!activity.isEmpty()) {
+        waiting.add(new Status.Waiting(member.name(), activity, millis));
+      }
+    }
+    List<Status.Waiting> causes =
+        waiting.stream().filter(each -> !each.activity().equals("exchanging")).toList();
+    return causes.isEmpty() ? waiting : causes;
+  }
+
+  private void issue(CompletableFuture<Report> report, Supplier<EpochMessage> order) {
+    step++;
+    open = report;
+    startedNanos = scope.nowNanos();
+    streams.send(Tree.ROOT, order.get());
+  }
+
+  private void receive(EpochMessage message) {
+    CompletableFuture<Report> waiter = open;
+    if (message instanceof EpochMessage.Saved saved) {
+      onSaved.accept(saved);
+    } else if (message instanceof Report report && report.step() == step && waiter != null) {
+      open = null;
+      waiter.complete(report);
+    } else {
+      scope.fail(
+          new Violation(
+              "the controller got a "
+                  + message.getClass().getSimpleName()
+                  + " out of turn in step "
+                  + step));
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package tessera.engine.round;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tessera.api.BadInputException;
+import tessera.engine.checkpoint.PieceDirectory;
+import tessera.engine.job.Declarations;
+import tessera.engine.output.OutputDirectory;
+import tessera.engine.port.Ports;
+import tessera.engine.step.InputTable;
+import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.Plan;
+
+/**
+ * What a worker keeps of a job from one epoch to the next: its code, and the input that it has
+ * loaded. One epoch at a time has it; the next waits until the last one's tasks have ended.
+ */
+public record Holdings(Declarations job, long loadEpoch, List<InputTable> inputs) {
+  /** Keeps what the plan can use of earlier holdings. On a task. */
+  static Holdings carriedInto(Plan plan, Optional<Holdings> earlier, Ports ports)
+      throws IOException {
+    if (earlier.isPresent() && earlier.get().loadEpoch == plan.loadEpoch()) {
+      return earlier.get();
+    }
+    Declarations job =
+        earlier.map(Holdings::job).orElseGet(() -> Declarations.of(plan.spec(), ports.jobs()));
+    checkSameDirectories(job, plan.spec(), ports);
+    return new Holdings(job, plan.loadEpoch(), InputTables.of(job, ports));
+  }
+
+  /** The controller made these at submit, under names that nothing else has. */
+  private static void checkSameDirectories(Declarations job, JobSpec spec, Ports ports)
+      throws IOException {
+    List<String> made = new ArrayList<>();
+    job.declaredOutput()
+        .ifPresent(
+            output ->
+                made.add(
+                    new OutputDirectory(ports.files(), output.location(), spec.submission())
+                        .staging()));
+    PieceDirectory.shared(ports.files(), spec)
+        .ifPresent(directory -> made.add(directory.location()));
+    for (String location : made) {
+      if (location.startsWith("/") && ports.files().describe(location).isEmpty()) {
+        throw new BadInputException(
+            "%s is not the same directory on %s as on the controller; use shared storage, hdfs:// or s3://"
+                .formatted(
+                    location.substring(0, location.lastIndexOf('/')), ports.network().address()));
+      }
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package tessera.engine.round;
+
+import java.util.ArrayList;
+import java.util.List;
+import tessera.api.Links;
+import tessera.engine.job.Declarations;
+import tessera.engine.links.LinkTable;
+import tessera.engine.port.Ports;
+import tessera.engine.step.InputTable;
+
+/** The kinds of table that are read from a job's input. */
+public final class InputTables {
+  private InputTables() {}
+
+  /** A job's input tables, as yet empty, in the same order on every node: links first. */
+  public static List<InputTable> of(Declarations job, Ports ports) {
+    List<InputTable> inputs = new ArrayList<>();
+    job.allLinks().forEach(links -> inputs.add(new LinkTable(links, ports.links())));
+    return inputs;
+  }
+
+  /** The locations that they are read from. */
+  public static List<String> locations(Declarations job) {
+    List<String> locations = new ArrayList<>();
+    for (Links links : job.allLinks()) {
+      locations.add(links.input().location());
+      links.input().vertices().ifPresent(locations::add);
+    }
+    return locations;
+  }
+}
