@@ -24,7 +24,7 @@ final class Holdings {
   private final int worker;
   private final int[] partitions;
   private final HeldTables tables;
-  private final List<LinkRounds> links = new ArrayList<>();
+  private final List<LoadedLinks> links = new ArrayList<>();
   private final Map<Integer, Object> shared = new ConcurrentHashMap<>();
   private final Map<DerivedAt, Object> derived = new ConcurrentHashMap<>();
   private final Map<Integer, Workbench> benches = new ConcurrentHashMap<>();
@@ -76,7 +76,7 @@ final class Holdings {
     return tables;
   }
 
-  List<LinkRounds> links() {
+  List<LoadedLinks> links() {
     return links;
   }
 

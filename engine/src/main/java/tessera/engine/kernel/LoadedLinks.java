@@ -1,28 +1,107 @@
 package tessera.engine.kernel;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import tessera.api.DoubleTable;
 import tessera.api.Links;
+import tessera.api.Table;
 import tessera.engine.links.LinkTable;
+import tessera.engine.links.Strip;
+import tessera.engine.links.Wave;
 import tessera.engine.step.Lanes;
 import tessera.engine.step.Placement;
+import tessera.engine.table.Fold;
 import tessera.engine.table.HeldTables;
+import tessera.engine.table.NumberTable;
+import tessera.engine.table.Parcels;
 
-/** A loaded table of links, joined to the tables on its pages. Its view is not written yet. */
-final class LoadedLinks implements LinkRounds {
+/** A loaded table of links, joined to the tables on its pages for one epoch. */
+final class LoadedLinks {
+  /** In place of a double, for a page that sends nothing: a NaN that no kernel's value becomes. */
+  private static final long UNSENT = -1;
+
   private final LinkTable links;
+  private final HeldTables tables;
+  private final Placement placement;
+  private final int worker;
+
+  /** By table, one for each time that a kernel sends to it in one round. */
+  private final Map<Integer, List<Wave>> waves = new TreeMap<>();
 
   LoadedLinks(LinkTable links, HeldTables tables, Placement placement, int worker) {
     this.links = links;
+    this.tables = tables;
+    this.placement = placement;
+    this.worker = worker;
   }
 
-  @Override
-  public Links.View view(KernelPartition partition) {
-    throw new UnsupportedOperationException(links.links().name());
+  /** Asked for at most once by each kernel. */
+  Links.View view(KernelPartition partition) {
+    return new LinksView(this, links.links(), links.member(partition.index()), partition);
   }
 
-  @Override
-  public void send(Lanes lanes) {}
+  /** Whether the table's waves hold doubles that are yet to be weighed, and not a merge's bits. */
+  boolean weighs(Table table) {
+    return links.links().input().weighted() && table instanceof DoubleTable;
+  }
 
-  @Override
-  public void receive(ByteBuffer parcel) {}
+  /** The wave for a kernel that has sent to the table so many times before in this round. */
+  synchronized Wave wave(Table table, int earlier) {
+    List<Wave> ofTable = waves.computeIfAbsent(table.index(), _ -> new ArrayList<>());
+    if (ofTable.size() == earlier) {
+      Fold fold = tables.numbers(table).fold();
+      boolean weighs = weighs(table);
+      long silence = weighs && !fold.isExact() ? UNSENT : fold.identity();
+      Wave.Combiner combiner = weighs ? weighing(fold) : combining(fold);
+      ofTable.add(new Wave(links, placement, worker, silence, header(table), combiner));
+    }
+    return ofTable.get(earlier);
+  }
+
+  private byte[] header(Table table) {
+    ByteBuffer header =
+        ByteBuffer.allocate(Parcels.HEADER_BYTES + Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    return Parcels.Kind.LINKS.begin(header, links.links().index()).putInt(table.index()).array();
+  }
+
+  private static Wave.Combiner combining(Fold fold) {
+    return fold.kind() == Fold.Kind.ADD
+        ? Strip::sum
+        : (strip, values, totals) -> strip.merge(values, fold.identity(), fold::apply, totals);
+  }
+
+  private static Wave.Combiner weighing(Fold fold) {
+    if (fold.isExact()) {
+      double scale = 1 / fold.toDouble(1);
+      return (strip, values, totals) -> strip.sumWeighted(values, scale, totals);
+    }
+    Strip.Weighing weighing =
+        (total, value, weight) ->
+            value == UNSENT
+                ? total
+                : fold.apply(total, fold.toBits(Double.longBitsToDouble(value) * weight));
+    return (strip, values, totals) ->
+        strip.mergeWeighted(values, fold.identity(), weighing, totals);
+  }
+
+  /** The second sending stage of every round, once all of this worker's kernels have returned. */
+  void send(Lanes lanes) throws IOException {
+    for (List<Wave> ofTable : waves.values()) {
+      for (Wave wave : ofTable) {
+        wave.send(lanes);
+      }
+    }
+  }
+
+  /** Takes a parcel of values, from just after the header that all parcels have. */
+  void receive(ByteBuffer parcel) {
+    List<?> all = tables.all();
+    NumberTable table = (NumberTable) all.get(Parcels.readBelow(parcel, all.size()));
+    Wave.receive(links, parcel, new Arrivals(table));
+  }
 }

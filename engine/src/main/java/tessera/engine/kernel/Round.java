@@ -52,7 +52,7 @@ final class Round implements Step {
       lanes.forEach(partitions.length, (lane, item) -> runKernel(body, partitions[item], lane));
       List<Integer> used = List.copyOf(tallyByLane.keySet());
       lanes.forEach(used.size(), (lane, item) -> holdings.bench(used.get(item)).endRound(lane));
-      for (LinkRounds links : holdings.links()) {
+      for (LoadedLinks links : holdings.links()) {
         links.send(lanes);
       }
     } catch (RuntimeException e) {

@@ -1,0 +1,37 @@
+package tessera.engine.kernel;
+
+import java.nio.ByteBuffer;
+import tessera.engine.links.Wave;
+import tessera.engine.table.DensePartition;
+import tessera.engine.table.Fold;
+import tessera.engine.table.NumberTable;
+
+/** Merges values that came along links into a table's pending version. */
+record Arrivals(NumberTable table) implements Wave.Destination {
+  @Override
+  public void mergeEach(int partition, int[] pages, int first, ByteBuffer values) {
+    DensePartition dense = table.dense(partition);
+    Fold fold = table.fold();
+    int start = values.position();
+    int count = values.remaining() / Long.BYTES;
+    synchronized (dense) {
+      long[] pending = dense.pendingForAll();
+      for (int i = 0; i < count; i++) {
+        int page = pages[first + i];
+        pending[page] = fold.apply(pending[page], values.getLong(start + i * Long.BYTES));
+      }
+    }
+  }
+
+  @Override
+  public void mergeAll(int partition, int[] pages, long value) {
+    DensePartition dense = table.dense(partition);
+    Fold fold = table.fold();
+    synchronized (dense) {
+      long[] pending = dense.pendingForAll();
+      for (int page : pages) {
+        pending[page] = fold.apply(pending[page], value);
+      }
+    }
+  }
+}
