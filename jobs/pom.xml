@@ -12,5 +12,53 @@
       <groupId>dev.tessera</groupId>
       <artifactId>tessera-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.jspecify</groupId>
+      <artifactId>jspecify</artifactId>
+    </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-compiler-plugin</artifactId>
+        <configuration>
+          <compilerArgs combine.children="append">
+            <arg>--add-modules=jdk.incubator.vector</arg>
+          </compilerArgs>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <!-- K-means must give the same bits on processors with narrower registers. -->
+        <executions>
+          <execution>
+            <id>simd-128</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>**/ArithmeticTest.java</include>
+              </includes>
+              <reportNameSuffix>simd-128</reportNameSuffix>
+              <argLine>${test.jvm.options} -XX:MaxVectorSize=16</argLine>
+            </configuration>
+          </execution>
+          <execution>
+            <id>simd-256</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>**/ArithmeticTest.java</include>
+              </includes>
+              <reportNameSuffix>simd-256</reportNameSuffix>
+              <argLine>${test.jvm.options} -XX:MaxVectorSize=32</argLine>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

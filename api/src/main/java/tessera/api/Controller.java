@@ -66,6 +66,12 @@ public interface Controller {
   /** How many links were loaded, repeats included. */
   long linkCount(Links links);
 
+  /** How many points were loaded; at least one. */
+  long pointCount(Points points);
+
+  /** The length of every point. */
+  int dimensions(Points points);
+
   /** How many partitions every table has. It is fixed for the life of the job. */
   int partitions();
 

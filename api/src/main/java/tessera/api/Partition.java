@@ -18,6 +18,8 @@ public interface Partition {
 
   Links.View of(Links links);
 
+  Points.View of(Points points);
+
   /** This partition's file in the output. */
   Output.Lines of(Output output);
 

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.api.BadInputException;
 import tessera.engine.step.InputTable.Loaded;
-import tessera.engine.vectors.PointTable;
 import tessera.storage.generate.VectorFiles;
 import tessera.storage.generate.VectorRecipe;
 
@@ -32,8 +31,7 @@ class VectorInputTest {
     write("_notes", new byte[] {1});
     PointWorkers workers = new PointWorkers(input.toString(), 2);
     Loaded loaded = workers.load(Optional.empty(), 0, 1, 0, 1, 0);
-    assertThat(PointTable.count(loaded)).isEqualTo(3);
-    assertThat(PointTable.dimensions(loaded)).isEqualTo(2);
+    assertThat(loaded.counts()).containsEntry("vectors", 3L).containsEntry("dimensions", 2L);
     assertThat(workers.points()).containsExactly(List.of(1f, 2f), List.of(3f, 4f), List.of(5f, 6f));
   }
 

@@ -85,6 +85,11 @@ public final class Declarations implements Tables {
     return points;
   }
 
+  /** The place of a table of points among the job's inputs, which start with its links. */
+  public int inputOf(Points handle) {
+    return links.size() + handle.index();
+  }
+
   public List<LongAggregate> allLongAggregates() {
     return longAggregates;
   }

@@ -8,6 +8,7 @@ import java.util.function.Function;
 import tessera.api.Derived;
 import tessera.api.Links;
 import tessera.api.Partition;
+import tessera.api.Points;
 import tessera.api.Shared;
 import tessera.engine.job.Declarations;
 import tessera.engine.links.LinkTable;
@@ -16,6 +17,7 @@ import tessera.engine.step.InputTable;
 import tessera.engine.step.Placement;
 import tessera.engine.table.HeldTables;
 import tessera.engine.table.PageRanges;
+import tessera.engine.vectors.PointTable;
 
 /** What a worker keeps from one round of an epoch to the next. */
 final class Holdings {
@@ -25,6 +27,7 @@ final class Holdings {
   private final int[] partitions;
   private final HeldTables tables;
   private final List<LoadedLinks> links = new ArrayList<>();
+  private final List<PointTable> points = new ArrayList<>();
   private final Map<Integer, Object> shared = new ConcurrentHashMap<>();
   private final Map<DerivedAt, Object> derived = new ConcurrentHashMap<>();
   private final Map<Integer, Workbench> benches = new ConcurrentHashMap<>();
@@ -45,6 +48,7 @@ final class Holdings {
 
   Holdings(Declarations job, Placement placement, int worker, List<InputTable> inputs) {
     this(job, placement, worker, each -> new RangesOf((LinkTable) inputs.get(each.index())));
+    job.allPoints().forEach(each -> points.add((PointTable) inputs.get(job.inputOf(each))));
     for (Links each : job.allLinks()) {
       links.add(new LoadedLinks((LinkTable) inputs.get(each.index()), tables, placement, worker));
     }
@@ -78,6 +82,10 @@ final class Holdings {
 
   List<LoadedLinks> links() {
     return links;
+  }
+
+  PointTable points(Points handle) {
+    return points.get(handle.index());
   }
 
   Workbench bench(int lane) {

@@ -11,6 +11,7 @@ import tessera.api.LongTable;
 import tessera.api.ObjectTable;
 import tessera.api.Output;
 import tessera.api.Partition;
+import tessera.api.Points;
 import tessera.api.Shared;
 import tessera.api.VectorTable;
 import tessera.engine.step.Lane;
@@ -121,6 +122,12 @@ final class KernelPartition implements Partition {
       linkViews[links.index()] = view;
     }
     return view;
+  }
+
+  @Override
+  public Points.View of(Points points) {
+    checkRunning();
+    return holdings.points(points).view(index, lane);
   }
 
   @Override

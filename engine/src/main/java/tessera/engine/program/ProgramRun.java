@@ -16,6 +16,7 @@ import tessera.api.Links;
 import tessera.api.LongAggregate;
 import tessera.api.Output;
 import tessera.api.Partitioner;
+import tessera.api.Points;
 import tessera.api.Shared;
 import tessera.engine.job.Declarations;
 import tessera.engine.job.RoundOrder;
@@ -133,6 +134,16 @@ public final class ProgramRun implements Controller {
   @Override
   public long linkCount(Links links) {
     return rounds.count(links.index(), "links");
+  }
+
+  @Override
+  public long pointCount(Points points) {
+    return rounds.count(job.inputOf(points), "vectors");
+  }
+
+  @Override
+  public int dimensions(Points points) {
+    return Math.toIntExact(rounds.count(job.inputOf(points), "dimensions"));
   }
 
   @Override

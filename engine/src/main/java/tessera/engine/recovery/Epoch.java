@@ -205,8 +205,8 @@ final class Epoch implements Script.Progress {
     }
     if (!inputs.isEmpty()) {
       Map<String, Long> counts = new TreeMap<>(Comparator.reverseOrder());
-      inputs.forEach(
-          input -> input.counts().forEach((name, count) -> counts.merge(name, count, Long::sum)));
+      // The first input of each kind is the main one; a later one may be, say, some centroids.
+      inputs.forEach(input -> input.counts().forEach(counts::putIfAbsent));
       List<Field> fields =
           new ArrayList<>(List.of(Field.seconds("seconds", scope.nowNanos() - begunNanos)));
       counts.forEach((name, count) -> fields.add(Field.of(name, count)));

@@ -7,15 +7,17 @@ import tessera.engine.job.Declarations;
 import tessera.engine.links.LinkTable;
 import tessera.engine.port.Ports;
 import tessera.engine.step.InputTable;
+import tessera.engine.vectors.PointTable;
 
 /** The kinds of table that are read from a job's input. */
 public final class InputTables {
   private InputTables() {}
 
-  /** A job's input tables, as yet empty, in the same order on every node: links first. */
+  /** A job's input tables, as yet empty, in the same order on every node: links, then points. */
   public static List<InputTable> of(Declarations job, Ports ports) {
     List<InputTable> inputs = new ArrayList<>();
     job.allLinks().forEach(links -> inputs.add(new LinkTable(links, ports.links())));
+    job.allPoints().forEach(points -> inputs.add(new PointTable(points, ports.files())));
     return inputs;
   }
 
@@ -26,6 +28,7 @@ public final class InputTables {
       locations.add(links.input().location());
       links.input().vertices().ifPresent(locations::add);
     }
+    job.allPoints().forEach(points -> locations.add(points.location()));
     return locations;
   }
 }

@@ -56,16 +56,6 @@ public final class PointTable implements InputTable {
     this.store = store;
   }
 
-  /** How many points a load found. */
-  public static long count(Loaded loaded) {
-    return Objects.requireNonNull(loaded.counts().get("vectors"));
-  }
-
-  /** The length of the points that a load found. */
-  public static int dimensions(Loaded loaded) {
-    return Math.toIntExact(Objects.requireNonNull(loaded.counts().get("dimensions")));
-  }
-
   /** A partition that this worker owns, for a kernel that runs on the lane. */
   public Points.View view(int partition, Lane lane) {
     return Objects.requireNonNull(held.get(partition)).partition().view(lane);

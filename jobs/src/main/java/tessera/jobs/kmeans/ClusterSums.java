@@ -1,0 +1,81 @@
+package tessera.jobs.kmeans;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The exact sum of each cluster's points. The totals hold, for each cluster, its limbs one after
+ * another and then its count. They are integers, so they merge to the same bits in any order.
+ */
+final class ClusterSums {
+  private final int dimensions;
+  private final int stride;
+  private final long[] totals;
+
+  /** For each limb and dimension, the double whose last bit is worth that limb's unit. */
+  private final double[] anchors;
+
+  private double cost;
+
+  ClusterSums(Scale scale, int clusters) {
+    dimensions = scale.dimensions();
+    anchors = new double[scale.limbs() * dimensions];
+    for (int at = 0; at < anchors.length; at++) {
+      anchors[at] = Math.scalb(0x1.8p52, scale.unit(at / dimensions, at % dimensions));
+    }
+    stride = anchors.length + 1;
+    totals = new long[clusters * stride];
+  }
+
+  void add(float[] values, int offset, int cluster, double distance) {
+    Simd.addExactly(values, offset, dimensions, anchors, totals, cluster * stride);
+    totals[cluster * stride + anchors.length]++;
+    cost += distance;
+  }
+
+  long[] totals() {
+    return totals;
+  }
+
+  /** The summed squared distances. Only shown, so its last digits may vary. */
+  double cost() {
+    return cost;
+  }
+
+  static long[] merge(long[] totals, long[] others) {
+    for (int i = 0; i < totals.length; i++) {
+      totals[i] += others[i];
+    }
+    return totals;
+  }
+
+  /** Each cluster's mean, or its previous centroid if it is empty. */
+  static Centroids means(Scale scale, long[] totals, Centroids previous) {
+    int dimensions = scale.dimensions();
+    int limbs = scale.limbs();
+    int bits = scale.limbBits();
+    int stride = limbs * dimensions + 1;
+    double[] units = new double[limbs * dimensions];
+    for (int at = 0; at < units.length; at++) {
+      units[at] = Math.scalb(1.0, scale.unit(at / dimensions, at % dimensions));
+    }
+    List<double[]> means = new ArrayList<>();
+    for (int cluster = 0; cluster < previous.count(); cluster++) {
+      long count = totals[cluster * stride + units.length];
+      double[] mean = previous.get(cluster).clone();
+      for (int i = 0; i < dimensions && count > 0; i++) {
+        // Carrying leaves each limb under half a unit of the next, so that they cannot cancel.
+        double sum = 0;
+        long carry = 0;
+        for (int at = (limbs - 1) * dimensions + i; at >= 0; at -= dimensions) {
+          long limb = totals[cluster * stride + at] + carry;
+          carry = at < dimensions ? 0 : (limb + (1L << (bits - 1))) >> bits;
+          sum += (double) (limb - (carry << bits)) * units[at];
+        }
+        mean[i] = sum / (double) count;
+      }
+      means.add(mean);
+    }
+    return new Centroids(means);
+  }
+}

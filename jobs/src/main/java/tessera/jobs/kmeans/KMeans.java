@@ -1,0 +1,133 @@
+package tessera.jobs.kmeans;
+
+import java.util.Optional;
+import tessera.api.Aggregate;
+import tessera.api.BadInputException;
+import tessera.api.Codec;
+import tessera.api.Derived;
+import tessera.api.DoubleAggregate;
+import tessera.api.Job;
+import tessera.api.Kernel;
+import tessera.api.Merge;
+import tessera.api.Options;
+import tessera.api.Output;
+import tessera.api.Points;
+import tessera.api.Program;
+import tessera.api.Shared;
+import tessera.api.Tables;
+
+/**
+ * Lloyd's algorithm. Each round gives every point to its nearest centroid, the lowest of any that
+ * tie, and moves every centroid that has points to their mean. It stops after {@code --iterations}
+ * rounds, or once no centroid has moved further than {@code --tolerance}.
+ *
+ * <p>Distances are added in a fixed order and sums are exact, so the output has the same bits for
+ * any workers, processors and crashes. Centroids are doubles until they are written, and the
+ * assignments are to the centroids as written.
+ */
+public final class KMeans implements Job {
+  @Override
+  public Program declare(Tables tables, Options options) {
+    Points points = tables.points("vectors", options.location("--input"));
+    Start start = start(tables, options, points);
+    long iterations = options.integer("--iterations", 0, Integer.MAX_VALUE, 10);
+    double tolerance = options.number("--tolerance", 0, Double.MAX_VALUE, 0);
+    Output output = tables.output();
+
+    Aggregate<Scale> range = tables.aggregate("range", Scale.CODEC, Scale::widen);
+    Shared<Scale> scale = tables.shared("scale", Scale.CODEC);
+    Shared<Centroids> centroids = tables.shared("centroids", Centroids.CODEC);
+    Aggregate<long[]> sums = tables.aggregate("sums", Codec.LONGS, ClusterSums::merge);
+    DoubleAggregate cost = tables.doubleAggregate("cost", Merge.sum());
+    Derived<Assignments> assignments =
+        tables.derived("assignments", partition -> new Assignments(partition.of(points).size()));
+
+    Kernel<Codec.Nothing> survey =
+        tables.kernel(
+            "survey", partition -> partition.update(range, Scale.of(partition.of(points))));
+    Kernel<Codec.Nothing> assign =
+        tables.kernel(
+            "assign",
+            partition -> {
+              Centroids current = partition.get(centroids);
+              ClusterSums own = new ClusterSums(partition.get(scale), current.count());
+              partition
+                  .get(assignments)
+                  .renew(
+                      partition.of(points),
+                      current,
+                      (_, values, offset, cluster, distance) ->
+                          own.add(values, offset, cluster, distance));
+              partition.update(sums, own.totals());
+              partition.update(cost, own.cost());
+            });
+    Kernel<Codec.Nothing> write =
+        tables.kernel(
+            "write",
+            partition -> {
+              Points.View own = partition.of(points);
+              Assignments clusters = partition.get(assignments);
+              clusters.renew(own, partition.get(centroids), (_, _, _, _, _) -> {});
+              Output.Lines lines = partition.of(output);
+              for (int i = 0; i < own.size(); i++) {
+                lines.add(own.first() + i).add(clusters.clusterOf(i)).endLine();
+              }
+            });
+
+    return controller -> {
+      Centroids initial = start.choose(controller);
+      controller.pass(survey);
+      Scale found = controller.get(range).orElseThrow();
+      controller.set(scale, found);
+      Progress last =
+          controller.loop(
+              Progress.CODEC,
+              new Progress(0, Double.POSITIVE_INFINITY, initial),
+              progress -> progress.rounds < iterations && progress.moved > tolerance,
+              progress -> {
+                controller.set(centroids, progress.centroids);
+                controller.round(assign);
+                long[] totals = controller.get(sums).orElseThrow();
+                return progress.next(ClusterSums.means(found, totals, progress.centroids));
+              });
+      if (last.moved <= tolerance) {
+        controller.note("converged in round " + last.rounds);
+      }
+      controller.set(centroids, last.centroids.roundedToFloats());
+      controller.pass(write);
+      controller.write(output, "centroids.fvecs", last.centroids.toFvecs());
+    };
+  }
+
+  private static Start start(Tables tables, Options options, Points points) {
+    Optional<String> file = options.optionalLocation("--centroids");
+    long k = options.integer("--k", 1, Integer.MAX_VALUE, 0);
+    long seed = options.integer("--seed", Long.MIN_VALUE, Long.MAX_VALUE, 1);
+    if (file.isPresent() == (k > 0)) {
+      throw new BadInputException("kmeans needs either --k K or --centroids FILE, and not both");
+    }
+    return file.isPresent()
+        ? new GivenStart(tables, points, file.get())
+        : new SampledStart(tables, points, (int) k, seed);
+  }
+
+  /** The state between rounds, with the furthest that the last one moved any centroid. */
+  private record Progress(int rounds, double moved, Centroids centroids) {
+    static final Codec<Progress> CODEC =
+        Codec.of(
+            (progress, out) -> {
+              out.writeInt(progress.rounds);
+              out.writeDouble(progress.moved);
+              Centroids.CODEC.write(progress.centroids, out);
+            },
+            in -> new Progress(in.readInt(), in.readDouble(), Centroids.CODEC.read(in)));
+
+    Progress next(Centroids means) {
+      double furthest = 0;
+      for (double distance : means.distancesFrom(centroids)) {
+        furthest = Math.max(furthest, distance);
+      }
+      return new Progress(rounds + 1, furthest, means);
+    }
+  }
+}
