@@ -1,0 +1,160 @@
+package tessera.client;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import tessera.api.Codec;
+import tessera.api.ServedTable;
+import tessera.api.TableReply;
+import tessera.api.TableRequest;
+import tessera.engine.port.Network;
+import tessera.engine.port.Scheduler;
+import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.Reply;
+import tessera.engine.wire.Request;
+import tessera.engine.wire.Status;
+import tessera.node.ClientProcess;
+import tessera.node.cluster.ClusterDirectory;
+
+/**
+ * A connection to a cluster. Safe for any number of threads.
+ *
+ * <p>It finds the leading controller, follows a change of leader, and repeats each request until it
+ * is answered or its time is up: a minute, unless {@link #withTimeout} says otherwise. A request
+ * that fails throws {@link RequestException}, which says whether it may have counted. Futures
+ * complete on one thread of the client's, so a callback must not wait for another of them.
+ */
+public final class Client implements AutoCloseable {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
+
+  private final Leader leader;
+  private final Executor callbacks;
+  private final Runnable release;
+  private final Duration timeout;
+
+  private Client(Leader leader, Executor callbacks, Runnable release, Duration timeout) {
+    this.leader = leader;
+    this.callbacks = callbacks;
+    this.release = release;
+    this.timeout = timeout;
+  }
+
+  /** Uses the addresses and credentials that {@code cluster up} or {@code cluster init} wrote. */
+  public static Client connect(Path clusterDirectory) throws IOException {
+    return connect(ClusterDirectory.open(clusterDirectory));
+  }
+
+  /** Returns at once: the cluster need not be up yet. */
+  public static Client connect(ClusterDirectory cluster) throws IOException {
+    ClientProcess process = ClientProcess.open(cluster);
+    return on(cluster, process.scheduler(), process.network(), process::close);
+  }
+
+  /** A client inside a process that has a scheduler and a network already. */
+  public static Client within(ClusterDirectory cluster, Scheduler scheduler, Network network) {
+    return on(cluster, scheduler, network, () -> {});
+  }
+
+  private static Client on(
+      ClusterDirectory cluster, Scheduler scheduler, Network network, Runnable release) {
+    // Its one thread ends when idle, so nothing needs to shut it down.
+    Executor callbacks =
+        new ThreadPoolExecutor(
+            0,
+            1,
+            10,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("tessera-client").daemon().factory());
+    Leader leader = new Leader(cluster.controllers(), scheduler, network);
+    return new Client(leader, callbacks, release, DEFAULT_TIMEOUT);
+  }
+
+  /** The same connection with another limit on each request. Closing either closes both. */
+  public Client withTimeout(Duration limit) {
+    return new Client(leader, callbacks, release, limit);
+  }
+
+  /** A service of a running job. The name and codecs are those that the job declared. */
+  public <Q, R> ServiceClient<Q, R> service(
+      String job, String service, Codec<Q> requestCodec, Codec<R> replyCodec) {
+    return new ServiceClient<>(
+        job,
+        service,
+        requestCodec,
+        replyCodec,
+        request -> leader.ask(request, timeout),
+        CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, Runnable::run),
+        callbacks);
+  }
+
+  /** A table of longs that a running job serves. */
+  public TableClient table(String job, String table) {
+    return new TableClient(
+        service(job, ServedTable.serviceName(table), TableRequest.CODEC, TableReply.CODEC));
+  }
+
+  /** Returns once the job is recorded; it then outlives this client. */
+  public void submit(JobSpec spec) {
+    ask(new Request.Submit(spec));
+  }
+
+  /** The job's events after this serial, 0 for all. Waits up to a second if there are none. */
+  public Reply.Progress watch(String job, long afterSerial) {
+    return (Reply.Progress) ask(new Request.Watch(job, afterSerial));
+  }
+
+  public Status status() {
+    return ((Reply.Described) ask(new Request.Describe())).status();
+  }
+
+  /** The job as it was submitted. */
+  public JobSpec specification(String job) {
+    return ((Reply.Specified) ask(new Request.Specify(job))).spec();
+  }
+
+  public void cancel(String job) {
+    ask(new Request.Cancel(job));
+  }
+
+  /** Continues a job from its checkpoint if it has failed, and otherwise does nothing. */
+  public void resume(String job) {
+    ask(new Request.Resume(job));
+  }
+
+  /** Returns once no job needs the worker, so that it can be stopped with no rollback. */
+  public void drain(String worker) {
+    ask(new Request.Drain(worker));
+  }
+
+  /** Any request, without waiting for its reply. */
+  public CompletableFuture<Reply> send(Request request) {
+    return leader.ask(request, timeout).whenCompleteAsync((_, _) -> {}, callbacks);
+  }
+
+  private Reply ask(Request request) {
+    return await(leader.ask(request, timeout));
+  }
+
+  /** Waits for one of this client's futures, and throws its {@link RequestException} unwrapped. */
+  public static <T> T await(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  /** Fails whatever is still unanswered. */
+  @Override
+  public void close() {
+    leader.close().join();
+    release.run();
+  }
+}

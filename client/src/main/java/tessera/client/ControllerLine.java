@@ -1,0 +1,102 @@
+package tessera.client;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import tessera.engine.port.Network;
+import tessera.engine.port.Scheduler;
+import tessera.engine.wire.Frames;
+import tessera.engine.wire.Message;
+import tessera.engine.wire.Reply;
+import tessera.engine.wire.Request;
+import tessera.engine.wire.WireException;
+
+/** The connection to one controller, made again whenever it is needed. Belongs to the loop. */
+final class ControllerLine implements Network.Receiver {
+  /** The id of a probe: a request that changes nothing, and that only a leader looks at. */
+  static final long PROBE = 0;
+
+  private static final long DEAD_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /** Hears what a line hears, on the loop. */
+  interface Listener {
+    void answered(ControllerLine line, long id, Reply reply);
+
+    void broke(ControllerLine line);
+  }
+
+  private final String address;
+  private final Scheduler scheduler;
+  private final Network network;
+  private final Listener listener;
+  private Network.@Nullable Connection connection;
+  private boolean probing;
+  private long silentSinceNanos;
+
+  ControllerLine(String address, Scheduler scheduler, Network network, Listener listener) {
+    this.address = address;
+    this.scheduler = scheduler;
+    this.network = network;
+    this.listener = listener;
+  }
+
+  /** Asks whether this controller leads. A connection that ignores that for long is given up. */
+  void probe() {
+    if (!probing) {
+      probing = true;
+      silentSinceNanos = scheduler.nowNanos();
+      send(PROBE, new Request.Specify(""));
+    } else if (scheduler.nowNanos() - silentSinceNanos > DEAD_NANOS) {
+      close();
+    }
+  }
+
+  void send(long id, Request request) {
+    if (connection == null) {
+      connection = network.connect(address, this);
+      connection.send(Frames.head(new Message.Hello("")), ByteBuffer.allocate(0));
+    }
+    connection.send(Frames.head(new Message.Ask(id, request)), ByteBuffer.allocate(0));
+  }
+
+  void close() {
+    if (connection != null) {
+      connection.close();
+      connection = null;
+      probing = false;
+      listener.broke(this);
+    }
+  }
+
+  @Override
+  public void received(Network.Connection from, ByteBuffer frame) {
+    try {
+      if (Frames.decode(frame).message() instanceof Message.Answer answer) {
+        scheduler.post(() -> answered(from, answer));
+      }
+    } catch (WireException e) {
+      LoggerFactory.getLogger(ControllerLine.class)
+          .warn("Cannot understand the controller at {}: {}", address, e.getMessage());
+      from.close();
+    }
+  }
+
+  private void answered(Network.Connection from, Message.Answer answer) {
+    if (from.equals(connection)) {
+      probing &= answer.id() != PROBE;
+      silentSinceNanos = scheduler.nowNanos();
+      listener.answered(this, answer.id(), answer.reply());
+    }
+  }
+
+  @Override
+  public void closed(Network.Connection which) {
+    scheduler.post(
+        () -> {
+          if (which.equals(connection)) {
+            close();
+          }
+        });
+  }
+}

@@ -1,0 +1,154 @@
+package tessera.client;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tessera.client.RequestException.Reason;
+import tessera.engine.port.Network;
+import tessera.engine.port.Scheduler;
+import tessera.engine.wire.Reply;
+import tessera.engine.wire.Request;
+
+/**
+ * Whichever controller leads, for as long as anything is asked of it.
+ *
+ * <p>Requests go only to a controller that has answered a probe as the leader, so a request that
+ * found none is known to have changed nothing. All controllers are probed while none is known to
+ * lead, and also while any request has waited long: the one we know may be paused or cut off. When
+ * another claims the lead, everything unanswered is sent there.
+ */
+final class Leader implements ControllerLine.Listener {
+  private static final String CLOSED = "the client was closed";
+  private static final Duration TICK = Duration.ofMillis(10);
+  private static final long SUSPICION_NANOS = Duration.ofMillis(1500).toNanos();
+  private static final long LONGEST_PROBE_GAP_NANOS = Duration.ofMillis(250).toNanos();
+
+  private final Scheduler scheduler;
+  private final String addresses;
+  private final List<ControllerLine> lines;
+  private final Map<Long, Question> open = new LinkedHashMap<>();
+  private boolean closed;
+  private @Nullable ControllerLine leading;
+  private long lastId = ControllerLine.PROBE;
+  private long probedNanos;
+  private boolean ticking;
+
+  Leader(List<String> controllers, Scheduler scheduler, Network network) {
+    this.scheduler = scheduler;
+    addresses = String.join(", ", controllers);
+    lines =
+        controllers.stream()
+            .map(address -> new ControllerLine(address, scheduler, network, this))
+            .toList();
+    probedNanos = scheduler.nowNanos() - LONGEST_PROBE_GAP_NANOS;
+  }
+
+  /**
+   * Asks until there is an answer other than "not the leader" or "not yet". Callable from anywhere.
+   * The result completes on the loop, or fails there with a {@link RequestException}.
+   */
+  CompletableFuture<Reply> ask(Request request, Duration timeout) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    synchronized (this) {
+      if (closed) {
+        reply.completeExceptionally(new RequestException(Reason.UNREACHABLE, CLOSED));
+      } else {
+        scheduler.post(
+            () -> begin(new Question(++lastId, request, reply, timeout, scheduler.nowNanos())));
+      }
+    }
+    return reply;
+  }
+
+  /** Fails whatever is unanswered; the loop is not needed afterwards. Callable from anywhere. */
+  synchronized CompletableFuture<Void> close() {
+    if (closed) {
+      return CompletableFuture.completedFuture(null);
+    }
+    closed = true;
+    return CompletableFuture.runAsync(
+        () -> {
+          lines.forEach(ControllerLine::close);
+          open.values().forEach(question -> question.abandon(CLOSED));
+          open.clear();
+        },
+        scheduler::post);
+  }
+
+  private void begin(Question question) {
+    open.put(question.id, question);
+    sendIfDue(question, scheduler.nowNanos());
+    if (!ticking) {
+      tick();
+    }
+  }
+
+  private void tick() {
+    long now = scheduler.nowNanos();
+    long oldestNanos = 0;
+    for (Question question : List.copyOf(open.values())) {
+      if (question.expired(now)) {
+        open.remove(question.id);
+        question.expire(addresses);
+      } else {
+        oldestNanos = Math.max(oldestNanos, question.ageNanos(now));
+        sendIfDue(question, now);
+      }
+    }
+    ticking = !open.isEmpty();
+    if (!ticking) {
+      return;
+    }
+    // A cluster that is starting is found within milliseconds; one that is down is not pestered.
+    long gapNanos = leading == null ? oldestNanos / 50 : LONGEST_PROBE_GAP_NANOS;
+    if ((leading == null || oldestNanos > SUSPICION_NANOS)
+        && now - probedNanos >= Math.min(gapNanos, LONGEST_PROBE_GAP_NANOS)) {
+      probedNanos = now;
+      lines.forEach(ControllerLine::probe);
+    }
+    scheduler.schedule(TICK, this::tick);
+  }
+
+  private void sendIfDue(Question question, long now) {
+    if (leading != null && question.due(now)) {
+      question.sent(now);
+      leading.send(question.id, question.request);
+    }
+  }
+
+  @Override
+  public void answered(ControllerLine line, long id, Reply reply) {
+    Question question = open.get(id);
+    if (reply instanceof Reply.NotLeader) {
+      broke(line);
+    } else if (id == ControllerLine.PROBE) {
+      follow(line);
+    } else if (question != null && reply instanceof Reply.Busy) {
+      question.toldToWait(scheduler.nowNanos());
+    } else if (question != null) {
+      open.remove(id);
+      question.settle(reply);
+    }
+  }
+
+  private void follow(ControllerLine line) {
+    if (!line.equals(leading)) {
+      leading = line;
+      long now = scheduler.nowNanos();
+      for (Question question : open.values()) {
+        question.leaderChanged(now);
+        sendIfDue(question, now);
+      }
+    }
+  }
+
+  @Override
+  public void broke(ControllerLine line) {
+    if (line.equals(leading)) {
+      leading = null;
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package tessera.client;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import tessera.client.RequestException.Reason;
+import tessera.engine.wire.Failure;
+import tessera.engine.wire.Reply;
+import tessera.engine.wire.Request;
+
+/** One request, from when it is asked until it is settled, through however many copies. */
+final class Question {
+  private static final long FIRST_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long BUSY_PAUSE_NANOS = Duration.ofMillis(50).toNanos();
+
+  final long id;
+  final Request request;
+
+  private final CompletableFuture<Reply> reply;
+  private final Duration timeout;
+  private final long askedNanos;
+  private long dueNanos;
+  private int copies;
+  private int silentCopies;
+
+  Question(long id, Request request, CompletableFuture<Reply> reply, Duration timeout, long now) {
+    this.id = id;
+    this.request = request;
+    this.reply = reply;
+    this.timeout = timeout;
+    askedNanos = now;
+    dueNanos = now;
+  }
+
+  /** A leader that is merely slow gets ever fewer repeats. */
+  void sent(long now) {
+    copies++;
+    dueNanos = now + (FIRST_PATIENCE_NANOS << Math.min(silentCopies++, 2));
+  }
+
+  void toldToWait(long now) {
+    silentCopies = 0;
+    dueNanos = now + BUSY_PAUSE_NANOS;
+  }
+
+  void leaderChanged(long now) {
+    silentCopies = 0;
+    dueNanos = now;
+  }
+
+  boolean due(long now) {
+    return now - dueNanos >= 0;
+  }
+
+  long ageNanos(long now) {
+    return now - askedNanos;
+  }
+
+  boolean expired(long now) {
+    return Duration.ofNanos(ageNanos(now)).compareTo(timeout) >= 0;
+  }
+
+  void settle(Reply answer) {
+    if (answer instanceof Reply.Refused refused) {
+      refuse(refused.failure());
+    } else {
+      reply.complete(answer);
+    }
+  }
+
+  /** A refusal speaks only for its own copy: an earlier copy of a call may have been saved. */
+  private void refuse(Failure failure) {
+    if (request instanceof Request.Call && copies > 1) {
+      fail(Reason.OUTCOME_UNKNOWN, failure.message() + ", but an earlier try may have counted");
+    } else if (failure.kind() == Failure.Kind.BAD_INPUT) {
+      fail(Reason.BAD_REQUEST, failure.message());
+    } else {
+      fail(Reason.REFUSED, (failure.message() + "\n" + failure.stack()).strip());
+    }
+  }
+
+  void expire(String controllers) {
+    String seconds = timeout.toMillis() / 1000.0 + " s";
+    abandon(
+        copies == 0
+            ? "no controller at " + controllers + " was leading within " + seconds
+            : "the cluster did not answer within " + seconds);
+  }
+
+  void abandon(String why) {
+    fail(copies == 0 ? Reason.UNREACHABLE : Reason.OUTCOME_UNKNOWN, why);
+  }
+
+  private void fail(Reason reason, String message) {
+    reply.completeExceptionally(new RequestException(reason, message));
+  }
+}

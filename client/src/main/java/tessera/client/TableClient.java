@@ -1,0 +1,58 @@
+package tessera.client;
+
+import java.security.SecureRandom;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import tessera.api.TableReply;
+import tessera.api.TableRequest;
+import tessera.client.RequestException.Reason;
+
+/**
+ * Reads and updates a {@link tessera.api.ServedTable}. Safe for any number of threads. A read is
+ * never stale and never undone; an update completes once it is saved, and counts once.
+ */
+public final class TableClient {
+  private final ServiceClient<TableRequest, TableReply> service;
+  private final AtomicLong nonces = new AtomicLong(new SecureRandom().nextLong());
+
+  TableClient(ServiceClient<TableRequest, TableReply> service) {
+    this.service = service;
+  }
+
+  public CompletableFuture<OptionalLong> get(long key) {
+    return service
+        .call(new TableRequest.Get(key))
+        .thenApply(
+            reply ->
+                reply instanceof TableReply.Value(long value)
+                    ? OptionalLong.of(value)
+                    : OptionalLong.empty());
+  }
+
+  /** Merges a value. If its outcome is unknown, calling this again may count it twice. */
+  public CompletableFuture<Void> update(long key, long value) {
+    return merge(
+        key,
+        value,
+        new TableRequest.StampedId(System.currentTimeMillis(), nonces.getAndIncrement()));
+  }
+
+  /** Merges a value unless an update with this id was ever merged, so it can safely be repeated. */
+  public CompletableFuture<Void> update(long key, long value, String id) {
+    return merge(key, value, new TableRequest.NamedId(id));
+  }
+
+  private CompletableFuture<Void> merge(long key, long value, TableRequest.Id id) {
+    return service
+        .call(new TableRequest.Update(key, value, id))
+        .thenAccept(
+            reply -> {
+              if (reply instanceof TableReply.Expired) {
+                throw new RequestException(
+                    Reason.OUTCOME_UNKNOWN,
+                    "the update is too old to tell whether it counted; is this clock right?");
+              }
+            });
+  }
+}

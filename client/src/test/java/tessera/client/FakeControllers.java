@@ -1,0 +1,124 @@
+package tessera.client;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import tessera.engine.port.Network;
+import tessera.engine.port.Scheduler;
+import tessera.engine.wire.Frames;
+import tessera.engine.wire.Message;
+import tessera.engine.wire.Reply;
+import tessera.engine.wire.Request;
+
+/** Scripted controllers on a clock that moves only when told to. One with no script is down. */
+final class FakeControllers implements Scheduler, Network {
+  private record Timer(long nanos, long order, Runnable action) {}
+
+  private final PriorityQueue<Timer> timers =
+      new PriorityQueue<>(Comparator.comparingLong(Timer::nanos).thenComparingLong(Timer::order));
+  private final Map<String, Function<Request, Optional<Reply>>> scripts = new HashMap<>();
+  private long nowNanos;
+  private long order;
+
+  /** Where each request other than a probe arrived. */
+  final List<String> deliveries = new ArrayList<>();
+
+  void leads(String address, Function<Request, Optional<Reply>> script) {
+    scripts.put(
+        address,
+        request ->
+            request instanceof Request.Specify
+                ? Optional.of(Reply.badInput("no such job"))
+                : script.apply(request));
+  }
+
+  void standsBy(String address) {
+    scripts.put(address, _ -> Optional.of(new Reply.NotLeader()));
+  }
+
+  void pause(String address) {
+    scripts.put(address, _ -> Optional.empty());
+  }
+
+  void kill(String address) {
+    scripts.remove(address);
+  }
+
+  void advance(Duration time) {
+    long end = nowNanos + time.toNanos();
+    while (!timers.isEmpty() && timers.peek().nanos <= end) {
+      nowNanos = timers.peek().nanos;
+      timers.poll().action.run();
+    }
+    nowNanos = end;
+  }
+
+  @Override
+  public Connection connect(String address, Receiver receiver) {
+    return new Connection() {
+      @Override
+      public void send(ByteBuffer head, ByteBuffer body) {
+        if (!scripts.containsKey(address)) {
+          close();
+        } else if (Frames.decode(head).message() instanceof Message.Ask ask) {
+          if (!(ask.request() instanceof Request.Specify)) {
+            deliveries.add(address);
+          }
+          scripts
+              .get(address)
+              .apply(ask.request())
+              .map(reply -> Frames.head(new Message.Answer(ask.id(), reply)))
+              .ifPresent(frame -> receiver.received(this, frame));
+        }
+      }
+
+      @Override
+      public void close() {
+        receiver.closed(this);
+      }
+    };
+  }
+
+  @Override
+  public long nowNanos() {
+    return nowNanos;
+  }
+
+  @Override
+  public void post(Runnable action) {
+    schedule(Duration.ZERO, action);
+  }
+
+  @Override
+  public void schedule(Duration delay, Runnable action) {
+    timers.add(new Timer(nowNanos + delay.toNanos(), order++, action));
+  }
+
+  @Override
+  public String address() {
+    return "";
+  }
+
+  @Override
+  public void accept(Receiver receiver) {
+    throw new AssertionError("a client does not listen");
+  }
+
+  @Override
+  public Task start(String name, Runnable task) {
+    throw new AssertionError("a client starts no tasks");
+  }
+
+  @Override
+  public <T> T await(CompletableFuture<T> future) {
+    throw new AssertionError("a client starts no tasks");
+  }
+}
