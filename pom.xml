@@ -21,6 +21,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <build.folder>target</build.folder>
     <test.jvm.options>--enable-native-access=ALL-UNNAMED --add-modules=jdk.incubator.vector</test.jvm.options>
   </properties>
 
@@ -118,6 +119,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${build.folder}</directory>
     <pluginManagement>
       <plugins>
         <plugin>
@@ -177,9 +179,11 @@
     <!-- Formatting, Error Prone and NullAway. "./tessera test" turns it on; plain builds stay quick. -->
     <profile>
       <id>lint</id>
-      <build>
+      <properties>
         <!-- Apart from the plain build, whose classes would count as up to date and go unchecked. -->
-        <directory>${project.basedir}/target/lint</directory>
+        <build.folder>target/lint</build.folder>
+      </properties>
+      <build>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
@@ -187,7 +191,7 @@
               <compilerArgs combine.children="append">
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -Xep:ArrayRecordComponent:OFF -Xep:ByteBufferBackingArray:OFF -XepOpt:NullAway:AnnotatedPackages=tessera -XepExcludedPaths:.*/(src/test|generated-sources)/.*</arg>
+                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -Xep:ArrayRecordComponent:OFF -Xep:ByteBufferBackingArray:OFF -XepOpt:NullAway:AnnotatedPackages=tessera -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters -XepExcludedPaths:.*/(src/test|generated-sources)/.*</arg>
               </compilerArgs>
               <annotationProcessorPaths combine.children="append">
                 <path>

@@ -32,6 +32,12 @@
       <artifactId>awaitility</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+      <version>2.22.3</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <properties>
@@ -82,6 +88,11 @@
               <resources>
                 <resource>
                   <directory>src/dist</directory>
+                </resource>
+                <!-- Hadoop, S3 and Parquet, which storage loads only when they are used. -->
+                <resource>
+                  <directory>../storage/${build.folder}/optional</directory>
+                  <targetPath>lib/optional</targetPath>
                 </resource>
               </resources>
             </configuration>

@@ -1,11 +1,71 @@
 package tessera.cli;
 
-/** The entry point of every command. */
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
+import tessera.api.BadInputException;
+import tessera.cli.command.CommandFailure;
+import tessera.cli.command.Exit;
+import tessera.client.RequestException;
+import tessera.node.Warmup;
+
+/** The entry point of every command. It turns each failure into one message and an exit status. */
 public final class Main {
+  private static final Set<String> OFFLINE = Set.of("generate", "completion");
+
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.err.println("tessera: no commands yet");
-    System.exit(2);
+    if (arguments.length == 0) {
+      TesseraCommand.parserFor("").usage(System.err);
+      System.exit(Exit.BAD_INPUT);
+    }
+    String command = arguments[0];
+    if (!command.startsWith("-") && !OFFLINE.contains(command)) {
+      Warmup.begin();
+    }
+    System.exit(
+        TesseraCommand.parserFor(command)
+            .setParameterExceptionHandler((e, _) -> explainUsage(e))
+            .setExecutionExceptionHandler((e, _, _) -> explain(e))
+            .execute(arguments));
+  }
+
+  private static int explainUsage(ParameterException e) {
+    CommandLine command = e.getCommandLine();
+    String advice =
+        e instanceof UnmatchedArgumentException unmatched && !unmatched.getSuggestions().isEmpty()
+            ? "did you mean " + unmatched.getSuggestions().getFirst() + "?"
+            : "see \"" + command.getCommandSpec().qualifiedName() + " --help\"";
+    return say(Exit.BAD_INPUT, e.getMessage() + "; " + advice);
+  }
+
+  private static int explain(Throwable thrown) {
+    String message = String.valueOf(thrown.getMessage());
+    return switch (thrown) {
+      case BadInputException _ -> say(Exit.BAD_INPUT, message);
+      case CommandFailure failure -> say(failure.status(), message);
+      case RequestException e when e.reason() == RequestException.Reason.BAD_REQUEST ->
+          say(Exit.BAD_INPUT, message);
+      case FileSystemException _ ->
+          say(Exit.FAILURE, message + " (" + thrown.getClass().getSimpleName() + ")");
+      case RequestException _, IOException _ -> say(Exit.FAILURE, message);
+      case UncheckedIOException _, CompletionException _ when thrown.getCause() != null ->
+          explain(thrown.getCause());
+      default -> {
+        thrown.printStackTrace(System.err);
+        yield Exit.FAILURE;
+      }
+    };
+  }
+
+  private static int say(int status, String message) {
+    System.err.println("tessera: " + message);
+    return status;
   }
 }

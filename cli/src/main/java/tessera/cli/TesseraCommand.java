@@ -1,0 +1,87 @@
+package tessera.cli;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+import tessera.cli.cluster.ClusterCommand;
+import tessera.cli.cluster.ControllerCommand;
+import tessera.cli.cluster.WorkerCommand;
+import tessera.cli.generate.GenerateCommand;
+import tessera.cli.operate.CancelCommand;
+import tessera.cli.operate.DrainCommand;
+import tessera.cli.operate.StatusCommand;
+import tessera.cli.operate.TableCommand;
+import tessera.cli.run.DemoCommand;
+import tessera.cli.run.ResumeCommand;
+import tessera.cli.run.RunCommand;
+import tessera.engine.wire.Frames;
+
+/** The root command, and the list of those beneath it. */
+@Command(
+    name = "tessera",
+    description = "Iterative cluster jobs on shared, partitioned, in-memory tables.",
+    versionProvider = TesseraCommand.Version.class,
+    footer = {
+      "%nIn a source tree, also:",
+      "  test        Runs all tests.",
+      "  package     Makes a copy that needs only a JDK.",
+      "%nExamples:",
+      "  tessera demo",
+      "  tessera generate graph --shape web --links 50M --seed 1 --output links",
+      "  tessera run pagerank --input links --output ranks",
+      "  source <(tessera completion)",
+      "%nExit status: 0 for success, 2 for bad usage or input, 1 for other failures.",
+      "TESSERA_JAVA_OPTS adds JVM options; TESSERA_HEAP sets a worker's heap."
+    })
+final class TesseraCommand {
+  @CommandLine.Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Shows this help.")
+  boolean help;
+
+  @CommandLine.Option(names = "--version", versionHelp = true, description = "Shows the version.")
+  boolean version;
+
+  private static Map<String, Supplier<Object>> commands() {
+    Map<String, Supplier<Object>> commands = new LinkedHashMap<>();
+    commands.put("demo", DemoCommand::new);
+    commands.put("run", RunCommand::parser);
+    commands.put("generate", GenerateCommand::new);
+    commands.put("cluster", ClusterCommand::new);
+    commands.put("controller", ControllerCommand::new);
+    commands.put("worker", WorkerCommand::new);
+    commands.put("status", StatusCommand::new);
+    commands.put("cancel", CancelCommand::new);
+    commands.put("resume", ResumeCommand::new);
+    commands.put("drain", DrainCommand::new);
+    commands.put("table", TableCommand::new);
+    commands.put("completion", CompletionCommand::new);
+    return commands;
+  }
+
+  /** Inspecting a command takes time, so the others are left out unless they will be listed. */
+  static CommandLine parserFor(String command) {
+    Map<String, Supplier<Object>> commands = commands();
+    if (commands.containsKey(command)) {
+      commands.keySet().removeIf(name -> !name.equals(command));
+    }
+    CommandLine parser = new CommandLine(new TesseraCommand());
+    commands.forEach((name, make) -> parser.addSubcommand(name, make.get()));
+    return parser.setExpandAtFiles(false).setUsageHelpWidth(100);
+  }
+
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String release = Main.class.getPackage().getImplementationVersion();
+      return new String[] {
+        "tessera " + release + " (protocol " + Frames.VERSION + ", Java " + Runtime.version() + ")"
+      };
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package tessera.cli.bundled;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import tessera.api.Job;
+import tessera.engine.port.JobLoader;
+import tessera.jobs.components.Components;
+import tessera.jobs.counters.Counters;
+import tessera.jobs.ledger.Ledger;
+import tessera.jobs.pagerank.PageRank;
+import tessera.jobs.paths.Paths;
+import tessera.node.JarJobLoader;
+
+/** The jobs that {@code run} knows by name. To bundle another, add it to the list. */
+public final class BundledJobs {
+  /**
+   * One job.
+   *
+   * @param synopsis its own options, as {@code run --help} shows them
+   */
+  public record Entry(String name, Supplier<Job> job, String synopsis, String description) {}
+
+  public static final List<Entry> ALL =
+      List.of(
+          new Entry(
+              "pagerank",
+              PageRank::new,
+              "--input IN --output OUT [--iterations 30] [--damping 0.85] [--tolerance T]",
+              "Ranks pages, with the same bits on any number of workers."),
+          new Entry(
+              "components",
+              Components::new,
+              "--input IN --output OUT",
+              "Labels each page with the smallest id in its weakly connected component."),
+          new Entry(
+              "paths",
+              Paths::new,
+              "--input IN --output OUT --source ID",
+              "Finds each page's shortest distance from the source, along weighted links."),
+          new Entry(
+              "ledger",
+              Ledger::new,
+              "--output OUT --rounds R --senders S --updates U --keys K",
+              "Checks that every update is merged exactly once, and that no read is stale."),
+          new Entry(
+              "counters",
+              Counters::new,
+              "",
+              "Serves the table of sums \"counts\" until it is cancelled; see \"tessera table\"."));
+
+  private BundledJobs() {}
+
+  /** Loads these jobs by name, and any other from its jar. */
+  public static JobLoader loader() {
+    Map<String, Supplier<Job>> byName = new LinkedHashMap<>();
+    ALL.forEach(entry -> byName.put(entry.name, entry.job));
+    return new JarJobLoader(byName);
+  }
+}

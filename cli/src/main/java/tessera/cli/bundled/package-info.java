@@ -1,0 +1,2 @@
+/** The jobs that can be run by name. */
+package tessera.cli.bundled;

@@ -1,0 +1,55 @@
+package tessera.cli.cluster;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+import java.util.Properties;
+import tessera.api.BadInputException;
+
+/** How many workers a local cluster has, and how many threads each. */
+public record ClusterSize(int workers, int threads) {
+  private static final String FILE = "size.properties";
+
+  /** Three workers are the fewest whose checkpoints survive two lost disks. */
+  static final int FEWEST_LASTING_WORKERS = 3;
+
+  /** Fills in what was given as 0, so that the cluster uses each core that this process may. */
+  static ClusterSize fitting(int workers, int threads, int fewestWorkers) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    int fitting = threads > 0 ? cores / threads : Math.clamp(cores / 4, Math.min(cores, 2), 4);
+    int count = workers > 0 ? workers : Math.max(fitting, fewestWorkers);
+    return new ClusterSize(count, threads > 0 ? threads : Math.max(1, cores / count));
+  }
+
+  static Optional<ClusterSize> read(Path cluster) throws IOException {
+    Path file = cluster.resolve(FILE);
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    try (Reader reader = Files.newBufferedReader(file)) {
+      Properties saved = new Properties();
+      saved.load(reader);
+      return Optional.of(
+          new ClusterSize(
+              Integer.parseInt(saved.getProperty("workers")),
+              Integer.parseInt(saved.getProperty("threads"))));
+    } catch (NumberFormatException _) {
+      throw new BadInputException(file + " is damaged; delete it, and give --workers again");
+    }
+  }
+
+  void write(Path cluster) throws IOException {
+    Path draft = cluster.resolve(FILE + ".new");
+    Files.writeString(
+        draft,
+        "workers=" + workers + "\nthreads=" + threads + "\n",
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.SYNC);
+    Files.move(draft, cluster.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
+  }
+}

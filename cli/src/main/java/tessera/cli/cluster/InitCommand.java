@@ -1,0 +1,44 @@
+package tessera.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tessera.cli.command.Action;
+import tessera.node.cluster.ClusterDirectory;
+
+/** {@code tessera cluster init}. */
+@Command(
+    name = "init",
+    description = "Writes a cluster's addresses and credentials, to copy to its machines.",
+    footer = {
+      "%nWhoever can read DIR can run code on the cluster. Example:",
+      "  tessera cluster init prod --controllers a:7400,b:7400,c:7400",
+      "  tessera controller --cluster prod --state /var/lib/tessera/controller --id 0   # on a",
+      "  tessera worker --cluster prod --state /var/lib/tessera/worker                  # on each"
+    })
+final class InitCommand implements Action {
+  static final String ZOOKEEPER = "Uses this ZooKeeper ensemble, not one inside the controllers.";
+
+  @Parameters(paramLabel = "DIR", description = "A new directory.")
+  Path directory;
+
+  @Option(
+      names = "--controllers",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Where the controllers will listen. Three survive the loss of one.")
+  List<String> controllers;
+
+  @Option(names = "--zookeeper", paramLabel = "HOST:PORT,...", description = ZOOKEEPER)
+  String zookeeper = "";
+
+  @Override
+  public void perform() throws IOException {
+    ClusterDirectory.create(directory, controllers, zookeeper);
+    System.err.println("Copy " + directory + " to every machine, keeping its permissions.");
+  }
+}

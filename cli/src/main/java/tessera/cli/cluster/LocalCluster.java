@@ -1,0 +1,91 @@
+package tessera.cli.cluster;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A cluster's processes on this machine, and how each is started: by the same launcher and commands
+ * as on a machine of its own. A process's name is also its state directory within the cluster's.
+ *
+ * @param tied whether the processes end when this one does
+ */
+record LocalCluster(Path directory, int controllers, ClusterSize size, boolean tied) {
+  private static final String CONTROLLER = "controller-";
+  private static final double WORKERS_PERCENT_OF_MEMORY = 72;
+  private static final int LAST_WORDS_LINES = 12;
+
+  List<String> names() {
+    return Stream.concat(
+            IntStream.range(0, controllers).mapToObj(id -> CONTROLLER + id),
+            IntStream.range(0, size.workers()).mapToObj(id -> "worker-" + id))
+        .toList();
+  }
+
+  Path state(String name) {
+    return directory.resolve(name);
+  }
+
+  Process start(String name) throws IOException {
+    Files.createDirectories(console(name).getParent());
+    ProcessBuilder builder =
+        new ProcessBuilder(command(name))
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(console(name).toFile())
+            .redirectInput(tied ? Redirect.PIPE : Redirect.from(Path.of("/dev/null").toFile()));
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    if (!name.startsWith(CONTROLLER)) {
+      // The workers share the machine. The user's own options come later, and so win.
+      double percent = WORKERS_PERCENT_OF_MEMORY / size.workers();
+      builder
+          .environment()
+          .putIfAbsent("TESSERA_HEAP", String.format(Locale.ROOT, "%.3f%%", percent));
+      builder
+          .environment()
+          .merge(
+              "TESSERA_JAVA_OPTS",
+              "-XX:ActiveProcessorCount=" + size.threads(),
+              (theirs, ours) -> ours + " " + theirs);
+    }
+    return builder.start();
+  }
+
+  private List<String> command(String name) {
+    List<String> command = new ArrayList<>();
+    // A session of its own keeps the terminal's Ctrl-C and hang-up away from it.
+    Stream.of("/usr/bin/setsid", "/bin/setsid")
+        .filter(path -> Files.isExecutable(Path.of(path)))
+        .findFirst()
+        .ifPresent(command::add);
+    command.addAll(List.of("bash", System.getProperty("tessera.home") + "/tessera"));
+    command.addAll(
+        name.startsWith(CONTROLLER)
+            ? List.of("controller", "--id", name.substring(CONTROLLER.length()))
+            : List.of("worker", "--threads", String.valueOf(size.threads())));
+    command.addAll(List.of("--cluster", directory.toString(), "--state", state(name).toString()));
+    if (tied) {
+      command.add("--tied");
+    }
+    return command;
+  }
+
+  /** Why a process may have ended, as far as its console says. */
+  String obituary(String name, Process process) throws IOException {
+    List<String> lines =
+        new String(Files.readAllBytes(console(name)), StandardCharsets.UTF_8).lines().toList();
+    List<String> last = lines.subList(Math.max(0, lines.size() - LAST_WORDS_LINES), lines.size());
+    return name + " ended with status " + process.exitValue() + ":\n  " + String.join("\n  ", last);
+  }
+
+  private Path console(String name) {
+    return directory.resolve("console").resolve(name + ".txt");
+  }
+}

@@ -1,0 +1,65 @@
+package tessera.cli.cluster;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tessera.api.BadInputException;
+import tessera.cli.command.ClusterOption;
+import tessera.node.cluster.ClusterDirectory;
+
+/** What {@code controller} and {@code worker} have in common. */
+final class NodeOptions {
+  @Mixin ClusterOption cluster = new ClusterOption();
+
+  @Option(
+      names = "--state",
+      required = true,
+      paramLabel = "DIR",
+      description = "A directory on this machine's own disk, for this process alone.")
+  Path state;
+
+  @Option(names = "--tied", hidden = true, description = "Ends when standard input does.")
+  boolean tied;
+
+  /** Opens the cluster's directory, makes the state directory, and signs the roll. */
+  ClusterDirectory enter() throws IOException {
+    ClusterDirectory directory = cluster.open();
+    if (Files.exists(state) && !Files.isDirectory(state)) {
+      throw new BadInputException(state + " is a file, not a directory");
+    }
+    state = Files.createDirectories(state).toRealPath();
+    if (onThisMachine(directory) && Files.isWritable(directory.path())) {
+      new Roll(directory.path()).sign(state);
+    }
+    return directory;
+  }
+
+  /**
+   * If this process is tied, runs the action and halts once its parent is gone. The parent holds
+   * the other end of standard input, which the system closes however the parent ends.
+   */
+  void whenOrphaned(Runnable action) {
+    if (tied) {
+      Thread.ofPlatform().name("tie").daemon().start(() -> awaitOrphaning(action));
+    }
+  }
+
+  private static void awaitOrphaning(Runnable action) {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+      action.run();
+    } catch (IOException _) {
+      action.run();
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  static boolean onThisMachine(ClusterDirectory cluster) {
+    return cluster.controllers().stream()
+        .allMatch(address -> address.matches("(localhost|127\\.[\\d.]+|\\[::1]):\\d+"));
+  }
+}

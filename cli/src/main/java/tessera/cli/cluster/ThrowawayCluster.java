@@ -1,0 +1,139 @@
+package tessera.cli.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import tessera.client.Client;
+import tessera.client.RequestException;
+import tessera.engine.wire.Status;
+import tessera.node.cluster.ClusterDirectory;
+import tessera.storage.Storage;
+
+/**
+ * Local processes for one job, removed afterwards with all their state.
+ *
+ * <p>One that dies is started again, a few times. If their owner is killed they notice: the workers
+ * halt, and the controller clears up.
+ */
+public final class ThrowawayCluster implements AutoCloseable {
+  private static final int MOST_LIVES = 6;
+  private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(5);
+
+  private final Path home;
+  private final ClusterDirectory directory;
+  private final LocalCluster local;
+  private final Map<String, Process> processes = new LinkedHashMap<>();
+  private final Map<String, Integer> lives = new HashMap<>();
+  private Optional<String> collapse = Optional.empty();
+  private boolean closed;
+
+  /** Makes the directory and starts nothing. A size of 0 is chosen to fit the machine. */
+  public ThrowawayCluster(int workers, int threads, int fewestWorkers) throws IOException {
+    String temporary = System.getenv().getOrDefault("TMPDIR", "");
+    Path parent = Path.of(temporary.isEmpty() ? System.getProperty("java.io.tmpdir") : temporary);
+    home = Files.createTempDirectory(parent, "tessera-").toRealPath();
+    directory = ClusterDirectory.createLocal(home, 1, "");
+    local = new LocalCluster(home, 1, ClusterSize.fitting(workers, threads, fewestWorkers), true);
+  }
+
+  public ClusterDirectory directory() {
+    return directory;
+  }
+
+  public ClusterSize size() {
+    return local.size();
+  }
+
+  /** Returns without waiting for the processes to join. */
+  public void start() throws IOException {
+    for (String name : local.names()) {
+      start(name);
+    }
+  }
+
+  private synchronized void start(String name) throws IOException {
+    if (!closed) {
+      Process process = local.start(name);
+      processes.put(name, process);
+      lives.merge(name, 1, Integer::sum);
+      var _ = process.onExit().thenRun(() -> ended(name, process));
+    }
+  }
+
+  private synchronized void ended(String name, Process process) {
+    if (closed || !processes.containsKey(name)) {
+      return;
+    }
+    try {
+      if (lives.getOrDefault(name, 0) < MOST_LIVES) {
+        start(name);
+      } else {
+        collapse = Optional.of("for the last of several times, " + local.obituary(name, process));
+      }
+    } catch (IOException e) {
+      collapse = Optional.of("cannot start " + name + " again: " + e.getMessage());
+    }
+  }
+
+  /** Why the cluster is beyond repair, if it is. */
+  public synchronized Optional<String> collapse() {
+    return collapse;
+  }
+
+  /** Kills a process for good, with no warning. */
+  public synchronized void kill(String name) {
+    Process process = processes.remove(name);
+    if (process != null) {
+      process.destroyForcibly().onExit().join();
+    }
+  }
+
+  /** Stops the jobs, which makes the controller remove their unfinished output. */
+  public static void cancelJobs(Client client) {
+    try {
+      Client hasty = client.withTimeout(CANCEL_PATIENCE);
+      for (Status.Job job : hasty.status().jobs()) {
+        if (!job.state().stopped()) {
+          hasty.cancel(job.name());
+        }
+      }
+    } catch (RequestException _) {
+      // It has stopped by itself, or the controller is gone. The processes must end regardless.
+    }
+  }
+
+  /** What the controller does when the owner has died. */
+  static void clearAfterOwner(ClusterDirectory cluster) {
+    try (Client client = Client.connect(cluster)) {
+      new Roll(cluster.path()).killAll();
+      cancelJobs(client);
+      Storage.files().delete(cluster.path().toString());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    processes.values().forEach(process -> process.toHandle().destroyForcibly());
+    for (Process process : processes.values()) {
+      try {
+        process.waitFor();
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+    }
+    new Roll(home).killAll();
+    Storage.files().delete(home.toString());
+  }
+}

@@ -1,0 +1,109 @@
+package tessera.cli.cluster;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tessera.api.BadInputException;
+import tessera.cli.command.Action;
+import tessera.cli.command.Numbers;
+import tessera.engine.wire.Status;
+import tessera.node.cluster.ClusterDirectory;
+
+/** {@code tessera cluster up}. */
+@Command(
+    name = "up",
+    description = {
+      "Starts a cluster on this machine, and returns once all have joined.",
+      "For a DIR that was used before, starts whichever processes are missing, with their saved"
+          + " state. Its jobs then go on."
+    },
+    sortOptions = false,
+    footer = {"%nExample:", "  tessera cluster up mine --workers 4 --controllers 3"})
+final class UpCommand implements Action {
+  @Parameters(paramLabel = "DIR", description = "Holds credentials, state and logs.")
+  Path directory;
+
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      converter = Numbers.Positive.class,
+      description = "By default as before, or to fit the machine.")
+  int workers;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "T",
+      converter = Numbers.Positive.class,
+      description = "For each worker. By default as before, or to fit the machine.")
+  int threads;
+
+  @Option(
+      names = "--controllers",
+      paramLabel = "C",
+      converter = Numbers.Positive.class,
+      description = "Default: 1. Three survive the loss of one.")
+  int controllers;
+
+  @Option(names = "--zookeeper", paramLabel = "HOST:PORT,...", description = InitCommand.ZOOKEEPER)
+  String zookeeper = "";
+
+  @Override
+  public void perform() throws IOException {
+    if (Files.exists(directory) && !Files.isDirectory(directory)) {
+      throw new BadInputException(directory + " is a file, not a directory");
+    }
+    Path home = Files.createDirectories(directory).toRealPath();
+    try (FileChannel _ = lock(home)) {
+      ClusterDirectory cluster = openOrCreate(home);
+      ClusterSize size = size(home);
+      size.write(home);
+      LocalCluster local = new LocalCluster(home, cluster.controllers().size(), size, false);
+      Status status = new Muster(cluster, local).complete();
+      System.err.printf(
+          "Up. Controllers: %d. Workers: %d. Threads for each: %d.%n",
+          status.controllers().size(), status.workers().size(), size.threads());
+      status.controllers().stream()
+          .filter(controller -> controller.leader() && !controller.dashboard().isEmpty())
+          .forEach(controller -> System.err.println("Dashboard: " + controller.dashboard()));
+    }
+  }
+
+  /** One "up" or "down" at a time, so that no process is started twice. */
+  static FileChannel lock(Path cluster) throws IOException {
+    FileChannel file =
+        FileChannel.open(
+            cluster.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    file.lock();
+    return file;
+  }
+
+  private ClusterDirectory openOrCreate(Path home) throws IOException {
+    if (!ClusterDirectory.exists(home)) {
+      return ClusterDirectory.createLocal(home, Math.max(1, controllers), zookeeper);
+    }
+    ClusterDirectory cluster = ClusterDirectory.open(home);
+    DownCommand.requireLocal(cluster);
+    if (controllers > 0 && controllers != cluster.controllers().size()) {
+      throw new BadInputException(
+          "%s was made with --controllers %d, and that cannot change"
+              .formatted(directory, cluster.controllers().size()));
+    }
+    return cluster;
+  }
+
+  private ClusterSize size(Path home) throws IOException {
+    Optional<ClusterSize> before = ClusterSize.read(home);
+    if (before.isEmpty()) {
+      return ClusterSize.fitting(workers, threads, ClusterSize.FEWEST_LASTING_WORKERS);
+    }
+    return new ClusterSize(
+        workers > 0 ? workers : before.get().workers(),
+        threads > 0 ? threads : before.get().threads());
+  }
+}

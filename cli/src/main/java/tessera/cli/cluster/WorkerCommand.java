@@ -1,0 +1,73 @@
+package tessera.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tessera.cli.bundled.BundledJobs;
+import tessera.cli.command.Action;
+import tessera.cli.command.Numbers;
+import tessera.node.WorkerProcess;
+import tessera.node.cluster.ClusterDirectory;
+
+/** {@code tessera worker}. */
+@Command(
+    name = "worker",
+    description = "Runs a worker, until it is killed. It may start before the controllers.",
+    sortOptions = false,
+    footer = {
+      "%nIts heap is 72%% of the machine's or container's memory; TESSERA_HEAP=12g sets another.",
+      "%nExample:",
+      "  tessera worker --cluster prod --state /var/lib/tessera/worker --rack r12"
+    })
+public final class WorkerCommand implements Action {
+  @Mixin NodeOptions node = new NodeOptions();
+
+  @Option(
+      names = "--threads",
+      paramLabel = "T",
+      converter = Numbers.Positive.class,
+      description = "How many kernels run at once. By default, one for each core.")
+  int threads;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "By default, a free port on the address that reaches the controllers.")
+  String listen = "";
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST",
+      description = "Where others reach this worker, if not where it listens.")
+  String advertise = "";
+
+  @Option(
+      names = "--rack",
+      paramLabel = "LABEL",
+      description = "Copies of a checkpoint are kept in different racks where that is possible.")
+  String rack = "";
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "What status and events call it. Unique in the cluster.")
+  String name = "";
+
+  @Override
+  public void perform() throws IOException {
+    node.whenOrphaned(() -> {});
+    ClusterDirectory cluster = node.enter();
+    Path home = cluster.path().toRealPath();
+    if (home.equals(node.state.getParent())) {
+      // One of a local cluster's workers, even if it was started again by hand.
+      name = name.isEmpty() ? node.state.getFileName().toString() : name;
+      threads = threads > 0 ? threads : ClusterSize.read(home).map(ClusterSize::threads).orElse(0);
+    }
+    int lanes = threads > 0 ? threads : Runtime.getRuntime().availableProcessors();
+    WorkerProcess.Options options =
+        new WorkerProcess.Options(cluster, node.state, name, lanes, listen, advertise, rack);
+    WorkerProcess.start(options, BundledJobs.loader()).awaitEnd();
+  }
+}

@@ -1,0 +1,25 @@
+package tessera.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+import tessera.client.Client;
+import tessera.node.cluster.ClusterDirectory;
+
+/** The {@code --cluster} option, where it is required. */
+public final class ClusterOption {
+  @Option(
+      names = "--cluster",
+      required = true,
+      paramLabel = "DIR",
+      description = "The directory that \"cluster up\" or \"cluster init\" made.")
+  Path directory;
+
+  public ClusterDirectory open() throws IOException {
+    return ClusterDirectory.open(directory);
+  }
+
+  public Client connect() throws IOException {
+    return Client.connect(open());
+  }
+}

@@ -1,0 +1,44 @@
+package tessera.cli.command;
+
+import java.util.Collection;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+
+/** A JSON object being written. Values are text, numbers, booleans, objects or collections. */
+public final class Json {
+  private final StringJoiner members = new StringJoiner(",", "{", "}");
+
+  public Json put(String name, Object value) {
+    members.add(quote(name) + ":" + write(value));
+    return this;
+  }
+
+  private static String write(Object value) {
+    return switch (value) {
+      case Number _, Boolean _, Json _ -> value.toString();
+      case Collection<?> values ->
+          values.stream().map(Json::write).collect(Collectors.joining(",", "[", "]"));
+      default -> quote(value.toString());
+    };
+  }
+
+  private static String quote(String text) {
+    StringBuilder quoted = new StringBuilder("\"");
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      if (c == '"' || c == '\\') {
+        quoted.append('\\').append(c);
+      } else if (c < ' ' || c > '~') {
+        quoted.append("\\u%04x".formatted((int) c));
+      } else {
+        quoted.append(c);
+      }
+    }
+    return quoted.append('"').toString();
+  }
+
+  @Override
+  public String toString() {
+    return members.toString();
+  }
+}

@@ -1,0 +1,2 @@
+/** Commands that make test data. */
+package tessera.cli.generate;

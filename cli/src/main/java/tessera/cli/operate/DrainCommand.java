@@ -1,0 +1,42 @@
+package tessera.cli.operate;
+
+import java.io.IOException;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tessera.cli.command.Action;
+import tessera.cli.command.ClusterOption;
+import tessera.cli.command.Numbers;
+import tessera.client.Client;
+
+/** {@code tessera drain}. */
+@Command(
+    name = "drain",
+    description = {
+      "Moves a worker's partitions away with no rollback, and returns once it can be stopped.",
+      "It gets no more work until it is started again."
+    },
+    footer = {"%nExample:", "  tessera drain worker-3 --cluster prod"})
+public final class DrainCommand implements Action {
+  @Parameters(paramLabel = "WORKER", description = "The worker's id, as status shows it.")
+  String worker;
+
+  @Mixin ClusterOption cluster = new ClusterOption();
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      converter = Numbers.Seconds.class,
+      description = "How long to wait. Default: 600.")
+  Duration timeout = Duration.ofMinutes(10);
+
+  @Override
+  public void perform() throws IOException {
+    try (Client client = cluster.connect()) {
+      client.withTimeout(timeout).drain(worker);
+    }
+    System.err.println(worker + " is drained, and can be stopped.");
+  }
+}

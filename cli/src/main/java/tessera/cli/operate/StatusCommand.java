@@ -1,0 +1,39 @@
+package tessera.cli.operate;
+
+import java.io.IOException;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tessera.cli.command.Action;
+import tessera.cli.command.ClusterOption;
+import tessera.cli.command.Numbers;
+import tessera.client.Client;
+import tessera.engine.wire.Status;
+
+/** {@code tessera status}. */
+@Command(
+    name = "status",
+    description = "Shows a cluster's controllers, workers and jobs, and what each job waits for.",
+    footer = {"%nExample:", "  tessera status --cluster prod --json | jq '.jobs'"})
+public final class StatusCommand implements Action {
+  @Mixin ClusterOption cluster = new ClusterOption();
+
+  @Option(names = "--json", description = "Prints one JSON object.")
+  boolean json;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      converter = Numbers.Seconds.class,
+      description = "How long to wait for a leader. Default: 15.")
+  Duration timeout = Duration.ofSeconds(15);
+
+  @Override
+  public void perform() throws IOException {
+    try (Client client = cluster.connect()) {
+      Status status = client.withTimeout(timeout).status();
+      System.out.println(json ? StatusJson.of(status) : StatusText.of(status));
+    }
+  }
+}

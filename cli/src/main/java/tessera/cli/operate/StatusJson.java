@@ -1,0 +1,74 @@
+package tessera.cli.operate;
+
+import java.util.Locale;
+import tessera.cli.command.Json;
+import tessera.engine.wire.Status;
+
+/** A cluster's status for scripts. Fields may be added, but none may change. */
+public final class StatusJson {
+  private StatusJson() {}
+
+  public static Json of(Status status) {
+    return new Json()
+        .put("dashboard", dashboard(status))
+        .put("controllers", status.controllers().stream().map(StatusJson::controller).toList())
+        .put("workers", status.workers().stream().map(StatusJson::worker).toList())
+        .put("jobs", status.jobs().stream().map(StatusJson::job).toList());
+  }
+
+  /** The leader's dashboard, or empty. */
+  static String dashboard(Status status) {
+    return status.controllers().stream()
+        .filter(Status.Controller::leader)
+        .map(Status.Controller::dashboard)
+        .findFirst()
+        .orElse("");
+  }
+
+  static String state(Status.Job job) {
+    return job.state().name().toLowerCase(Locale.ROOT);
+  }
+
+  private static Json controller(Status.Controller controller) {
+    return new Json()
+        .put("id", controller.id())
+        .put("host", controller.address().replaceFirst(":\\d+$", ""))
+        .put("pid", controller.pid())
+        .put("state_dir", controller.stateDirectory())
+        .put("leader", controller.leader())
+        .put("address", controller.address());
+  }
+
+  private static Json worker(Status.Worker worker) {
+    return new Json()
+        .put("id", worker.member().name())
+        .put("host", worker.member().host())
+        .put("pid", worker.pid())
+        .put("state_dir", worker.stateDirectory())
+        .put("partitions", worker.partitions())
+        .put("address", worker.member().address())
+        .put("rack", worker.member().rack())
+        .put("threads", worker.member().lanes())
+        .put("heap_bytes", worker.member().heapBytes())
+        .put("excluded", worker.excluded());
+  }
+
+  private static Json job(Status.Job job) {
+    return new Json()
+        .put("name", job.name())
+        .put("state", state(job))
+        .put("round", job.round())
+        .put("saved_round", job.savedRound())
+        .put("waiting_for", job.waitingFor().stream().map(Status.Waiting::worker).toList())
+        .put("waiting", job.waitingFor().stream().map(StatusJson::waiting).toList())
+        .put("code", job.code())
+        .put("detail", job.detail());
+  }
+
+  private static Json waiting(Status.Waiting waiting) {
+    return new Json()
+        .put("worker", waiting.worker())
+        .put("activity", waiting.activity())
+        .put("seconds", waiting.millis() / 1000.0);
+  }
+}

@@ -1,0 +1,94 @@
+package tessera.cli.run;
+
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.stream.Collectors;
+import tessera.cli.command.Numbers;
+import tessera.engine.wire.Event;
+
+/**
+ * A job's events for a person to read. Rounds and checkpoints are passing news: a terminal shows
+ * the latest in place, and a log gets one a second.
+ */
+final class Progress {
+  private static final String ERASE_LINE = "\r\033[K";
+
+  private final PrintStream out;
+  private final boolean terminal;
+  private String saved = "";
+  private boolean lineOpen;
+  private long nextPassingNanos = System.nanoTime();
+
+  Progress(PrintStream out, boolean terminal) {
+    this.out = out;
+    this.terminal = terminal;
+  }
+
+  static Progress onStandardError() {
+    return new Progress(
+        System.err, System.console() != null && !"dumb".equals(System.getenv("TERM")));
+  }
+
+  void show(Event event) {
+    switch (event.kind()) {
+      case "round" -> passing(round(event));
+      case "checkpoint" -> saved = ", saved up to round " + text(event, "round");
+      case "loaded" ->
+          lasting(
+              "Loaded %s pages and %s links in %s"
+                  .formatted(count(event, "pages"), count(event, "links"), seconds(event)));
+      case "recovery" ->
+          lasting(
+              "Recovered in %s, from round %s: %s"
+                  .formatted(seconds(event), text(event, "from_round"), text(event, "cause")));
+      case "note" -> lasting(text(event, "message"));
+      case "done" -> lasting("Done in " + seconds(event));
+      // The command's own last words cover these.
+      case "failed", "cancelled", "violation" -> clear();
+      default ->
+          lasting(
+              event.fields().stream()
+                  .map(field -> field.name() + " " + field.value())
+                  .collect(Collectors.joining(", ", event.kind() + ": ", "")));
+    }
+  }
+
+  private String round(Event event) {
+    String sent = event.get("bytes_sent").map(Long::parseLong).map(Numbers::bytes).orElse("0 B");
+    return "Round " + text(event, "round") + ": " + seconds(event) + ", " + sent + " sent" + saved;
+  }
+
+  synchronized void passing(String line) {
+    long now = System.nanoTime();
+    if (now - nextPassingNanos >= 0) {
+      nextPassingNanos = now + Duration.ofMillis(terminal ? 30 : 1000).toNanos();
+      out.print(terminal ? ERASE_LINE + line : line + "\n");
+      out.flush();
+      lineOpen = terminal;
+    }
+  }
+
+  synchronized void lasting(String line) {
+    clear();
+    out.println(line);
+  }
+
+  synchronized void clear() {
+    if (lineOpen) {
+      out.print(ERASE_LINE);
+      lineOpen = false;
+    }
+  }
+
+  private static String text(Event event, String name) {
+    return event.get(name).orElse("?");
+  }
+
+  private static String count(Event event, String name) {
+    return event.get(name).map(Long::parseLong).map(Numbers::grouped).orElse("?");
+  }
+
+  private static String seconds(Event event) {
+    return event.get("seconds").map(Double::parseDouble).map(Numbers::seconds).orElse("? s");
+  }
+}

@@ -1,0 +1,158 @@
+package tessera.cli.run;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tessera.api.BadInputException;
+import tessera.cli.bundled.BundledJobs;
+import tessera.cli.cluster.ThrowawayCluster;
+import tessera.cli.command.Action;
+import tessera.cli.command.Numbers;
+import tessera.client.Client;
+import tessera.client.RequestException;
+import tessera.engine.wire.Status;
+import tessera.node.cluster.ClusterDirectory;
+
+/** {@code tessera run}. */
+@Command(
+    name = "run",
+    description = "Runs a job, on a running cluster or on local processes made for it.",
+    customSynopsis = {"tessera run JOB [OPTIONS]", "       tessera run --jar FILE CLASS [OPTIONS]"},
+    sortOptions = false)
+public final class RunCommand implements Action {
+  @Option(
+      names = "--cluster",
+      paramLabel = "DIR",
+      description = "Uses a running cluster. The job then outlives this command.")
+  @Nullable Path directory;
+
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      converter = Numbers.Positive.class,
+      description = "Without --cluster: how many workers to start. The default fits the machine.")
+  int workers;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "T",
+      converter = Numbers.Positive.class,
+      description = "Without --cluster: the threads of each.")
+  int threads;
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "By default the job's own, with a number if that is taken.")
+  String name = "";
+
+  @Option(names = "--detach", description = "Prints the name and returns once the job is accepted.")
+  boolean detach;
+
+  @Mixin JobOptions job = new JobOptions();
+  @Mixin EventsFile events = new EventsFile();
+
+  /** Whatever {@code run} does not know is passed on to the job. */
+  public static CommandLine parser() {
+    CommandLine parser = new CommandLine(new RunCommand());
+    List<String> footer = new ArrayList<>(List.of("%nJobs:"));
+    for (BundledJobs.Entry entry : BundledJobs.ALL) {
+      footer.add("  " + entry.name() + " " + entry.synopsis());
+      footer.add("      " + entry.description());
+    }
+    footer.addAll(
+        List.of(
+            "Graph jobs also take --vertices FILE and --undirected. Jobs with an output take"
+                + " --overwrite.",
+            "%nExamples:",
+            "  tessera run pagerank --input links --output ranks",
+            "  tessera run pagerank --input hdfs://nn/links --output hdfs://nn/ranks --cluster prod",
+            "  tessera run --jar labels.jar org.example.Labels --input links --output labels"));
+    parser.getCommandSpec().usageMessage().footer(footer.toArray(String[]::new));
+    return parser.setUnmatchedOptionsArePositionalParams(true);
+  }
+
+  @Override
+  public void perform() throws IOException {
+    if (!name.isEmpty() && !name.matches("[\\w][\\w.-]{0,99}")) {
+      throw new BadInputException(
+          "--name: expected up to 100 letters, digits and . _ -, found \"" + name + "\"");
+    }
+    if (directory == null) {
+      runLocally();
+    } else {
+      runOn(directory);
+    }
+  }
+
+  private void runLocally() throws IOException {
+    if (detach) {
+      throw new BadInputException("--detach needs --cluster DIR; \"cluster up DIR\" starts one");
+    }
+    if (workers > 0 && job.minWorkers > workers) {
+      throw new BadInputException("--min-workers is more than --workers, so the job cannot start");
+    }
+    Submission submission = job.check();
+    events.open();
+    ThrowawayCluster cluster = new ThrowawayCluster(workers, threads, job.minWorkers);
+    int joined = job.minWorkers > 0 ? job.minWorkers : cluster.size().workers();
+    new LocalRun(cluster, Progress.onStandardError())
+        .run(
+            submission.as(name.isEmpty() ? submission.usualName() : name, joined),
+            events::append,
+            () -> {});
+  }
+
+  private void runOn(Path path) throws IOException {
+    if (workers > 0 || threads > 0) {
+      System.err.println("With --cluster, --workers and --threads have no effect.");
+    }
+    Submission submission = job.check();
+    ClusterDirectory cluster = ClusterDirectory.open(path);
+    events.open();
+    try (Client client = Client.connect(cluster)) {
+      String accepted = submit(client, submission);
+      if (detach) {
+        System.out.println(accepted);
+      } else {
+        Attachment.followNamed(cluster, client, accepted, events);
+      }
+    }
+  }
+
+  /** Returns the job's name. One of our own choosing may be taken meanwhile: then try the next. */
+  private String submit(Client client, Submission submission) {
+    while (true) {
+      String chosen = name.isEmpty() ? freeName(client.status(), submission.usualName()) : name;
+      try {
+        client.submit(submission.as(chosen, Math.max(1, job.minWorkers)));
+        return chosen;
+      } catch (RequestException e) {
+        if (!name.isEmpty() || !e.reason().refused() || !names(client.status()).contains(chosen)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static String freeName(Status status, String usual) {
+    Set<String> taken = names(status);
+    String free = usual;
+    for (int number = 2; taken.contains(free); number++) {
+      free = usual + "-" + number;
+    }
+    return free;
+  }
+
+  private static Set<String> names(Status status) {
+    return status.jobs().stream().map(Status.Job::name).collect(Collectors.toSet());
+  }
+}

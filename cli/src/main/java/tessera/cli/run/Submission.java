@@ -1,0 +1,36 @@
+package tessera.cli.run;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ThreadLocalRandom;
+import tessera.engine.wire.JobSpec;
+
+/** A {@link JobSpec} but for what depends on the cluster. */
+record Submission(
+    String code,
+    byte[] jar,
+    List<String> arguments,
+    String directory,
+    int checkpointEvery,
+    String checkpoints,
+    int partitions) {
+  /** A bundled job's name, or a class's without its package. */
+  String usualName() {
+    return code.replaceFirst(".*[.$]", "").replaceAll("\\W", "_").toLowerCase(Locale.ROOT);
+  }
+
+  JobSpec as(String name, int minWorkers) {
+    long submission = ThreadLocalRandom.current().nextLong() ^ ProcessHandle.current().pid();
+    return new JobSpec(
+        name,
+        submission,
+        code,
+        jar,
+        arguments,
+        directory,
+        minWorkers,
+        checkpointEvery,
+        checkpoints,
+        partitions);
+  }
+}

@@ -1,0 +1,2 @@
+/** Submitting a job and following it. */
+package tessera.cli.run;
