@@ -23,6 +23,7 @@ public interface Codec<T> {
       BYTES.as(
           bytes -> new String(bytes, StandardCharsets.UTF_8),
           text -> text.getBytes(StandardCharsets.UTF_8));
+  Codec<int[]> INTS = BYTES.as(Encoding::toInts, Encoding::fromInts);
   Codec<long[]> LONGS = BYTES.as(Encoding::toLongs, Encoding::fromLongs);
   Codec<double[]> DOUBLES = BYTES.as(Encoding::toDoubles, Encoding::fromDoubles);
   Codec<float[]> FLOATS = BYTES.as(Encoding::toFloats, Encoding::fromFloats);
@@ -72,6 +73,17 @@ public interface Codec<T> {
         return reader.read(in);
       }
     };
+  }
+
+  /**
+   * A codec for a record, or a sealed interface of records, that does not contain itself. Fields
+   * may be booleans, ints, longs, doubles, strings, arrays of numbers, other such records, and
+   * lists or optionals of strings, arrays and records. The bytes follow the order of a record's
+   * fields and the names of an interface's records, so a change to either makes saved tables
+   * unreadable.
+   */
+  static <T> Codec<T> ofRecord(Class<T> type) {
+    return RecordCodecs.of(type);
   }
 
   static <T> Codec<List<T>> listOf(Codec<T> element) {

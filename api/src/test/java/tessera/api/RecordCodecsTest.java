@@ -1,0 +1,46 @@
+package tessera.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class RecordCodecsTest {
+  private sealed interface Shape {}
+
+  private record Dot() implements Shape {}
+
+  private record Line(int from, long to, Optional<String> label) implements Shape {}
+
+  private record Drawing(List<Shape> shapes, boolean framed, double scale) {}
+
+  private record Unsupported(Thread thread) {}
+
+  @Test
+  void nestedRecordsReadBackAsWritten() {
+    Drawing drawing =
+        new Drawing(
+            List.of(
+                new Line(Integer.MIN_VALUE, Long.MAX_VALUE, Optional.of("é")),
+                new Dot(),
+                new Line(-1, Long.MIN_VALUE, Optional.empty())),
+            true,
+            0.5);
+    Codec<Drawing> codec = Codec.ofRecord(Drawing.class);
+    assertThat(codec.decode(codec.encode(drawing))).isEqualTo(drawing);
+  }
+
+  @Test
+  void anUnknownKindIsRefused() {
+    assertThatThrownBy(() -> Codec.ofRecord(Shape.class).decode(new byte[] {2}))
+        .isInstanceOf(UncheckedIOException.class);
+  }
+
+  @Test
+  void aFieldWithNoCodecIsNamed() {
+    assertThatThrownBy(() -> Codec.ofRecord(Unsupported.class)).hasMessageContaining("Thread");
+  }
+}
