@@ -8,6 +8,12 @@ public interface Partition {
   /** How many partitions every table has. */
   int count();
 
+  /**
+   * Monotonic time, for services whose answers depend on it. The origin is arbitrary and a recovery
+   * may change it, so keep readings only in {@link Derived} state, never in a table.
+   */
+  long nanoTime();
+
   LongTable.View of(LongTable table);
 
   DoubleTable.View of(DoubleTable table);

@@ -74,6 +74,11 @@ final class KernelPartition implements Partition {
   }
 
   @Override
+  public long nanoTime() {
+    return lane.nowNanos();
+  }
+
+  @Override
   public int count() {
     return holdings.placement().partitions();
   }

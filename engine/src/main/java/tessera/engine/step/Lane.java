@@ -32,6 +32,11 @@ public interface Lane {
   /** Waits for an answer. Hold no lock. */
   byte[] await(CompletableFuture<byte[]> answer);
 
+  /** The worker's monotonic time. */
+  default long nowNanos() {
+    throw new UnsupportedOperationException("this lane has no clock");
+  }
+
   /** Long loops call this every few milliseconds: a recovery waits for them to stop. */
   void checkAborted();
 }

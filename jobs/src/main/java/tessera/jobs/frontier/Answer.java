@@ -1,0 +1,45 @@
+package tessera.jobs.frontier;
+
+import java.util.List;
+
+/** What a partition says to a {@link Command}. */
+public sealed interface Answer {
+  record Done(long count) implements Answer {}
+
+  /** The URLs, how many queues they came from, and whether more queues could have given some. */
+  record Leased(List<Url> urls, int queues, boolean more) implements Answer {}
+
+  /**
+   * Counts of URLs and queues.
+   *
+   * @param open URLs that are still to be fetched, leased ones included
+   * @param activeQueues those with open URLs
+   */
+  record Totals(long open, long leased, long completed, long queues, long activeQueues)
+      implements Answer {
+    public static final Totals NONE = new Totals(0, 0, 0, 0, 0);
+
+    public Totals plus(Totals other) {
+      return new Totals(
+          open + other.open,
+          leased + other.leased,
+          completed + other.completed,
+          queues + other.queues,
+          activeQueues + other.activeQueues);
+    }
+  }
+
+  /** The keys that were asked for, and how many there are in all. */
+  record Keys(List<String> keys, long total) implements Answer {}
+
+  /** How many matched, and where to go on from unless the search is finished. */
+  record Matches(long count, boolean finished, long next) implements Answer {}
+
+  record Activity(boolean active) implements Answer {}
+
+  /** The command was not run, because its envelope had the wrong number of partitions. */
+  record Resized(int partitions) implements Answer {}
+
+  /** The command was not run, because it could not be decoded. */
+  record Unreadable() implements Answer {}
+}

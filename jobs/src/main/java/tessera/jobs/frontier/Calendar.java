@@ -1,0 +1,108 @@
+package tessera.jobs.frontier;
+
+import java.util.Arrays;
+import java.util.OptionalInt;
+
+/**
+ * The URLs of one queue that wait for a date: the {@code dates} table, and over it a heap of eight
+ * bytes a URL. An entry that the table no longer agrees with stays in the heap until it surfaces,
+ * or until such entries are half of the heap.
+ */
+final class Calendar {
+  /** Early in 2106. Later dates are held as this one, so that a date fits in half of an entry. */
+  static final long LAST_DATE = 0xffff_ffffL;
+
+  private static final long[] EMPTY = {};
+
+  private final int queue;
+  private long[] heap = EMPTY;
+  private int size;
+  private int stale;
+
+  Calendar(int queue) {
+    this.queue = queue;
+  }
+
+  /** No later than the first date; {@link Long#MAX_VALUE} if no URL waits. */
+  long earliest() {
+    return size == 0 ? Long.MAX_VALUE : dateOf(heap[0]);
+  }
+
+  /** Adds a URL that is not waiting. */
+  void add(Round round, int slot, long date) {
+    long held = Math.clamp(date, 0, LAST_DATE);
+    round.dates().add(FrontierTables.key(queue, slot), held);
+    index(slot, held);
+  }
+
+  /** Adds to the heap what the table already holds. */
+  void index(int slot, long date) {
+    if (size == heap.length) {
+      heap = Arrays.copyOf(heap, size + size / 2 + 2);
+    }
+    long entry = FrontierTables.key((int) date + Integer.MIN_VALUE, slot);
+    int at = size++;
+    for (; at > 0 && heap[(at - 1) / 2] > entry; at = (at - 1) / 2) {
+      heap[at] = heap[(at - 1) / 2];
+    }
+    heap[at] = entry;
+  }
+
+  /** Removes a URL, and says whether it was waiting. */
+  boolean cancel(Round round, int slot) {
+    long key = FrontierTables.key(queue, slot);
+    if (size == 0 || round.dates().get(key).isEmpty()) {
+      return false;
+    }
+    round.dates().remove(key);
+    if (++stale > size / 2) {
+      // A sorted array is a heap.
+      heap = Arrays.stream(heap, 0, size).filter(e -> live(round, e)).sorted().distinct().toArray();
+      size = heap.length;
+      stale = 0;
+    }
+    return true;
+  }
+
+  /** Removes the URL that has been due the longest, and returns its slot. */
+  OptionalInt takeDue(Round round, long today) {
+    while (earliest() <= today) {
+      long entry = pop();
+      if (live(round, entry)) {
+        round.dates().remove(FrontierTables.key(queue, (int) entry));
+        return OptionalInt.of((int) entry);
+      }
+      stale--;
+    }
+    return OptionalInt.empty();
+  }
+
+  private boolean live(Round round, long entry) {
+    return round.dates().get(FrontierTables.key(queue, (int) entry)).orElse(-1L) == dateOf(entry);
+  }
+
+  private long pop() {
+    long first = heap[0];
+    long last = heap[--size];
+    int at = 0;
+    for (int child = 1; child < size; child = 2 * at + 1) {
+      if (child + 1 < size && heap[child + 1] < heap[child]) {
+        child++;
+      }
+      if (heap[child] >= last) {
+        break;
+      }
+      heap[at] = heap[child];
+      at = child;
+    }
+    heap[at] = last;
+    if (size < heap.length / 4) {
+      heap = Arrays.copyOf(heap, 2 * size);
+    }
+    return first;
+  }
+
+  private static long dateOf(long entry) {
+    return (entry >> 32) - Integer.MIN_VALUE;
+  }
+}

@@ -1,0 +1,18 @@
+package tessera.jobs.frontier;
+
+import tessera.api.Codec;
+
+/**
+ * A command for one partition. It stays encoded, so that the leader routes it without reading it.
+ *
+ * @param partitions how many the sender takes the job to have; if it is wrong, the command is not
+ *     run and the answer is {@link Answer.Resized}
+ */
+public record Envelope(int partition, int partitions, byte[] command) {
+  public static final Codec<Envelope> CODEC = Codec.ofRecord(Envelope.class);
+  static final Codec<Command> COMMAND = Codec.ofRecord(Command.class);
+
+  public static Envelope of(int partition, int partitions, Command command) {
+    return new Envelope(partition, partitions, COMMAND.encode(command));
+  }
+}

@@ -1,0 +1,33 @@
+package tessera.jobs.frontier;
+
+import tessera.api.Codec;
+import tessera.api.Controller;
+import tessera.api.Derived;
+import tessera.api.Job;
+import tessera.api.Options;
+import tessera.api.Program;
+import tessera.api.Tables;
+
+/** The frontier job. It answers {@link Command}s until it is cancelled. */
+public final class Frontier implements Job {
+  /** The name that the job is run by. */
+  public static final String CODE = "frontier";
+
+  /** The service that takes an {@link Envelope} and answers with an {@link Answer}. */
+  public static final String SERVICE = "commands";
+
+  @Override
+  public Program declare(Tables tables, Options options) {
+    Endpoint.from(options);
+    FrontierTables saved = FrontierTables.declare(tables);
+    Derived<Shard> shard = tables.derived("shard", partition -> new Shard(saved, partition));
+    tables.service(
+        SERVICE,
+        Envelope.CODEC,
+        Codec.ofRecord(Answer.class),
+        Envelope::partition,
+        Math::floorMod,
+        (partition, envelopes) -> partition.get(shard).handle(partition, envelopes));
+    return Controller::serveForever;
+  }
+}

@@ -1,0 +1,98 @@
+package tessera.jobs.frontier;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * One partition's live leases. Only a lease's length is saved: monotonic time means nothing on
+ * another machine, so a recovery starts every term again.
+ */
+final class Leases {
+  /** A lease as its table holds it. */
+  record Saved(long token, long millis) {}
+
+  /** A lease and the time at which it ends. */
+  record Held(Queue queue, int slot, long token, long endNanos) {
+    long key() {
+      return queue.key(slot);
+    }
+  }
+
+  private static final Comparator<Held> BY_END =
+      Comparator.comparingLong(Held::endNanos).thenComparingLong(Held::key);
+
+  private final Map<Long, Held> byKey = new HashMap<>();
+  private final Map<Long, NavigableSet<Held>> byToken = new HashMap<>();
+  private final NavigableSet<Held> byEnd = new TreeSet<>(BY_END);
+
+  Leases(Round round, Queues queues) {
+    round
+        .leases()
+        .forEachSaved((key, saved) -> hold(round, queues.owning(key), key.intValue(), saved));
+  }
+
+  void grant(Round round, Queue queue, int slot, Saved lease) {
+    round.leases().add(queue.key(slot), lease);
+    hold(round, queue, slot, lease);
+  }
+
+  /** Starts the terms of a token's leases again, never shortening one, and returns those leases. */
+  List<Held> renew(Round round, Saved lease) {
+    NavigableSet<Held> granted = byToken.get(lease.token);
+    List<Held> renewed = granted == null ? List.of() : List.copyOf(granted);
+    for (Held held : renewed) {
+      long millis = Math.max(lease.millis, round.leases().get(held.key()).orElseThrow().millis);
+      end(round, held.queue, held.slot);
+      grant(round, held.queue, held.slot, new Saved(lease.token, millis));
+    }
+    return renewed;
+  }
+
+  /** Ends a URL's lease, and says whether it had one. */
+  boolean end(Round round, Queue queue, int slot) {
+    Held held = queue.leased == 0 ? null : byKey.remove(queue.key(slot));
+    if (held == null) {
+      return false;
+    }
+    byEnd.remove(held);
+    byToken.computeIfPresent(
+        held.token, (_, granted) -> granted.remove(held) && granted.isEmpty() ? null : granted);
+    queue.leased--;
+    round.leases().remove(held.key());
+    return true;
+  }
+
+  void endAll(Round round, Queue queue) {
+    if (queue.leased > 0) {
+      for (Held held : byEnd.stream().filter(held -> held.queue == queue).toList()) {
+        end(round, queue, held.slot);
+      }
+    }
+  }
+
+  /** Ends the leases whose term is over. */
+  void expire(Round round, Consumer<Held> expired) {
+    while (!byEnd.isEmpty() && byEnd.first().endNanos <= round.nanos()) {
+      Held held = byEnd.first();
+      end(round, held.queue, held.slot);
+      expired.accept(held);
+    }
+  }
+
+  private void hold(Round round, Queue queue, int slot, Saved lease) {
+    long endNanos = round.nanos() + TimeUnit.MILLISECONDS.toNanos(lease.millis);
+    Held held = new Held(queue, slot, lease.token, endNanos);
+    if (byKey.put(held.key(), held) != null) {
+      throw new IllegalStateException("a URL of " + queue.name + " was leased twice");
+    }
+    byEnd.add(held);
+    byToken.computeIfAbsent(lease.token, _ -> new TreeSet<>(BY_END)).add(held);
+    queue.leased++;
+  }
+}

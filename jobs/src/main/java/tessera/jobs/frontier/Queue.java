@@ -1,0 +1,162 @@
+package tessera.jobs.frontier;
+
+import java.util.Optional;
+import java.util.OptionalInt;
+
+/**
+ * One queue. Each of its URLs is in one of four states:
+ *
+ * <pre>
+ * fresh     only discovered, and at or after the cursor in the members
+ * leased    in Leases; when the term ends it waits, already due
+ * waiting   in the calendar, until its date
+ * finished  completed, with no date
+ * </pre>
+ *
+ * A lease takes a fresh URL or one that is due. A completion takes a URL from any state to waiting
+ * or finished.
+ */
+final class Queue {
+  static final long NO_DELAY_OF_ITS_OWN = -1;
+
+  /** What a queue saves. The fields are those of {@link Queue} and its {@link Members}. */
+  record Saved(
+      QueueName name,
+      int members,
+      int[] tail,
+      int cursor,
+      int fresh,
+      int finished,
+      long delaySeconds,
+      long blockedUntil,
+      boolean everLeased,
+      boolean deleted) {
+    static Saved empty(QueueName name) {
+      return new Saved(name, 0, new int[0], 0, 0, 0, NO_DELAY_OF_ITS_OWN, 0, false, false);
+    }
+  }
+
+  final int number;
+  final QueueName name;
+  final Members members;
+  final Calendar calendar;
+  long delaySeconds;
+  long blockedUntil;
+  boolean everLeased;
+  boolean deleted;
+  private int cursor;
+  private int fresh;
+  private int finished;
+
+  // Not saved: a recovery counts leases again and starts politeness delays again.
+  int leased;
+  long restingSinceNanos;
+  Rota.Place place = Rota.Place.NONE;
+  long wake;
+  boolean unsaved;
+  private boolean freshGoesFirst;
+
+  Queue(int number, Saved saved, long nanos) {
+    this.number = number;
+    name = saved.name;
+    members = new Members(number, saved.members, saved.tail);
+    calendar = new Calendar(number);
+    cursor = saved.cursor;
+    fresh = saved.fresh;
+    finished = saved.finished;
+    delaySeconds = saved.delaySeconds;
+    blockedUntil = saved.blockedUntil;
+    everLeased = saved.everLeased;
+    deleted = saved.deleted;
+    restingSinceNanos = nanos;
+  }
+
+  Saved saved() {
+    return new Saved(
+        name,
+        members.count(),
+        members.tail(),
+        cursor,
+        fresh,
+        finished,
+        delaySeconds,
+        blockedUntil,
+        everLeased,
+        deleted);
+  }
+
+  long key(int slot) {
+    return FrontierTables.key(number, slot);
+  }
+
+  int open() {
+    return members.count() - finished;
+  }
+
+  Answer.Totals totals() {
+    return new Answer.Totals(
+        open(), leased, finished, Math.min(members.count(), 1), Math.min(open(), 1));
+  }
+
+  /** The first date on which it may have a URL to give; {@link Long#MAX_VALUE} for none. */
+  long firstDate() {
+    return deleted ? Long.MAX_VALUE : Math.max(blockedUntil, fresh > 0 ? 0 : calendar.earliest());
+  }
+
+  StoredUrl stored(Round round, int slot) {
+    return round.urls().get(key(slot)).orElseThrow();
+  }
+
+  /**
+   * Finds a URL's slot, and first stores it as fresh if it is new. URLs whose hashes collide take
+   * consecutive slots, which is sound because a queue's URLs are only ever removed all together.
+   */
+  int discover(Round round, Url url) {
+    StoredUrl wanted = StoredUrl.discovered(url);
+    for (int slot = (int) QueueName.hash(number, url.text()); ; slot++) {
+      Optional<StoredUrl> there = round.urls().get(key(slot));
+      if (there.isEmpty()) {
+        round.urls().add(key(slot), wanted);
+        members.add(round, slot);
+        fresh++;
+        return slot;
+      }
+      if (there.get().sameUrl(wanted)) {
+        return slot;
+      }
+    }
+  }
+
+  /** Moves a URL to waiting or finished. Its lease, if it had one, has just been ended. */
+  void complete(Round round, int slot, StoredUrl before, StoredUrl after, boolean wasLeased) {
+    if (before.finished()) {
+      finished--;
+    } else if (!wasLeased && !calendar.cancel(round, slot)) {
+      fresh--;
+    }
+    round.urls().replace(key(slot), after);
+    if (after.finished()) {
+      finished++;
+    } else {
+      calendar.add(round, slot, after.date());
+    }
+  }
+
+  /** Takes a URL to be leased. Fresh and due ones take turns, so that neither kind starves. */
+  OptionalInt take(Round round, long today) {
+    freshGoesFirst = !freshGoesFirst;
+    OptionalInt due =
+        fresh > 0 && freshGoesFirst ? OptionalInt.empty() : calendar.takeDue(round, today);
+    return due.isPresent() || fresh == 0 ? due : OptionalInt.of(takeFresh(round));
+  }
+
+  private int takeFresh(Round round) {
+    while (true) {
+      int slot = members.slot(round, cursor++);
+      if (stored(round, slot).neverCompleted()) {
+        fresh--;
+        return slot;
+      }
+    }
+  }
+}

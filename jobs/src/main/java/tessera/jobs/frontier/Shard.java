@@ -1,0 +1,138 @@
+package tessera.jobs.frontier;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import tessera.api.Partition;
+import tessera.jobs.frontier.Command.Completion;
+import tessera.jobs.frontier.FrontierTables.Settings;
+
+/**
+ * One partition of a frontier. It is built from the tables after each recovery, which reads the
+ * queues, the leases and the dates, but not the URLs.
+ */
+final class Shard {
+  private final FrontierTables tables;
+  private final long settingsKey;
+  private final Queues queues;
+  private final Leases leases;
+  private final Rota rota;
+  private final Receipts receipts;
+  private Settings settings;
+
+  Shard(FrontierTables tables, Partition partition) {
+    this.tables = tables;
+    Round round = Round.of(tables, partition);
+    settingsKey = FrontierTables.key(partition.index(), 0);
+    settings = round.settings().get(settingsKey).orElse(Settings.INITIAL);
+    queues = new Queues(round, partition.index(), partition.count());
+    leases = new Leases(round, queues);
+    receipts = new Receipts(round, partition.index());
+    rota = new Rota(settings.delaySeconds(), round.nanos());
+    queues.all().forEach(rota::file);
+  }
+
+  List<Answer> handle(Partition partition, List<Envelope> envelopes) {
+    Round round = Round.of(tables, partition);
+    leases.expire(
+        round,
+        held -> {
+          held.queue().calendar.add(round, held.slot(), 0);
+          rota.file(held.queue());
+        });
+    List<Answer> answers = new ArrayList<>();
+    for (Envelope envelope : envelopes) {
+      answers.add(
+          envelope.partitions() == partition.count()
+              ? open(round, envelope)
+              : new Answer.Resized(partition.count()));
+    }
+    queues.save(round);
+    round.flush();
+    return answers;
+  }
+
+  private Answer open(Round round, Envelope envelope) {
+    Command command;
+    try {
+      command = Envelope.COMMAND.decode(envelope.command());
+    } catch (UncheckedIOException _) {
+      return new Answer.Unreadable();
+    }
+    return switch (command) {
+      case Command.Put(var items, long today) -> {
+        items.forEach(item -> put(round, item, today));
+        yield new Answer.Done(items.size());
+      }
+      case Command.Lease lease ->
+          settings.active()
+              ? new Grant(round, lease, queues, leases, rota).make()
+              : new Answer.Leased(List.of(), 0, false);
+      case Command.Once(long token, Change change) ->
+          new Answer.Done(receipts.once(round, token, () -> make(round, change)));
+      case Command.Total total -> Surveys.total(queues, total);
+      case Command.ListQueues list -> Surveys.list(queues, list);
+      case Command.Search search -> Surveys.search(round, queues, search);
+      case Command.IsActive _ -> new Answer.Activity(settings.active());
+    };
+  }
+
+  private void put(Round round, Command.Item item, long today) {
+    Queue queue = queues.findOrAdd(round, item.url().queue());
+    int known = queue.members.count();
+    int slot = queue.discover(round, item.url());
+    if (item.completion().isPresent()) {
+      Completion completion = item.completion().get();
+      StoredUrl before = queue.stored(round, slot);
+      if (!before.endangeredBy(completion, today)) {
+        StoredUrl after = before.completed(completion, item.url().metadata());
+        queue.complete(round, slot, before, after, leases.end(round, queue, slot));
+        changed(queue);
+      }
+    } else if (queue.members.count() > known) {
+      changed(queue);
+    }
+  }
+
+  private long make(Round round, Change change) {
+    switch (change) {
+      case Change.Delay(QueueName name, long seconds) -> {
+        Queue queue = queues.findOrAdd(round, name);
+        queue.delaySeconds = seconds;
+        changed(queue);
+      }
+      case Change.Block(QueueName name, long date) -> {
+        Queue queue = queues.findOrAdd(round, name);
+        queue.blockedUntil = date;
+        changed(queue);
+      }
+      case Change.DefaultDelay(long seconds) -> {
+        set(round, new Settings(settings.active(), seconds));
+        rota.setDefaultDelay(seconds);
+      }
+      case Change.Activate(boolean active) ->
+          set(round, new Settings(active, settings.delaySeconds()));
+      case Change.Delete(QueueName name) -> {
+        return queues.find(name).map(queue -> delete(round, queue)).orElse(0);
+      }
+    }
+    return 0;
+  }
+
+  private int delete(Round round, Queue queue) {
+    leases.endAll(round, queue);
+    queues.delete(queue);
+    rota.file(queue);
+    return queue.open();
+  }
+
+  private void set(Round round, Settings newSettings) {
+    settings = newSettings;
+    round.settings().replace(settingsKey, settings);
+  }
+
+  private void changed(Queue queue) {
+    queues.changed(queue);
+    rota.file(queue);
+  }
+}
