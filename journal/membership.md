@@ -1,0 +1,39 @@
+# Deciding who is dead, and what follows
+
+**The problem.** A silent death must cost seconds, a pause of the controller must evict nobody, and on
+hundreds of machines some paths between healthy ones do not work.
+
+**One remedy for everything.** A death, a broken path, a straggler, a newcomer, a drain and a new leader
+all end the epoch and begin another from the recorded checkpoint. The voluntary ones first take a
+checkpoint and hold the next round, so they lose nothing. There is no separate protocol for handing a
+partition over, and so none that runs only rarely.
+
+**Ticks, not clocks.** Every timeout counts ticks of the observer's own loop. A paused observer has had no
+ticks, so it needs no special case, and a stepped clock changes nothing.
+
+**A closed connection proves nothing.** The first idea was to evict on a reset. But a worker that hears
+nothing from a paused controller reconnects, and the controller would wake to a heap of resets. So a reset
+only makes the controller dial the worker; a refusal then evicts at once, and anything else waits for the
+three seconds of silence.
+
+**Every wait has a witness.** A step can be waiting only for a task, a dead worker, or a message that has
+not been acknowledged. So streams that stall are the one signal for broken paths. They reconnect after two
+seconds and are reported after six, and the controller leaves out the fewest workers that explain all the
+reports, for a term that doubles. Routing around a path was not built: values combined along one route
+cannot be sent by another, so it would need a new epoch as well, and would save only one machine in hundreds.
+
+**Heartbeats go straight to every controller, not up the tree.** This departs from the plan. In a tree, a
+dead inner worker silences its whole subtree, and telling them apart takes a second mechanism. With a
+star, a standby already knows every worker when it takes over. The price is a connection from each worker
+to each controller, and up to about 1,000 small messages a second there: the interval grows with the
+cluster. Orders, barriers, aggregates, shared values and jars do use the tree, and the controller exchanges
+two messages a round whatever the size.
+
+**Stragglers.** A slow machine is a slow owner too, so a backup kernel would not cure it, and it was not
+built. Moving only some of its partitions means rebuilding its route on the very machine that is slow. So
+it gives up all of them, once it has been 2.5 times slower for each partition in three rounds running and
+has cost more than the move is likely to. Skewed data looks the same from outside: if the slowness follows
+the partitions, they are remembered as heavy and nobody is blamed for them again.
+
+**Lost links are read again, not saved.** Three copies of the links would be by far the largest write of
+every night, to serve the few nights with a death, when the input is already durable.
