@@ -24,7 +24,7 @@ public final class NumberUpdates implements TableAccess {
     entryBytes = (1 + table.width()) * Long.BYTES;
     maxEntries = LongMap.entriesWithin(maxBytes, table.width());
     updates = new LongMap(LongMap.Use.COMBINING, table.width());
-    batch = new byte[Math.clamp(BATCH_BYTES / entryBytes, 1, maxEntries) * entryBytes];
+    batch = new byte[Math.clamp(BATCH_BYTES / entryBytes, 1, maxEntries / 4) * entryBytes];
   }
 
   /** Updates a value of one element. */

@@ -1,0 +1,260 @@
+package tessera.engine.kernel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import tessera.api.Codec;
+import tessera.api.Keys;
+import tessera.api.Lifetime;
+import tessera.api.LinkInput;
+import tessera.api.LongKeyed;
+import tessera.api.LongTable;
+import tessera.api.Merge;
+import tessera.api.ObjectTable;
+import tessera.api.Partition;
+import tessera.api.Partitioner;
+import tessera.api.Table;
+import tessera.api.Tables;
+import tessera.api.VectorTable;
+import tessera.engine.step.Snapshot;
+import tessera.engine.table.SavedChain;
+
+/** Every kind of table against a plain map of sums, through late checkpoints and recoveries. */
+class TableModelTest {
+  private static final int PAGES = FakeWorkers.PARTITIONS * FakeWorkers.PAGES_EACH;
+
+  enum Kind {
+    HASHED,
+    DENSE,
+    HASHED_VECTORS,
+    DENSE_VECTORS,
+    OBJECTS
+  }
+
+  private record Model(Map<Long, Long> values, Map<Long, Long> changed) {}
+
+  private final Map<Integer, SavedChain> chains = new HashMap<>();
+  private final Map<Snapshot, byte[]> pinned = new HashMap<>();
+  private Kind kind;
+  private Table table;
+  private Random random;
+  private FakeWorkers workers;
+  private Model model;
+  private boolean newEpoch;
+
+  static Stream<Arguments> cases() {
+    List<Arguments> cases = new ArrayList<>();
+    for (Kind kind : Kind.values()) {
+      for (Lifetime lifetime : Lifetime.values()) {
+        cases.add(Arguments.of(kind, lifetime, 1));
+        cases.add(Arguments.of(kind, lifetime, 2));
+      }
+    }
+    return cases.stream();
+  }
+
+  @ParameterizedTest
+  @MethodSource("cases")
+  void kernelsSeeExactlyWhatThePreviousRoundLeft(Kind tested, Lifetime lifetime, int seed)
+      throws IOException {
+    kind = tested;
+    random = new Random(seed);
+    workers = new FakeWorkers(3, tables -> table = declare(tables, lifetime));
+    model = new Model(emptyTable(), Map.of());
+    Model saved = model;
+    Model beingSaved = model;
+    for (int round = 0; round < 250; round++) {
+      round();
+      if (!pinned.isEmpty() && random.nextInt(3) > 0) {
+        savePinned();
+        saved = beingSaved;
+      }
+      if (random.nextInt(15) == 0) {
+        recover();
+        model = saved;
+      } else if (pinned.isEmpty() && random.nextInt(4) > 0) {
+        pin();
+        beingSaved = model;
+      }
+    }
+  }
+
+  private void pin() {
+    workers.shares.forEach(
+        share -> share.snapshot().forEach(each -> pinned.put(each, SavedChain.bytesOf(each))));
+  }
+
+  private void savePinned() {
+    if (newEpoch) {
+      chains.clear();
+    }
+    newEpoch = false;
+    pinned.forEach(
+        (snapshot, whenPinned) -> {
+          assertThat(SavedChain.bytesOf(snapshot)).isEqualTo(whenPinned);
+          chains.computeIfAbsent(snapshot.partition(), _ -> new SavedChain()).save(snapshot);
+        });
+    pinned.clear();
+  }
+
+  private void recover() throws IOException {
+    pinned.clear();
+    newEpoch = true;
+    workers.startEpoch(1 + random.nextInt(7));
+    for (int partition : chains.keySet()) {
+      for (byte[] segment : chains.get(partition).segments) {
+        workers
+            .shares
+            .get(workers.placement.ownerOf(partition))
+            .restore(table.index(), partition, new ByteArrayInputStream(segment));
+      }
+    }
+  }
+
+  private void round() {
+    int operations = new int[] {0, 1, 3, 10, 400}[random.nextInt(5)];
+    Map<Long, Long> updates = new HashMap<>();
+    Set<Long> removals = new HashSet<>();
+    Map<Long, Long> seen = new HashMap<>();
+    Map<Long, Long> seenChanged = new HashMap<>();
+    workers.round(
+        partition -> {
+          for (int i = 0; i < operations; i++) {
+            long key = anyKey();
+            if (random.nextInt(4) == 0) {
+              remove(partition, key);
+              removals.add(key);
+            } else {
+              long value = random.nextInt(5) == 0 ? 0 : random.nextInt() >> random.nextInt(32);
+              update(partition, key, value);
+              updates.merge(key, value, Long::sum);
+            }
+          }
+          LongStream.generate(this::anyKey).limit(5).forEach(key -> checkRead(partition, key));
+          checkRead(partition, 1);
+          scan(partition, (key, value) -> assertThat(seen.put(key, value)).isNull());
+          if (table instanceof LongTable longs) {
+            partition
+                .of(longs)
+                .forEachChanged((key, value) -> assertThat(seenChanged.put(key, value)).isNull());
+          }
+        });
+    assertThat(seen).isEqualTo(model.values);
+    assertThat(seenChanged).isEqualTo(table instanceof LongTable ? model.changed : Map.of());
+    advanceModel(updates, removals);
+  }
+
+  private void advanceModel(Map<Long, Long> updates, Set<Long> removals) {
+    Map<Long, Long> before = table.lifetime() == Lifetime.JOB ? model.values : emptyTable();
+    Map<Long, Long> after = new HashMap<>(before);
+    removals.forEach(key -> after.compute(key, (_, _) -> dense() ? Long.valueOf(0) : null));
+    updates.forEach((key, value) -> after.merge(key, value, Long::sum));
+    Map<Long, Long> changed = new HashMap<>(after);
+    changed.entrySet().removeIf(entry -> entry.getValue().equals(before.get(entry.getKey())));
+    model = new Model(after, changed);
+  }
+
+  private boolean dense() {
+    return kind == Kind.DENSE || kind == Kind.DENSE_VECTORS;
+  }
+
+  private Map<Long, Long> emptyTable() {
+    Map<Long, Long> values = new HashMap<>();
+    LongStream.range(0, dense() ? PAGES : 0).forEach(page -> values.put(3 * page, 0L));
+    return values;
+  }
+
+  private long anyKey() {
+    long page = random.nextInt(random.nextBoolean() ? 4 : PAGES);
+    return dense() ? 3 * page : page * 0x9e37_79b9_7f4a_7c15L;
+  }
+
+  private Table declare(Tables tables, Lifetime lifetime) {
+    LinkInput input = new LinkInput("", Optional.empty(), false, false, LinkInput.Use.FOLLOW);
+    Keys keys = dense() ? tables.links("links", input).pages() : Partitioner.hash();
+    // Padding makes values change their length, and some too long for a record's short header.
+    Codec<Long> padded =
+        Codec.STRING.as(
+            text -> Long.valueOf(text.strip()), n -> n + " ".repeat(n % 7 == 1 ? 300 : 0));
+    return switch (kind) {
+      case HASHED, DENSE -> tables.longs("tested", keys, Merge.sum(), lifetime);
+      case HASHED_VECTORS, DENSE_VECTORS ->
+          tables.vectors("tested", keys, 3, Merge.exactSum(0x1p50), lifetime);
+      case OBJECTS ->
+          tables.objects(
+              "tested", padded, padded, key -> key, Partitioner.hash(), Long::sum, lifetime);
+    };
+  }
+
+  @SuppressWarnings("unchecked")
+  private ObjectTable.View<Long, Long> objects(Partition partition) {
+    return partition.of((ObjectTable<Long, Long>) table);
+  }
+
+  private LongKeyed numbers(Partition partition) {
+    return table instanceof LongTable longs
+        ? partition.of(longs)
+        : partition.of((VectorTable) table);
+  }
+
+  private void remove(Partition partition, long key) {
+    if (kind == Kind.OBJECTS) {
+      objects(partition).remove(key);
+    } else {
+      numbers(partition).remove(key);
+    }
+  }
+
+  private void update(Partition partition, long key, long value) {
+    switch (table) {
+      case LongTable longs -> partition.of(longs).update(key, value);
+      case VectorTable vectors ->
+          partition.of(vectors).update(key, new double[] {value, 0, -value});
+      default -> objects(partition).update(key, value);
+    }
+  }
+
+  private void checkRead(Partition partition, long key) {
+    Long expected = model.values.get(key);
+    if (kind == Kind.OBJECTS) {
+      assertThat(objects(partition).get(key)).isEqualTo(Optional.ofNullable(expected));
+      return;
+    }
+    assertThat(numbers(partition).contains(key)).isEqualTo(expected != null);
+    double[] vector = {1, 1, 1};
+    if (table instanceof VectorTable vectors) {
+      partition.of(vectors).get(key, vector);
+    }
+    long found = table instanceof LongTable longs ? partition.of(longs).get(key) : valueOf(vector);
+    assertThat(found).isEqualTo(expected == null ? 0 : expected);
+  }
+
+  private void scan(Partition partition, BiConsumer<Long, Long> visitor) {
+    switch (table) {
+      case LongTable longs -> partition.of(longs).forEach(visitor::accept);
+      case VectorTable vectors ->
+          partition.of(vectors).forEach((key, vector) -> visitor.accept(key, valueOf(vector)));
+      default -> objects(partition).forEach(visitor);
+    }
+  }
+
+  private static long valueOf(double[] vector) {
+    assertThat(vector[1] == 0 && vector[2] == -vector[0]).isTrue();
+    return (long) vector[0];
+  }
+}
