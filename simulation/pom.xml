@@ -7,6 +7,10 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tessera-simulation</artifactId>
+  <properties>
+    <!-- The export makes tasks continuations. Without it they are threads, and seeds run slower. -->
+    <test.jvm.options>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED -XX:+UseParallelGC</test.jvm.options>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.tessera</groupId>

@@ -12,5 +12,10 @@
       <groupId>dev.tessera</groupId>
       <artifactId>tessera-simulation</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+      <scope>compile</scope>
+    </dependency>
   </dependencies>
 </project>

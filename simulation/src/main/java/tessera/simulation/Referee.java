@@ -1,0 +1,99 @@
+package tessera.simulation;
+
+import static tessera.simulation.world.Timeline.SECOND;
+
+import java.util.List;
+import tessera.engine.wire.Failure;
+import tessera.engine.wire.JobState;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.cluster.Submission;
+import tessera.simulation.fault.Damage;
+import tessera.simulation.invariant.JobsFinish;
+import tessera.simulation.invariant.LostCopiesAreMadeAgain;
+import tessera.simulation.invariant.OldPiecesAreRemoved;
+import tessera.simulation.invariant.SavedMeansDurable;
+import tessera.simulation.workload.Workload;
+import tessera.simulation.world.World;
+
+/** Decides which stops the documents allow, and does what an operator would about those. */
+final class Referee {
+  private final Cluster cluster;
+  private final World world;
+  private final List<Workload> workloads;
+  private final Damage damage;
+  private final SavedMeansDurable saved;
+  private final JobsFinish jobsFinish;
+
+  Referee(Cluster cluster, List<Workload> workloads, Damage damage) {
+    this.cluster = cluster;
+    this.workloads = workloads;
+    this.damage = damage;
+    world = cluster.world();
+    saved = new SavedMeansDurable(cluster, damage);
+    jobsFinish = new JobsFinish(world);
+    for (Workload workload : workloads) {
+      Submission job = workload.submission();
+      job.onEvent(event -> saved.checkEvent(job.spec().name(), event));
+      job.onStop(() -> job.failure().ifPresent(failure -> judge(workload, failure)));
+    }
+  }
+
+  private void judge(Workload workload, Failure failure) {
+    Submission job = workload.submission();
+    if (workload.failsOnPurpose(failure.message())
+        || (failure.kind() == Failure.Kind.STORAGE && damage.storeFilled())) {
+      world.reach("a failed job was resumed");
+      job.resume();
+    } else if (isBeyondRepair(workload) && failure.message().contains("cannot be restored")) {
+      world.reach("a serving job stopped for want of its checkpoint");
+      job.cancel();
+    } else {
+      jobsFinish.failed(job, failure);
+    }
+  }
+
+  private boolean isBeyondRepair(Workload workload) {
+    return workload.serves() && saved.isRuined(workload.submission().spec().name());
+  }
+
+  /** Once the faults have ended: lets time pass until every job has. */
+  void awaitEnd() {
+    for (Workload workload : workloads) {
+      Submission job = workload.submission();
+      if (workload.serves() && world.chance().oneIn(2)) {
+        new LostCopiesAreMadeAgain(world).await(saved, job.spec().name(), usableWorkers());
+      }
+      workload.windDown();
+      world.timeline().poll(() -> hasEnded(job) || waitsInVain(workload), JobsFinish.PATIENCE);
+      if (!hasEnded(job) && waitsInVain(workload)) {
+        world.reach("a serving job waited for disks that were gone");
+        job.cancel();
+        world.timeline().poll(() -> hasEnded(job), JobsFinish.PATIENCE);
+      }
+      if (!hasEnded(job)) {
+        jobsFinish.stuck(job);
+      }
+      world.timeline().runFor(0);
+    }
+  }
+
+  /** No engine can tell a holder that is gone from one that is late, so it may wait for ever. */
+  private boolean waitsInVain(Workload workload) {
+    return workload.submission().state() != JobState.RUNNING && isBeyondRepair(workload);
+  }
+
+  private static boolean hasEnded(Submission job) {
+    return job.state() == JobState.DONE || job.state() == JobState.CANCELLED;
+  }
+
+  private int usableWorkers() {
+    long usable = cluster.workers().stream().filter(damage::isUsable).count();
+    return (int) usable - (damage.pathBrokenForGood() ? 1 : 0);
+  }
+
+  /** Then gives whatever is stale a little longer to do harm. */
+  void awaitCleanDisks() {
+    new OldPiecesAreRemoved(cluster).await();
+    world.timeline().runFor(SECOND);
+  }
+}

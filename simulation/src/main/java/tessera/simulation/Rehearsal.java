@@ -1,0 +1,91 @@
+package tessera.simulation;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import tessera.engine.wire.Event;
+import tessera.engine.wire.Frames;
+import tessera.engine.wire.Message;
+import tessera.jobs.ledger.Ledger;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.invariant.Lines;
+import tessera.simulation.workload.LedgerWorkload;
+import tessera.simulation.world.Machine;
+import tessera.simulation.world.Observer;
+import tessera.simulation.world.Timeline;
+
+/**
+ * The ledger on a large cluster with the default tuning, one of whose workers dies silently
+ * halfway. It counts what must not grow with the cluster. Times are simulated, and say nothing of
+ * speed.
+ *
+ * @param roundMessages the controller's messages for each round and its checkpoint, sent and
+ *     received, in the median
+ * @param heartbeatsPerSecond the heartbeats that the controller receives, each of which it answers
+ */
+public record Rehearsal(
+    int workers,
+    boolean exact,
+    long recoveries,
+    int mostWorkerConnections,
+    int controllerConnections,
+    long roundMessages,
+    long heartbeatsPerSecond) {
+  private static final int ROUNDS = 8;
+  private static final int FATAL_ROUND = 4;
+
+  public static Rehearsal run(int workers) {
+    LedgerWorkload.Size size = new LedgerWorkload.Size(ROUNDS, workers, 20, 10 * workers);
+    Counter counter = new Counter();
+    SoleJob.Ending ending =
+        new SoleJob(Ledger::new, size.options(), Map.of())
+            .run(workers, workers, 1, counter::watch)
+            .requireDone();
+    Cluster cluster = counter.clusters.getFirst();
+    List<Long> byRound = counter.byRound.stream().sorted().toList();
+    return new Rehearsal(
+        workers,
+        Lines.ofParts(ending.files()).equals(size.lines()),
+        ending.events().stream().filter(event -> event.kind().equals("recovery")).count(),
+        cluster.workers().stream().mapToInt(Machine::mostConnections).max().orElseThrow(),
+        cluster.controllers().getFirst().mostConnections(),
+        byRound.get(byRound.size() / 2),
+        counter.heartbeats * Timeline.SECOND / cluster.world().timeline().now());
+  }
+
+  private static final class Counter implements Observer {
+    final List<Cluster> clusters = new ArrayList<>();
+    final List<Long> byRound = new ArrayList<>();
+    long heartbeats;
+    long envelopes;
+
+    void watch(SoleJob.Stage stage) {
+      clusters.add(stage.cluster());
+      stage.cluster().world().addObserver(this);
+      stage.submission().onEvent(this::noteRound);
+    }
+
+    private void noteRound(Event event) {
+      if (event.kind().equals("round")) {
+        byRound.add(envelopes);
+        envelopes = 0;
+        if (byRound.size() == FATAL_ROUND) {
+          List<Machine> workers = clusters.getFirst().workers();
+          workers.get(workers.size() / 2).cutPower();
+        }
+      }
+    }
+
+    @Override
+    public void sent(Machine from, Machine to, ByteBuffer frame) {
+      List<Machine> controllers = clusters.getFirst().controllers();
+      if (controllers.contains(from) || controllers.contains(to)) {
+        Message message = Frames.decode(frame).message();
+        heartbeats += message instanceof Message.Heartbeat ? 1 : 0;
+        envelopes += message instanceof Message.Envelope ? 1 : 0;
+      }
+    }
+  }
+}

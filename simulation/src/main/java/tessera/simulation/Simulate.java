@@ -1,0 +1,77 @@
+package tessera.simulation;
+
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** The command behind {@code simulation/simulate}. */
+public final class Simulate {
+  private static final String USAGE =
+      """
+      usage: simulation/simulate FIRST LAST         runs those seeds on every core
+             simulation/simulate --trace SEED       replays one, with its faults and events
+             simulation/simulate --messages SEED    the same, with every message and file
+             simulation/simulate --rehearse WORKERS the ledger on that many, one of which dies""";
+
+  private static final int MOST_FAILURES = 200;
+  private static final int FAILURES_SHOWN = 5;
+
+  private Simulate() {}
+
+  public static void main(String[] arguments) {
+    if (arguments.length != 2 || !(arguments[0] + " " + arguments[1]).matches("\\S+ \\d{1,18}")) {
+      exitWithUsage();
+    }
+    long number = Long.parseLong(arguments[1]);
+    switch (arguments[0]) {
+      case "--trace" -> replay(number, false);
+      case "--messages" -> replay(number, true);
+      case "--rehearse" -> System.out.println(Rehearsal.run((int) number));
+      case String first when first.matches("\\d{1,18}") -> runAll(Long.parseLong(first), number);
+      default -> exitWithUsage();
+    }
+  }
+
+  private static void exitWithUsage() {
+    System.err.println(USAGE);
+    System.exit(2);
+  }
+
+  private static void replay(long seed, boolean messages) {
+    Simulation.Result result =
+        Simulation.run(
+            seed,
+            world -> {
+              world.logTo(System.out::println);
+              if (messages) {
+                world.addObserver(new Wiretap(world));
+              }
+            });
+    result.failure().ifPresent(thrown -> thrown.printStackTrace(System.out));
+    System.out.println("seed " + seed + ": " + result.verdict());
+    System.exit(result.failure().isPresent() ? 1 : 0);
+  }
+
+  private static void runAll(long first, long last) {
+    long start = System.nanoTime();
+    Seeds seeds = Seeds.run(first, last, MOST_FAILURES);
+    seeds
+        .reached()
+        .forEach((situation, times) -> System.out.printf("%,12d  %s%n", times, situation));
+    List<Simulation.Result> failures = seeds.failures();
+    failures.stream()
+        .collect(
+            Collectors.groupingBy(Simulation.Result::verdict, TreeMap::new, Collectors.toList()))
+        .forEach(
+            (verdict, results) -> {
+              System.out.printf("%n%s: %d seeds%n", verdict, results.size());
+              results.stream()
+                  .limit(FAILURES_SHOWN)
+                  .forEach(each -> System.out.println(each.describe()));
+            });
+    System.out.printf(
+        "%n%,d seeds in %.0f s, %d failed%n",
+        seeds.finished(), (System.nanoTime() - start) / 1e9, failures.size());
+    System.exit(failures.isEmpty() ? 0 : 1);
+  }
+}

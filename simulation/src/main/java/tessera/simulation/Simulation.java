@@ -1,0 +1,163 @@
+package tessera.simulation;
+
+import static tessera.simulation.world.Timeline.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import tessera.engine.wire.JobState;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.cluster.Shape;
+import tessera.simulation.fault.Fault;
+import tessera.simulation.fault.Nemesis;
+import tessera.simulation.invariant.Invariant;
+import tessera.simulation.invariant.NobodyIsEvicted;
+import tessera.simulation.workload.CountersWorkload;
+import tessera.simulation.workload.LedgerWorkload;
+import tessera.simulation.workload.PageRankWorkload;
+import tessera.simulation.workload.WitnessWorkload;
+import tessera.simulation.workload.Workload;
+import tessera.simulation.world.Chance;
+import tessera.simulation.world.Pace;
+import tessera.simulation.world.Timeline;
+import tessera.simulation.world.World;
+
+/**
+ * One seed's run.
+ *
+ * <pre>
+ * jobs run while faults strike --> faults end --> jobs must finish --> pieces must go
+ * </pre>
+ */
+public final class Simulation {
+  /** Longer than any run's faults. */
+  private static final long STORM = 2000 * SECOND;
+
+  private final World world;
+  private final Chance chance;
+  private final Cluster cluster;
+  private final List<Workload> workloads = new ArrayList<>();
+
+  /**
+   * How a run went.
+   *
+   * @param reached how often it got into each situation that is counted
+   * @param fingerprint equal for equal runs
+   */
+  public record Result(
+      long seed, Optional<Throwable> failure, Map<String, Long> reached, long fingerprint) {
+    /** The invariant that was broken, or the kind of exception that escaped from the engine. */
+    public String verdict() {
+      return failure
+          .map(
+              thrown ->
+                  thrown instanceof Invariant.Broken broken
+                      ? broken.invariant()
+                      : thrown.getClass().getSimpleName())
+          .orElse("passed");
+    }
+
+    /** What went wrong, and the command that replays it. */
+    public String describe() {
+      return "seed %d: %s%n  replay: simulation/simulate --trace %d"
+          .formatted(seed, failure.map(Throwable::toString).orElse("passed"), seed);
+    }
+  }
+
+  private Simulation(World world) {
+    this.world = world;
+    chance = world.chance();
+    Shape shape = Shape.random(chance);
+    world.log(shape + " " + world.pace());
+    cluster = new Cluster(world, shape);
+  }
+
+  public static Result run(long seed) {
+    return run(seed, _ -> {});
+  }
+
+  /** Runs a seed in a world that is first handed to {@code watch}, which must only observe it. */
+  public static Result run(long seed, Consumer<World> watch) {
+    Chance chance = new Chance(seed);
+    try (World world = new World(chance, Pace.random(chance))) {
+      watch.accept(world);
+      Optional<Throwable> failure = Optional.empty();
+      try {
+        new Simulation(world).play();
+      } catch (RuntimeException | AssertionError thrown) {
+        failure = Optional.of(thrown);
+      }
+      return new Result(seed, failure, Map.copyOf(world.reached()), world.timeline().fingerprint());
+    }
+  }
+
+  private void play() {
+    Timeline timeline = world.timeline();
+    boolean harmless = chance.oneIn(12);
+    if (harmless) {
+      world.addObserver(new NobodyIsEvicted(cluster));
+    }
+    for (int jobs = chance.oneIn(3) ? chance.between(2, 3) : 1; jobs > 0; jobs--) {
+      workloads.add(anyWorkload("job" + jobs));
+    }
+    Nemesis nemesis =
+        new Nemesis(cluster, harmless ? Fault.harmless() : someFaults(), chance.between(1, 8));
+    Referee referee = new Referee(cluster, workloads, nemesis.damage());
+    for (Workload workload : workloads) {
+      world.log(workload.getClass().getSimpleName() + " " + workload.submission().spec());
+      timeline.after(chance.span(SECOND / 10, 2 * SECOND), workload.submission()::submit);
+    }
+
+    timeline.runUntil(() -> nemesis.calm() || allIdle(), STORM);
+    nemesis.relent(1);
+    timeline.runUntil(nemesis::calm, STORM);
+    world.log("the faults are over");
+    referee.awaitEnd();
+    checkResults();
+    referee.awaitCleanDisks();
+    checkResults();
+    world.reach("simulated seconds", timeline.now() / SECOND);
+  }
+
+  private boolean allIdle() {
+    for (Workload workload : workloads) {
+      if (!workload.idle()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void checkResults() {
+    for (Workload workload : workloads) {
+      if (workload.submission().state() == JobState.DONE) {
+        workload.checkResult();
+      }
+    }
+    world.timeline().runFor(0);
+  }
+
+  private Workload anyWorkload(String name) {
+    return switch (chance.below(8)) {
+      case 0 -> new LedgerWorkload(cluster, name);
+      case 1, 2 -> new PageRankWorkload(cluster, name);
+      case 3, 4 -> new CountersWorkload(cluster, name);
+      default -> WitnessWorkload.random(cluster, name, chance.oneIn(8));
+    };
+  }
+
+  /** Most runs have few kinds, which then come often enough to overlap with themselves. */
+  private List<Fault> someFaults() {
+    List<Fault> all = Fault.all();
+    if (chance.oneIn(3)) {
+      return all;
+    }
+    List<Fault> some = new ArrayList<>();
+    for (int kinds = chance.between(1, 5); kinds > 0; kinds--) {
+      some.add(chance.among(all));
+    }
+    return some;
+  }
+}

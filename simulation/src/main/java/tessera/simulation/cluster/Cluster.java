@@ -1,0 +1,186 @@
+package tessera.simulation.cluster;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tessera.api.BadInputException;
+import tessera.api.Job;
+import tessera.api.Kernel;
+import tessera.engine.node.ControllerNode;
+import tessera.engine.node.ControllerSettings;
+import tessera.engine.node.WorkerNode;
+import tessera.engine.node.WorkerSettings;
+import tessera.engine.port.FileStore;
+import tessera.engine.port.Ports;
+import tessera.engine.wire.JobState;
+import tessera.engine.wire.Member;
+import tessera.simulation.world.Ensemble;
+import tessera.simulation.world.Life;
+import tessera.simulation.world.Machine;
+import tessera.simulation.world.World;
+import tessera.storage.Storage;
+
+/** Controllers and workers, each on a machine of its own, and the code that they can load. */
+public final class Cluster {
+  /** Each node's state directory, on its own disk. */
+  public static final String STATE = "/state";
+
+  /** Where jobs that do not use the workers' disks keep their checkpoints. */
+  public static final String CHECKPOINTS = World.SHARED + "/checkpoints";
+
+  private final World world;
+  private final Shape shape;
+  private final Ensemble ensemble;
+  private final List<Machine> controllers = new ArrayList<>();
+  private final Map<Machine, Identity> workers = new LinkedHashMap<>();
+  private final Map<String, Supplier<Job>> jobs = new HashMap<>();
+  private final List<Submission> submissions = new ArrayList<>();
+  private int names;
+
+  private record Identity(String name, String rack, int lanes) {}
+
+  /** Starts every node. */
+  public Cluster(World world, Shape shape) {
+    this.world = world;
+    this.shape = shape;
+    ensemble = new Ensemble(world, shape.sessionNanos());
+    for (int i = 0; i < shape.controllers(); i++) {
+      controllers.add(world.addMachine("controller-" + i));
+    }
+    controllers.forEach(this::start);
+    for (int i = 0; i < shape.workers(); i++) {
+      addWorker();
+    }
+  }
+
+  public World world() {
+    return world;
+  }
+
+  public Shape shape() {
+    return shape;
+  }
+
+  public Ensemble ensemble() {
+    return ensemble;
+  }
+
+  public List<Machine> controllers() {
+    return controllers;
+  }
+
+  /** Every machine that ever ran a worker. */
+  public List<Machine> workers() {
+    return List.copyOf(workers.keySet());
+  }
+
+  public List<Machine> machines() {
+    return Stream.concat(controllers.stream(), workers.keySet().stream()).toList();
+  }
+
+  public boolean isWorker(Machine machine) {
+    return workers.containsKey(machine);
+  }
+
+  /** The name that the worker on a machine goes by. */
+  public String nameOf(Machine worker) {
+    return identityOf(worker).name();
+  }
+
+  void expect(Submission submission) {
+    submissions.add(submission);
+  }
+
+  /** How many workers it takes for every job to start, or to go on if all have. */
+  public int workersAwaited() {
+    // A serving job that has had enough workers for all its copies will not go on with one.
+    int fewest = Math.min(2, workers.size());
+    return submissions.stream()
+        .filter(submission -> submission.state() == JobState.WAITING)
+        .mapToInt(submission -> submission.spec().minWorkers())
+        .reduce(fewest, Math::max);
+  }
+
+  /** Makes a job loadable by this name on every node. */
+  public void offer(String code, Supplier<Job> job) {
+    jobs.put(code, job);
+  }
+
+  public void addWorker() {
+    String name = "worker-" + names++;
+    String rack = shape.racks() == 0 ? "" : "rack-" + names % shape.racks();
+    Machine machine = world.addMachine(name);
+    workers.put(machine, new Identity(name, rack, world.chance().between(1, shape.mostLanes())));
+    start(machine);
+  }
+
+  /** Gives the machine's next worker a new name, as an empty disk does unless one is configured. */
+  public void rename(Machine worker) {
+    Identity old = identityOf(worker);
+    workers.put(worker, new Identity("worker-" + names++, old.rack(), old.lanes()));
+  }
+
+  private Identity identityOf(Machine worker) {
+    Identity identity = workers.get(worker);
+    if (identity == null) {
+      throw new IllegalArgumentException(worker + " is not a worker");
+    }
+    return identity;
+  }
+
+  /** Starts the node that belongs on a machine. */
+  public void start(Machine machine) {
+    machine.disk().makeDirectory(STATE);
+    Life life = machine.boot();
+    FileStore files = life.files();
+    Ports ports = new Ports(life, life.network(), files, Storage.links(files), this::load);
+    List<String> addresses = controllers.stream().map(Machine::address).toList();
+    if (isWorker(machine)) {
+      Identity identity = identityOf(machine);
+      Member member =
+          new Member(
+              identity.name(),
+              world.chance().bits(),
+              machine.address(),
+              identity.rack(),
+              identity.lanes(),
+              4L << 30);
+      WorkerSettings settings = new WorkerSettings(member, 1, STATE, addresses);
+      life.post(() -> new WorkerNode(ports, settings).start());
+    } else {
+      ControllerSettings settings = new ControllerSettings(machine.name(), 1, STATE, "", addresses);
+      life.post(
+          () -> {
+            ControllerNode node = new ControllerNode(ports, settings, shape.tuning());
+            node.start();
+            ensemble.stand(life, node::lead, node::standBy);
+          });
+    }
+  }
+
+  private Job load(String code, byte[] jar) {
+    Supplier<Job> job = jobs.get(code);
+    if (job == null) {
+      throw new BadInputException("there is no job called " + code);
+    }
+    return Interception.of(
+        job.get(),
+        (method, arguments) -> {
+          if (method.equals("kernel")) {
+            arguments[2] = timed((Kernel.Body<?>) arguments[2]);
+          }
+        });
+  }
+
+  /** Makes a kernel take simulated time, so that faults can strike while it runs. */
+  private <A> Kernel.Body<A> timed(Kernel.Body<A> body) {
+    return (partition, argument) -> {
+      world.compute();
+      body.run(partition, argument);
+    };
+  }
+}

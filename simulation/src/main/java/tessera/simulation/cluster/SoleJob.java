@@ -1,0 +1,96 @@
+package tessera.simulation.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import tessera.api.Job;
+import tessera.engine.wire.Event;
+import tessera.engine.wire.Failure;
+import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.JobState;
+import tessera.simulation.world.Chance;
+import tessera.simulation.world.Pace;
+import tessera.simulation.world.Timeline;
+import tessera.simulation.world.World;
+
+/**
+ * A batch job that runs alone on a simulated cluster of its own, with a checkpoint every round.
+ *
+ * @param options all but {@code --output}; relative paths start from {@link World#SHARED}
+ * @param inputs files by their locations under {@link World#SHARED}
+ */
+public record SoleJob(Supplier<Job> job, List<String> options, Map<String, byte[]> inputs) {
+  public static final String OUTPUT = World.SHARED + "/output";
+
+  /** How long the job may go without an event. */
+  private static final long PATIENCE = 600 * Timeline.SECOND;
+
+  /** How the job ended, and what it wrote. */
+  public record Ending(
+      JobState state,
+      Optional<Failure> failure,
+      List<Event> events,
+      SortedMap<String, byte[]> files) {
+    /** Throws unless the job is done. */
+    public Ending requireDone() {
+      if (state != JobState.DONE) {
+        throw new AssertionError(
+            failure
+                .map(why -> "the job failed: " + why.message() + "\n" + why.stack())
+                .orElse("the job made no progress for ten simulated minutes"));
+      }
+      return this;
+    }
+  }
+
+  /** The cluster and the job, just before the job is submitted. */
+  public record Stage(Cluster cluster, Submission submission) {}
+
+  private static Job mayIgnoreOutput(Job job) {
+    return (tables, options) -> {
+      var _ = options.location("--output");
+      return job.declare(tables, options);
+    };
+  }
+
+  /** Runs the job until it stops or is stuck. */
+  public Ending run(int workers, int partitions, long seed, Consumer<Stage> prepare) {
+    try (World world = new World(new Chance(seed), Pace.USUAL)) {
+      Cluster cluster = new Cluster(world, Shape.plain(workers));
+      inputs.forEach(world.shared()::put);
+      cluster.offer("job", () -> mayIgnoreOutput(job.get()));
+      List<String> arguments = new ArrayList<>(options);
+      arguments.addAll(List.of("--output", OUTPUT));
+      Submission submission =
+          new Submission(
+              cluster,
+              new JobSpec(
+                  "job",
+                  1,
+                  "job",
+                  new byte[0],
+                  arguments,
+                  World.SHARED,
+                  workers,
+                  1,
+                  "",
+                  partitions));
+      prepare.accept(new Stage(cluster, submission));
+      submission.submit();
+      int seen = -1;
+      while (!submission.state().stopped() && submission.events().size() > seen) {
+        seen = submission.events().size();
+        world.timeline().runUntil(() -> submission.state().stopped(), PATIENCE);
+      }
+      return new Ending(
+          submission.state(),
+          submission.failure(),
+          submission.events(),
+          Submission.filesIn(world.shared(), OUTPUT));
+    }
+  }
+}

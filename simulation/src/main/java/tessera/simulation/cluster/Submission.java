@@ -1,0 +1,131 @@
+package tessera.simulation.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import tessera.engine.port.FileStore;
+import tessera.engine.wire.Event;
+import tessera.engine.wire.Failure;
+import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.JobState;
+import tessera.engine.wire.Reply;
+import tessera.engine.wire.Request;
+import tessera.simulation.world.Disk;
+import tessera.simulation.world.Timeline;
+import tessera.simulation.world.World;
+
+/** A job as {@code tessera run} sees it: submitted, and then watched until it stops. */
+public final class Submission {
+  private final World world;
+  private final Client client;
+  private final JobSpec spec;
+  private final List<Event> events = new ArrayList<>();
+  private final List<Consumer<Event>> listeners = new ArrayList<>();
+  private Runnable onStop = () -> {};
+  private JobState state = JobState.WAITING;
+  private Optional<Failure> failure = Optional.empty();
+  private boolean accepted;
+
+  public Submission(Cluster cluster, JobSpec spec) {
+    this.spec = spec;
+    world = cluster.world();
+    client = new Client(cluster, "client-of-" + spec.name(), 2 * Timeline.SECOND);
+    cluster.expect(this);
+  }
+
+  /** The files directly in a directory, by name. */
+  public static SortedMap<String, byte[]> filesIn(Disk disk, String directory) {
+    SortedMap<String, byte[]> files = new TreeMap<>();
+    for (FileStore.Entry entry : disk.list(directory)) {
+      if (!entry.directory()) {
+        files.put(entry.name(), disk.read(entry.location()).orElseThrow());
+      }
+    }
+    return files;
+  }
+
+  public JobSpec spec() {
+    return spec;
+  }
+
+  public JobState state() {
+    return state;
+  }
+
+  public Optional<Failure> failure() {
+    return failure;
+  }
+
+  public List<Event> events() {
+    return events;
+  }
+
+  public boolean accepted() {
+    return accepted;
+  }
+
+  public void onEvent(Consumer<Event> listener) {
+    listeners.add(listener);
+  }
+
+  public void onStop(Runnable action) {
+    onStop = action;
+  }
+
+  public void submit() {
+    client.ask(new Request.Submit(spec), this::handle);
+  }
+
+  /** Continues a job that has failed. */
+  public void resume() {
+    state = JobState.RECOVERING;
+    failure = Optional.empty();
+    client.ask(new Request.Resume(spec.name()), this::handle);
+  }
+
+  public void cancel() {
+    client.ask(
+        new Request.Cancel(spec.name()),
+        reply -> {
+          // Watching ended if the job had failed.
+          if (state == JobState.FAILED) {
+            state = JobState.WAITING;
+            failure = Optional.empty();
+            handle(reply);
+          }
+        });
+  }
+
+  private void handle(Reply reply) {
+    switch (reply) {
+      case Reply.Accepted _ -> accepted = true;
+      case Reply.Progress progress -> {
+        progress.events().forEach(this::add);
+        state = progress.state();
+        failure = progress.failure();
+      }
+      case Reply.Refused refused -> {
+        state = JobState.FAILED;
+        failure = Optional.of(refused.failure());
+      }
+      default -> throw new IllegalStateException(spec.name() + " was answered with " + reply);
+    }
+    if (state.stopped()) {
+      world.log(spec.name() + " is " + state + failure.map(why -> ": " + why.message()).orElse(""));
+      onStop.run();
+    } else {
+      long seen = events.isEmpty() ? 0 : events.getLast().serial();
+      client.ask(new Request.Watch(spec.name(), seen), this::handle);
+    }
+  }
+
+  private void add(Event event) {
+    events.add(event);
+    world.log(spec.name() + ": " + event.toJson());
+    world.reach("event: " + event.kind());
+    listeners.forEach(listener -> listener.accept(event));
+  }
+}

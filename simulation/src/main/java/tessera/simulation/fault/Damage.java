@@ -1,0 +1,41 @@
+package tessera.simulation.fault;
+
+import java.util.HashSet;
+import java.util.Set;
+import tessera.simulation.world.Machine;
+
+/** What faults have done that no engine could hide, and so what may excuse one. */
+public final class Damage {
+  final Set<Machine> goneForGood = new HashSet<>();
+  final Set<Machine> drained = new HashSet<>();
+  final Set<Machine> stopped = new HashSet<>();
+  boolean answersDelayed;
+  boolean storeFilled;
+  boolean pathBrokenForGood;
+
+  public boolean isGoneForGood(Machine machine) {
+    return goneForGood.contains(machine);
+  }
+
+  /** Whether a worker is neither gone nor being drained. */
+  public boolean isUsable(Machine worker) {
+    return !goneForGood.contains(worker) && !drained.contains(worker);
+  }
+
+  /** Whether some fault may have kept a machine from answering for a time. */
+  public boolean mayHaveBeenSilent(Machine machine) {
+    return answersDelayed || stopped.contains(machine);
+  }
+
+  /**
+   * Whether the shared store refused writes for a time, which may fail a job until it is resumed.
+   */
+  public boolean storeFilled() {
+    return storeFilled;
+  }
+
+  /** Whether two workers can never reach each other, so that one of them is of no use. */
+  public boolean pathBrokenForGood() {
+    return pathBrokenForGood;
+  }
+}

@@ -1,0 +1,74 @@
+package tessera.simulation.fault;
+
+import java.util.List;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.world.Disk;
+import tessera.simulation.world.Machine;
+
+/** Disks that are full, slow, corrupt, empty or out of date, and a store that is some of those. */
+final class DiskFaults {
+  static final List<Fault> ALL =
+      List.of(
+          new Fault("full disk", strike -> strike.afterwards(strike.worker().disk().fill())),
+          new Fault("full store", DiskFaults::fillStore),
+          new Fault("slow disk", DiskFaults::slowDown),
+          new Fault("hung disk", strike -> anyDisk(strike).stall(strike.nanos())),
+          new Fault("corrupt disk", DiskFaults::corrupt),
+          new Fault("corrupt store", DiskFaults::corruptStore),
+          new Fault("empty disk", DiskFaults::empty),
+          new Fault("old disk", DiskFaults::rewind));
+
+  private DiskFaults() {}
+
+  private static Disk anyDisk(Strike strike) {
+    strike.damage().answersDelayed = true;
+    strike.afterwards(() -> {});
+    return strike.chance().oneIn(3) ? strike.world().shared() : strike.worker().disk();
+  }
+
+  private static void fillStore(Strike strike) {
+    strike.damage().storeFilled = true;
+    strike.afterwards(strike.world().shared().fill());
+  }
+
+  private static void slowDown(Strike strike) {
+    Disk disk = anyDisk(strike);
+    disk.setSlowness(strike.chance().between(10, 200));
+    strike.afterwards(() -> disk.setSlowness(1));
+  }
+
+  /** A crash follows, or nothing would ever read the files. */
+  private static void corrupt(Strike strike) {
+    Machine worker = strike.worker();
+    strike.world().log("  the disk of " + worker + " is corrupt");
+    worker.disk().filesUnder(Cluster.STATE).forEach(worker.disk()::corrupt);
+    strike.restart(strike.chance().among(strike.cluster().workers()), Machine::kill);
+  }
+
+  private static void corruptStore(Strike strike) {
+    Disk store = strike.world().shared();
+    List<String> pieces = store.filesUnder(Cluster.CHECKPOINTS);
+    if (!pieces.isEmpty()) {
+      store.corrupt(strike.chance().among(pieces));
+      strike.restart(strike.worker(), Machine::kill);
+    }
+  }
+
+  private static void empty(Strike strike) {
+    Machine worker = strike.worker();
+    strike.restart(
+        worker,
+        strike.chance().oneIn(2) ? Machine::kill : Machine::cutPower,
+        () -> {
+          worker.disk().erase();
+          if (strike.chance().oneIn(2)) {
+            strike.cluster().rename(worker);
+          }
+        });
+  }
+
+  private static void rewind(Strike strike) {
+    Machine worker = strike.worker();
+    strike.restart(worker, Machine::cutPower, strike.nemesis().backupOf(worker));
+  }
+}

@@ -1,0 +1,20 @@
+package tessera.simulation.fault;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** One kind of thing that goes wrong. Unless its name says "for good", it also undoes itself. */
+public record Fault(String name, Consumer<Strike> effect) {
+  /** Everything that the promises cover. */
+  public static List<Fault> all() {
+    return Stream.of(ProcessFaults.ALL, NetworkFaults.ALL, DiskFaults.ALL)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Faults after which every worker must still be in every job. */
+  public static List<Fault> harmless() {
+    return List.of(ProcessFaults.LEADER_PAUSE, ProcessFaults.PAUSE_OF_ALL);
+  }
+}

@@ -1,0 +1,148 @@
+package tessera.simulation.fault;
+
+import static tessera.simulation.world.Timeline.MICROSECOND;
+import static tessera.simulation.world.Timeline.MILLISECOND;
+import static tessera.simulation.world.Timeline.SECOND;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.world.Chance;
+import tessera.simulation.world.Disk;
+import tessera.simulation.world.Machine;
+import tessera.simulation.world.Observer;
+import tessera.simulation.world.World;
+
+/**
+ * Deals out a run's faults. At random times nearly all of them would hit a cluster that is waiting
+ * for a timeout, so each is instead set off by some number of tasks, file writes or records, and
+ * often befalls the machine that set it off. Loading, saving, recovering and publishing get their
+ * share that way, however short they are.
+ */
+public final class Nemesis implements Observer {
+  private final Cluster cluster;
+  private final World world;
+  private final Chance chance;
+  private final List<Fault> faults;
+  private final Damage damage = new Damage();
+  private final Map<Machine, Runnable> backups = new HashMap<>();
+  private int strikesLeft;
+  private int undosLeft;
+  private int armings;
+  private Moment awaited = Moment.TASK;
+  private long countdown;
+
+  private enum Moment {
+    TASK(100),
+    FILE(10),
+    RECORD(2);
+
+    /** Roughly how many of these a few rounds bring. */
+    final int often;
+
+    Moment(int often) {
+      this.often = often;
+    }
+  }
+
+  public Nemesis(Cluster cluster, List<Fault> faults, int strikes) {
+    this.cluster = cluster;
+    this.faults = faults;
+    world = cluster.world();
+    chance = world.chance();
+    strikesLeft = strikes;
+    world.addObserver(this);
+    arm();
+  }
+
+  public Damage damage() {
+    return damage;
+  }
+
+  /** Whether every fault has struck, and all that will ever be undone has been. */
+  public boolean calm() {
+    return strikesLeft == 0 && undosLeft == 0;
+  }
+
+  /** Lets only so many more faults strike. */
+  public void relent(int strikes) {
+    strikesLeft = Math.min(strikesLeft, strikes);
+  }
+
+  /** What puts a worker's disk back to some earlier time. */
+  Runnable backupOf(Machine worker) {
+    return backups.getOrDefault(worker, worker.disk()::erase);
+  }
+
+  void later(long nanos, Runnable undo) {
+    undosLeft++;
+    world
+        .timeline()
+        .after(
+            nanos,
+            () -> {
+              undosLeft--;
+              undo.run();
+            });
+  }
+
+  private void arm() {
+    awaited = chance.among(List.of(Moment.TASK, Moment.TASK, Moment.FILE, Moment.RECORD));
+    countdown = 1 + chance.below((chance.oneIn(3) ? 1 : 4) * awaited.often);
+    int arming = ++armings;
+    world
+        .timeline()
+        .after(
+            chance.span(SECOND, 15 * SECOND),
+            () -> {
+              if (arming == armings) {
+                strike(chance.among(cluster.machines()));
+              }
+            });
+  }
+
+  private void count(Moment moment, Machine machine) {
+    if (moment == awaited && strikesLeft > 0 && --countdown == 0) {
+      Machine victim = chance.oneIn(2) ? machine : chance.among(cluster.machines());
+      world.timeline().after(chance.span(MICROSECOND, 10 * MILLISECOND), () -> strike(victim));
+    }
+  }
+
+  private void strike(Machine victim) {
+    if (strikesLeft == 0) {
+      return;
+    }
+    strikesLeft--;
+    Fault fault = chance.among(faults);
+    long nanos = Strike.anyLength(chance);
+    world.log("FAULT " + fault.name() + " (" + victim + ", " + nanos / MILLISECOND + " ms)");
+    world.reach("fault: " + fault.name());
+    damage.answersDelayed |= NetworkFaults.ALL.contains(fault);
+    fault.effect().accept(new Strike(this, cluster, victim, nanos));
+    arm();
+  }
+
+  @Override
+  public void taskStarted(Machine machine) {
+    count(Moment.TASK, machine);
+  }
+
+  @Override
+  public void created(Machine machine, Disk disk, String location) {
+    count(Moment.FILE, machine);
+  }
+
+  @Override
+  public void committed(Machine machine, Disk disk, String location) {
+    if (strikesLeft > 0 && disk.equals(machine.disk()) && chance.oneIn(5)) {
+      backups.put(machine, disk.backUp());
+    }
+  }
+
+  @Override
+  public void recorded(Machine leader, Map<String, byte[]> puts, Set<String> deletes) {
+    count(Moment.RECORD, leader);
+  }
+}

@@ -1,0 +1,2 @@
+/** What goes wrong, and when. */
+package tessera.simulation.fault;

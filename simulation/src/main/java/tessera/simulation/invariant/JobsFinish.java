@@ -1,0 +1,28 @@
+package tessera.simulation.invariant;
+
+import tessera.engine.wire.Failure;
+import tessera.simulation.cluster.Submission;
+import tessera.simulation.world.Timeline;
+import tessera.simulation.world.World;
+
+/** Faults cost only time: none fails a job, and once they end every job goes on to its end. */
+public final class JobsFinish extends Invariant {
+  /** How long a job may take once the faults have ended. */
+  public static final long PATIENCE = 300 * Timeline.SECOND;
+
+  public JobsFinish(World world) {
+    super(world);
+  }
+
+  public void failed(Submission job, Failure failure) {
+    broken("%s failed: %s%n%s", job.spec().name(), failure.message(), failure.stack());
+  }
+
+  public void stuck(Submission job) {
+    broken(
+        "%s is still %s, long after the last fault; its last event was %s",
+        job.spec().name(),
+        job.state(),
+        job.events().isEmpty() ? "none" : job.events().getLast().toJson());
+  }
+}

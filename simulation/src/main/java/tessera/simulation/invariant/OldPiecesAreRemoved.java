@@ -1,0 +1,43 @@
+package tessera.simulation.invariant;
+
+import java.util.ArrayList;
+import java.util.List;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.world.Machine;
+import tessera.simulation.world.Timeline;
+import tessera.simulation.world.World;
+
+/** Once every job is done or cancelled, no piece and no staged output is left anywhere. */
+public final class OldPiecesAreRemoved extends Invariant {
+  private static final long PATIENCE = 120 * Timeline.SECOND;
+
+  private final Cluster cluster;
+
+  public OldPiecesAreRemoved(Cluster cluster) {
+    super(cluster.world());
+    this.cluster = cluster;
+  }
+
+  /** Lets time pass until they are gone. */
+  public void await() {
+    if (!world.timeline().poll(() -> leftovers().isEmpty(), PATIENCE)) {
+      broken("still there: %s", leftovers());
+    }
+  }
+
+  private List<String> leftovers() {
+    List<String> files = new ArrayList<>(world.shared().filesUnder(Cluster.CHECKPOINTS));
+    world.shared().filesUnder(World.SHARED).stream()
+        .filter(file -> file.contains("/_staging"))
+        .forEach(files::add);
+    for (Machine worker : cluster.workers()) {
+      if (worker.life().isPresent()) {
+        worker
+            .disk()
+            .filesUnder(Cluster.STATE + "/pieces")
+            .forEach(file -> files.add(worker + ":" + file));
+      }
+    }
+    return files;
+  }
+}

@@ -1,0 +1,183 @@
+package tessera.simulation.invariant;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import tessera.engine.checkpoint.Manifest;
+import tessera.engine.record.JobRecord;
+import tessera.engine.wire.Event;
+import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.Wire;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.fault.Damage;
+import tessera.simulation.invariant.Copies.Place;
+import tessera.simulation.world.Disk;
+import tessera.simulation.world.Machine;
+import tessera.simulation.world.Observer;
+
+/**
+ * Promise 3: a checkpoint is saved only once every partition is durable and the record says so, and
+ * recovery resumes from the last such checkpoint. It looks at the disks at the instant of each
+ * write to the record, so a mistake shows even if no fault comes to exploit it.
+ */
+public final class SavedMeansDurable extends Invariant implements Observer {
+  /** Enough to survive two lost disks. */
+  static final int COPIES = 3;
+
+  private static final String CHECKPOINT = "checkpoint-";
+
+  private final Cluster cluster;
+  private final Copies copies;
+  private final Map<String, Saved> byJob = new TreeMap<>();
+  private final Map<String, Set<Long>> roundsRecorded = new HashMap<>();
+  private final Map<String, Long> roundsAnnounced = new HashMap<>();
+
+  /** Jobs that have had a checkpoint of which some piece had no intact copy. */
+  private final Set<String> ruined = new HashSet<>();
+
+  private record Saved(long job, JobSpec spec, long round, List<List<Place>> pieces) {}
+
+  public SavedMeansDurable(Cluster cluster, Damage damage) {
+    super(cluster.world());
+    this.cluster = cluster;
+    copies = new Copies(cluster, damage);
+    world.addObserver(this);
+    world.addObserver(copies);
+  }
+
+  /** Whether faults destroyed more copies than the job's checkpoint could lose. */
+  public boolean isRuined(String job) {
+    noteRuins();
+    return ruined.contains(job);
+  }
+
+  /** How many copies the least copied piece has on the disks that remain. */
+  public int fewestCopies(String job) {
+    Saved saved = byJob.get(job);
+    return saved == null || !saved.spec.checkpoints().isEmpty()
+        ? COPIES
+        : saved.pieces.stream()
+            .mapToInt(places -> (int) places.stream().filter(copies::exists).count())
+            .min()
+            .orElse(COPIES);
+  }
+
+  /** Checks what a client is told against what was recorded. */
+  public void checkEvent(String job, Event event) {
+    switch (event.kind()) {
+      case "checkpoint" -> {
+        long round = Long.parseLong(event.get("round").orElseThrow());
+        if (!roundsRecorded.getOrDefault(job, Set.of()).contains(round)) {
+          broken("%s announced a checkpoint of round %d that was not recorded", job, round);
+        }
+        roundsAnnounced.put(job, round);
+      }
+      case "checkpoint_lost" -> roundsAnnounced.remove(job);
+      case "recovery", "moved" -> {
+        long round = Long.parseLong(event.get("from_round").orElseThrow());
+        if (round < roundsAnnounced.getOrDefault(job, 0L)) {
+          broken(
+              "%s went back to round %d, though %d was saved",
+              job, round, roundsAnnounced.get(job));
+        }
+      }
+      default -> {}
+    }
+  }
+
+  @Override
+  public void recorded(Machine leader, Map<String, byte[]> puts, Set<String> deletes) {
+    if (puts.keySet().stream()
+        .anyMatch(key -> key.startsWith("owners-") || key.startsWith("ending-"))) {
+      noteRuins();
+    }
+    for (Saved saved : List.copyOf(byJob.values())) {
+      if (deletes.contains(CHECKPOINT + saved.job)) {
+        if (!puts.containsKey("ending-" + saved.job)) {
+          checkGivingUp(saved);
+        }
+        byJob.remove(saved.spec.name());
+      }
+    }
+    puts.forEach(
+        (key, value) -> {
+          if (key.startsWith(CHECKPOINT)) {
+            checkSaved(Long.parseLong(key.substring(CHECKPOINT.length())), value);
+          }
+        });
+  }
+
+  private void checkSaved(long job, byte[] encoded) {
+    Manifest manifest = Wire.decode(Manifest.class, encoded);
+    JobSpec spec = read(JobRecord.Submitted.class, "job-" + job).spec();
+    int workers = read(JobRecord.Owners.class, "owners-" + job).members().size();
+    List<List<Place>> pieces =
+        manifest.pieces().stream().map(piece -> Copies.placesOf(job, spec, piece)).toList();
+    for (List<Place> places : pieces) {
+      if (spec.checkpoints().isEmpty() && Set.copyOf(places).size() < Math.min(COPIES, workers)) {
+        broken("%s has %d workers, but saved a piece only at %s", spec.name(), workers, places);
+      }
+      places.stream()
+          .filter(place -> !copies.wasCommitted(place))
+          .forEach(place -> broken("round %d was recorded without %s", manifest.round(), place));
+    }
+    Saved before = byJob.put(spec.name(), new Saved(job, spec, manifest.round(), pieces));
+    if (before != null && before.round > manifest.round()) {
+      broken("%s recorded round %d over round %d", spec.name(), manifest.round(), before.round);
+    }
+    roundsRecorded.computeIfAbsent(spec.name(), _ -> new HashSet<>()).add(manifest.round());
+    world.reach(
+        "checkpoints built on earlier ones",
+        manifest.pieces().stream().anyMatch(piece -> piece.name().checkpoint() != manifest.id())
+            ? 1
+            : 0);
+  }
+
+  private <T> T read(Class<T> type, String key) {
+    return Wire.decode(type, cluster.ensemble().record().getOrDefault(key, new byte[0]));
+  }
+
+  /** What can be recomputed need not be waited for, but one sound copy of each piece is enough. */
+  private void checkGivingUp(Saved saved) {
+    boolean excused =
+        saved.pieces.stream()
+            .anyMatch(
+                places ->
+                    places.stream()
+                        .allMatch(
+                            place -> !copies.isIntact(place) || copies.mayHaveBeenSilent(place)));
+    if (!excused && !ruined.contains(saved.spec.name())) {
+      broken("%s gave up round %d, which could be restored", saved.spec.name(), saved.round);
+    }
+  }
+
+  private void noteRuins() {
+    byJob.forEach(
+        (name, saved) -> {
+          if (saved.pieces.stream()
+              .anyMatch(places -> places.stream().noneMatch(copies::isIntact))) {
+            ruined.add(name);
+          }
+        });
+  }
+
+  @Override
+  public void created(Machine machine, Disk disk, String location) {
+    deleting(machine, disk, location);
+  }
+
+  @Override
+  public void deleting(Machine machine, Disk disk, String location) {
+    String holder = copies.holderOf(machine, disk);
+    for (Saved saved : byJob.values()) {
+      for (List<Place> places : saved.pieces) {
+        if (places.stream().anyMatch(place -> Copies.covers(holder, location, place))) {
+          broken("%s destroyed %s, which saved round %d needs", machine, location, saved.round);
+        }
+      }
+    }
+  }
+}

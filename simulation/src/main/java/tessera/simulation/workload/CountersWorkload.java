@@ -1,0 +1,163 @@
+package tessera.simulation.workload;
+
+import static tessera.simulation.world.Timeline.MILLISECOND;
+import static tessera.simulation.world.Timeline.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import tessera.api.ServedTable;
+import tessera.api.TableReply;
+import tessera.api.TableRequest;
+import tessera.engine.wire.Reply;
+import tessera.engine.wire.Request;
+import tessera.jobs.counters.Counters;
+import tessera.simulation.cluster.Client;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.cluster.Submission;
+import tessera.simulation.invariant.NeverServedStale;
+import tessera.simulation.world.Chance;
+import tessera.simulation.world.World;
+
+/**
+ * The bundled counters, with outside clients that read and update a few of them at once. When the
+ * faults are over and every update has been answered, all are read once more.
+ */
+public final class CountersWorkload implements Workload {
+  private final World world;
+  private final Chance chance;
+  private final Submission submission;
+  private final NeverServedStale history;
+  private final List<Client> clients = new ArrayList<>();
+  private final int[] updates;
+  private final long thinkingNanos;
+  private int callsLeft;
+  private int busyClients;
+  private boolean windingDown;
+
+  /** A request, and what to make of its reply. */
+  private record Operation(TableRequest request, Consumer<TableReply> check) {}
+
+  public CountersWorkload(Cluster cluster, String name) {
+    world = cluster.world();
+    chance = world.chance();
+    history = new NeverServedStale(world);
+    updates = new int[chance.between(1, 6)];
+    thinkingNanos = chance.span(MILLISECOND, SECOND);
+    callsLeft = chance.between(10, 50);
+    cluster.offer(name, Counters::new);
+    submission = Workload.submissionOf(cluster, name, List.of(), Workload.anyPartitions(cluster));
+    for (busyClients = 0;
+        busyClients == 0 || (busyClients < 4 && !chance.oneIn(3));
+        busyClients++) {
+      long patience = chance.span(20 * MILLISECOND, 3 * SECOND);
+      clients.add(new Client(cluster, "client-" + busyClients + "-of-" + name, patience));
+    }
+    clients.forEach(this::think);
+  }
+
+  private void think(Client client) {
+    long pause = submission.accepted() ? chance.around(thinkingNanos) : SECOND / 4;
+    world.timeline().after(pause, () -> act(client));
+  }
+
+  private void act(Client client) {
+    if (!submission.accepted()) {
+      think(client);
+    } else if (callsLeft-- > 0) {
+      List<Operation> operations = new ArrayList<>();
+      for (int left = chance.between(1, 3); left > 0; left--) {
+        int key = chance.below(updates.length);
+        boolean updating = chance.oneIn(2) && updates[key] < NeverServedStale.MOST_UPDATES;
+        operations.add(updating ? update(key) : read(key));
+      }
+      call(client, operations, () -> think(client));
+    } else {
+      busyClients--;
+      finishIfQuiet();
+    }
+  }
+
+  private Operation update(int key) {
+    updates[key]++;
+    long amount = history.beginUpdate(key);
+    TableRequest.Id id =
+        chance.oneIn(2)
+            ? new TableRequest.NamedId(key + "-" + amount)
+            : new TableRequest.StampedId(world.timeline().now() / MILLISECOND, chance.bits());
+    return new Operation(
+        new TableRequest.Update(key, amount, id),
+        reply -> {
+          if (!(reply instanceof TableReply.Saved)) {
+            throw new IllegalStateException("an update was answered with " + reply);
+          }
+          world.reach("outside updates acknowledged");
+          history.acknowledged(key, amount);
+        });
+  }
+
+  private Operation read(int key) {
+    long known = history.beginRead(key);
+    return new Operation(
+        new TableRequest.Get(key),
+        reply -> {
+          world.reach("outside reads answered");
+          history.checkRead(key, known, reply instanceof TableReply.Value(long value) ? value : 0);
+        });
+  }
+
+  /** A refusal ends the client. The referee judges whether the job had reason to stop. */
+  private void call(Client client, List<Operation> operations, Runnable then) {
+    List<byte[]> requests =
+        operations.stream().map(each -> TableRequest.CODEC.encode(each.request)).toList();
+    client.ask(
+        new Request.Call(submission.spec().name(), ServedTable.serviceName("counts"), requests),
+        reply -> {
+          if (reply instanceof Reply.Served(List<byte[]> replies)) {
+            for (int i = 0; i < operations.size(); i++) {
+              operations.get(i).check.accept(TableReply.CODEC.decode(replies.get(i)));
+            }
+            then.run();
+          } else {
+            world.log("a call was answered with " + reply);
+          }
+        });
+  }
+
+  private void finishIfQuiet() {
+    if (windingDown && busyClients == 0) {
+      List<Operation> reads = new ArrayList<>();
+      for (int key = 0; key < updates.length; key++) {
+        reads.add(read(key));
+      }
+      call(clients.getFirst(), reads, submission::cancel);
+    }
+  }
+
+  @Override
+  public Submission submission() {
+    return submission;
+  }
+
+  @Override
+  public boolean serves() {
+    return true;
+  }
+
+  @Override
+  public boolean idle() {
+    return busyClients == 0 || submission.state().stopped();
+  }
+
+  @Override
+  public void windDown() {
+    windingDown = true;
+    callsLeft = Math.min(callsLeft, 5);
+    finishIfQuiet();
+  }
+
+  @Override
+  public void checkResult() {
+    throw new IllegalStateException("a job that serves for ever was done");
+  }
+}

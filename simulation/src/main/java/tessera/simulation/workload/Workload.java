@@ -1,0 +1,62 @@
+package tessera.simulation.workload;
+
+import java.util.List;
+import tessera.engine.wire.JobSpec;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.cluster.Submission;
+import tessera.simulation.world.Chance;
+import tessera.simulation.world.World;
+
+/** One job of a run, with whatever clients it has. */
+public interface Workload {
+
+  Submission submission();
+
+  /** Whether it holds acknowledged updates, which no recomputing could bring back. */
+  default boolean serves() {
+    return false;
+  }
+
+  /** Whether its own code was made to fail the job this way. */
+  default boolean failsOnPurpose(String message) {
+    return false;
+  }
+
+  /** Whether it has nothing left to do but wait for the faults to end. */
+  default boolean idle() {
+    return submission().state().stopped();
+  }
+
+  /** The faults have ended. */
+  default void windDown() {}
+
+  /** Checks what the job has left, now that it is done. Called again later. */
+  void checkResult();
+
+  /** A job whose code was offered under its own name, with any settings. */
+  static Submission submissionOf(
+      Cluster cluster, String name, List<String> arguments, int partitions) {
+    Chance chance = cluster.world().chance();
+    int checkpointEvery =
+        chance.among(List.of(1, 1, 1, 2, 2, 3, 5, JobSpec.AUTOMATIC, JobSpec.NEVER));
+    return new Submission(
+        cluster,
+        new JobSpec(
+            name,
+            chance.bits(),
+            name,
+            new byte[0],
+            arguments,
+            World.SHARED,
+            chance.oneIn(4) ? 1 : cluster.shape().workers(),
+            checkpointEvery,
+            chance.oneIn(3) ? Cluster.CHECKPOINTS : "",
+            partitions));
+  }
+
+  /** Any number, fewer than the workers included; or 0, which leaves it to the engine. */
+  static int anyPartitions(Cluster cluster) {
+    Chance chance = cluster.world().chance();
+    return chance.oneIn(4) ? 0 : chance.between(1, 3 * cluster.shape().workers());
+  }
+}

@@ -1,0 +1,263 @@
+package tessera.simulation.world;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import tessera.engine.port.FileStore.Entry;
+
+/** What one disk or store holds, and what is wrong with it. Nothing here takes time. */
+public final class Disk {
+  private static final long DELETES_SETTLE = 5 * Timeline.SECOND;
+
+  private final World world;
+  private final NavigableMap<String, Content> entries = new TreeMap<>();
+
+  /** Files whose removal a loss of power could still undo. */
+  private final Map<String, Content> justDeleted = new LinkedHashMap<>();
+
+  private long lastDelete;
+  private long versions;
+  private int fullFor;
+  private long stalledUntil;
+  private int slowness = 1;
+
+  /** A file's bytes, which outlive its name while it is open; or a directory. */
+  static final class Content {
+    final boolean directory;
+    byte[] bytes = new byte[0];
+    int length;
+    boolean durable;
+    long version;
+
+    Content(boolean directory) {
+      this.directory = directory;
+      durable = directory;
+    }
+
+    Content copy() {
+      Content copy = new Content(directory);
+      copy.bytes = Arrays.copyOf(bytes, length);
+      copy.length = length;
+      copy.durable = durable;
+      copy.version = version;
+      return copy;
+    }
+  }
+
+  Disk(World world) {
+    this.world = world;
+  }
+
+  Optional<Entry> describe(String location) {
+    return Optional.ofNullable(entries.get(location))
+        .map(found -> new Entry(location, found.directory, found.length, "v" + found.version));
+  }
+
+  /** A directory's children in name order. */
+  public List<Entry> list(String directory) {
+    List<Entry> children = new ArrayList<>();
+    for (String location : under(directory).keySet()) {
+      if (location.indexOf('/', directory.length() + 1) < 0) {
+        children.add(describe(location).orElseThrow());
+      }
+    }
+    return children;
+  }
+
+  /** The locations of all files at any depth in a directory; of the whole disk for "". */
+  public List<String> filesUnder(String directory) {
+    return under(directory).entrySet().stream()
+        .filter(entry -> !entry.getValue().directory)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private SortedMap<String, Content> under(String directory) {
+    return entries.subMap(directory + '/', directory + (char) ('/' + 1));
+  }
+
+  public void makeDirectory(String directory) {
+    for (String at = directory; !at.isEmpty(); at = parent(at)) {
+      entries.computeIfAbsent(at, _ -> new Content(true));
+    }
+  }
+
+  private static String parent(String location) {
+    return location.substring(0, location.lastIndexOf('/'));
+  }
+
+  void requireDirectoryOf(String location) throws NoSuchFileException {
+    if (!hasDirectoryOf(location)) {
+      throw new NoSuchFileException(location);
+    }
+  }
+
+  private boolean hasDirectoryOf(String location) {
+    Content directory = entries.get(parent(location));
+    return parent(location).isEmpty() || (directory != null && directory.directory);
+  }
+
+  /** Truncates in place, as a real disk does: whoever else has the file open sees it. */
+  Content create(String location) throws IOException {
+    requireDirectoryOf(location);
+    requireRoom(location);
+    entries.computeIfAbsent(location, _ -> new Content(false));
+    Content file = open(location);
+    file.length = 0;
+    file.durable = false;
+    file.version = ++versions;
+    return file;
+  }
+
+  void write(Content file, int position, byte[] bytes, int offset, int length) {
+    if (position + length > file.bytes.length) {
+      file.bytes = Arrays.copyOf(file.bytes, Math.max(position + length, 2 * file.bytes.length));
+    }
+    Arrays.fill(file.bytes, Math.min(file.length, position), position, (byte) 0);
+    System.arraycopy(bytes, offset, file.bytes, position, length);
+    file.length = Math.max(file.length, position + length);
+    file.durable = false;
+    file.version = ++versions;
+  }
+
+  Content open(String location) throws IOException {
+    Content file = entries.get(location);
+    if (file == null) {
+      throw new NoSuchFileException(location);
+    } else if (file.directory) {
+      throw new IOException(location + ": Is a directory");
+    }
+    return file;
+  }
+
+  void move(String source, String target) throws IOException {
+    if (entries.containsKey(source)) {
+      requireDirectoryOf(target);
+      entries.put(target, open(source));
+      entries.remove(source);
+    } else if (!entries.containsKey(target)) {
+      throw new NoSuchFileException(source);
+    }
+  }
+
+  void delete(String location) {
+    if (world.timeline().now() - lastDelete > DELETES_SETTLE) {
+      justDeleted.clear();
+    }
+    lastDelete = world.timeline().now();
+    Content removed = entries.remove(location);
+    if (removed != null && !removed.directory) {
+      justDeleted.put(location, removed);
+    }
+    under(location).clear();
+  }
+
+  /** Places a durable file, as if it had been there all along. */
+  public void put(String location, byte[] bytes) {
+    makeDirectory(parent(location));
+    Content file = new Content(false);
+    write(file, 0, bytes, 0, bytes.length);
+    file.durable = true;
+    entries.put(location, file);
+  }
+
+  public Optional<byte[]> read(String location) {
+    return Optional.ofNullable(entries.get(location)).map(f -> Arrays.copyOf(f.bytes, f.length));
+  }
+
+  /** Whether the file exists and would survive a loss of power. */
+  public boolean durable(String location) {
+    Content file = entries.get(location);
+    return file != null && file.durable;
+  }
+
+  /** A file that was not committed goes, is cut short, or keeps its length but not its bytes. */
+  public void losePower() {
+    Chance chance = world.chance();
+    if (world.timeline().now() - lastDelete <= DELETES_SETTLE) {
+      justDeleted.forEach(
+          (location, file) -> {
+            if (hasDirectoryOf(location) && chance.oneIn(2)) {
+              entries.putIfAbsent(location, file);
+            }
+          });
+    }
+    justDeleted.clear();
+    for (String location : filesUnder("")) {
+      Content file = entries.get(location);
+      if (file != null && !file.durable) {
+        world.reach("a write that was not durable was lost");
+        int kept = chance.below(file.length + 1);
+        switch (chance.below(3)) {
+          case 0 -> entries.remove(location);
+          case 1 -> file.length = kept;
+          default -> Arrays.fill(file.bytes, kept, file.length, (byte) 0);
+        }
+      }
+    }
+  }
+
+  /** Flips one bit of a file, or cuts it short. */
+  public void corrupt(String location) {
+    Content file = entries.get(location);
+    if (file != null && file.length > 0) {
+      int at = world.chance().below(file.length);
+      if (world.chance().oneIn(4)) {
+        file.length = at;
+      } else {
+        file.bytes[at] ^= (byte) (1 << world.chance().below(Byte.SIZE));
+      }
+    }
+  }
+
+  public void erase() {
+    entries.clear();
+    justDeleted.clear();
+  }
+
+  /** Takes a backup, and returns what puts the disk back to it. */
+  public Runnable backUp() {
+    Map<String, Content> backup = new TreeMap<>();
+    entries.forEach((location, content) -> backup.put(location, content.copy()));
+    return () -> {
+      erase();
+      backup.forEach((location, content) -> entries.put(location, content.copy()));
+      losePower();
+    };
+  }
+
+  /** Fails every write, and returns what makes room again. */
+  public Runnable fill() {
+    fullFor++;
+    return () -> fullFor--;
+  }
+
+  void requireRoom(String location) throws IOException {
+    if (fullFor > 0) {
+      world.reach("a write met a full disk");
+      throw new IOException(location + ": No space left on device");
+    }
+  }
+
+  public void setSlowness(int slowness) {
+    this.slowness = slowness;
+  }
+
+  /** Makes every operation that starts from now on hang until this much time has passed. */
+  public void stall(long nanos) {
+    stalledUntil = Math.max(stalledUntil, world.timeline().now() + nanos);
+  }
+
+  long operationNanos() {
+    return Math.max(0, stalledUntil - world.timeline().now())
+        + slowness * world.chance().around(world.pace().disk());
+  }
+}

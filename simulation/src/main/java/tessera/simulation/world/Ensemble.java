@@ -1,0 +1,204 @@
+package tessera.simulation.world;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.engine.port.Records;
+
+/**
+ * Stands in for ZooKeeper: it holds the record, elects leaders and fences their writes. A leader
+ * whose session ends hears of it late, and its writes go on landing until a successor has read the
+ * record.
+ */
+public final class Ensemble {
+  private static final long TICK = 250 * Timeline.MILLISECOND;
+
+  private final World world;
+  private final Machine machine;
+  private final long sessionNanos;
+  private final Map<String, byte[]> record = new TreeMap<>();
+  private final List<Candidate> candidates = new ArrayList<>();
+  private @Nullable Term leader;
+  private long terms;
+  private long leaderHeard;
+
+  private static final class Candidate {
+    final Life life;
+    final Consumer<Records> lead;
+    final Runnable standBy;
+    boolean believesItLeads;
+
+    Candidate(Life life, Consumer<Records> lead, Runnable standBy) {
+      this.life = life;
+      this.lead = lead;
+      this.standBy = standBy;
+    }
+  }
+
+  private record Write(Map<String, byte[]> puts, Set<String> deletes, Runnable done) {}
+
+  public Ensemble(World world, long sessionNanos) {
+    this.world = world;
+    this.sessionNanos = sessionNanos;
+    machine = world.addMachine("ensemble");
+    world.timeline().after(Timeline.MILLISECOND, this::tick);
+  }
+
+  /** Where the ensemble is on the network: cutting a controller from it ends its session. */
+  public Machine machine() {
+    return machine;
+  }
+
+  public Map<String, byte[]> record() {
+    return record;
+  }
+
+  /** The machine of the controller that holds the present term, if its session has not ended. */
+  public @Nullable Machine leader() {
+    return leader == null ? null : leader.holder.life.machine();
+  }
+
+  public void stand(Life life, Consumer<Records> lead, Runnable standBy) {
+    candidates.add(new Candidate(life, lead, standBy));
+  }
+
+  /** Ends the leader's session, which it learns only after the delay. */
+  public void depose(long unawareNanos) {
+    Term ended = leader;
+    if (ended != null) {
+      leader = null;
+      world.log("ensemble: term " + ended.number + " ends");
+      ended.holder.life.after(unawareNanos, () -> ended.holder.life.post(ended::end));
+    }
+  }
+
+  private void tick() {
+    candidates.removeIf(candidate -> !candidate.life.alive());
+    long now = world.timeline().now();
+    if (leader != null && inTouch(leader.holder)) {
+      leaderHeard = now;
+    } else if (leader != null && now - leaderHeard > sessionNanos) {
+      depose(world.chance().span(Timeline.MILLISECOND, 3 * Timeline.SECOND));
+    } else if (leader == null) {
+      elect();
+    }
+    world.timeline().after(TICK, this::tick);
+  }
+
+  private void elect() {
+    List<Candidate> able =
+        candidates.stream().filter(each -> !each.believesItLeads && inTouch(each)).toList();
+    if (able.isEmpty()) {
+      return;
+    }
+    if (candidates.stream().anyMatch(candidate -> candidate.believesItLeads)) {
+      world.reach("two controllers believed that they led");
+    }
+    Candidate winner = world.chance().among(able);
+    Term term = new Term(winner, ++terms, new LinkedHashMap<>(record));
+    leader = term;
+    leaderHeard = world.timeline().now();
+    winner.believesItLeads = true;
+    world.log("ensemble: " + winner.life.machine() + " leads term " + terms);
+    winner.life.post(() -> winner.lead.accept(term));
+  }
+
+  private boolean inTouch(Candidate candidate) {
+    return candidate.life.running() && connected(candidate.life.machine());
+  }
+
+  private boolean connected(Machine other) {
+    return world.carries(other, machine) && world.carries(machine, other);
+  }
+
+  private final class Term implements Records {
+    private final Candidate holder;
+    private final long number;
+    private final Map<String, byte[]> initial;
+    private final Queue<Write> writes = new ArrayDeque<>();
+    private boolean ended;
+
+    Term(Candidate holder, long number, Map<String, byte[]> initial) {
+      this.holder = holder;
+      this.number = number;
+      this.initial = initial;
+    }
+
+    @Override
+    public long term() {
+      return number;
+    }
+
+    @Override
+    public Map<String, byte[]> initial() {
+      return initial;
+    }
+
+    @Override
+    public void write(Map<String, byte[]> puts, Set<String> deletes, Runnable done) {
+      for (String key : puts.keySet()) {
+        if (!key.chars().allMatch(letter -> letter == '-' || Character.isLetterOrDigit(letter))) {
+          throw new IllegalArgumentException("not a key of the record: " + key);
+        }
+      }
+      writes.add(new Write(new TreeMap<>(puts), Set.copyOf(deletes), done));
+      if (writes.size() == 1) {
+        applyAfter(world.chance().around(world.pace().record()));
+      }
+    }
+
+    private void applyAfter(long nanos) {
+      world.timeline().after(nanos, this::apply);
+    }
+
+    /** A write that is never removed from the queue holds up all later ones for good. */
+    private void apply() {
+      if (number != terms) {
+        world.reach("a deposed leader's write was fenced");
+        return;
+      } else if (!holder.life.alive() && world.chance().oneIn(2)) {
+        return;
+      } else if (!connected(holder.life.machine())) {
+        applyAfter(TICK);
+        return;
+      }
+      Write write = writes.element();
+      record.keySet().removeAll(write.deletes);
+      record.putAll(write.puts);
+      for (Observer observer : world.observers()) {
+        observer.recorded(holder.life.machine(), write.puts, write.deletes);
+      }
+      world.timeline().after(world.chance().around(world.pace().record()), this::confirm);
+    }
+
+    private void confirm() {
+      if (leader != this && world.chance().oneIn(2)) {
+        world.reach("a write landed without its leader knowing");
+        return;
+      }
+      Write write = writes.remove();
+      holder.life.post(
+          () -> {
+            if (!ended) {
+              write.done.run();
+            }
+          });
+      if (!writes.isEmpty()) {
+        applyAfter(world.chance().around(world.pace().record()));
+      }
+    }
+
+    private void end() {
+      ended = true;
+      holder.believesItLeads = false;
+      holder.standBy.run();
+    }
+  }
+}

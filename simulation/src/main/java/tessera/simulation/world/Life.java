@@ -1,0 +1,143 @@
+package tessera.simulation.world;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import tessera.engine.port.FileStore;
+import tessera.engine.port.Scheduler;
+
+/** One process, from its start to its death: its loop, its tasks and its other ports. */
+public final class Life implements Scheduler {
+  private final World world;
+  private final Machine machine;
+  private final SimulatedNetwork network;
+  private final Queue<Runnable> loop = new ArrayDeque<>();
+  private final List<Runnable> overdue = new ArrayList<>();
+  private boolean alive = true;
+  private boolean loopAwake;
+  private int pauses;
+
+  Life(World world, Machine machine) {
+    this.world = world;
+    this.machine = machine;
+    network = new SimulatedNetwork(world, this);
+  }
+
+  public Machine machine() {
+    return machine;
+  }
+
+  public SimulatedNetwork network() {
+    return network;
+  }
+
+  public FileStore files() {
+    return new SimulatedFiles(world, machine);
+  }
+
+  boolean alive() {
+    return alive;
+  }
+
+  public boolean running() {
+    return alive && pauses == 0;
+  }
+
+  /** Freezes every thread. Pauses may overlap. */
+  public void pause() {
+    pauses++;
+  }
+
+  /** Sets the clock back over a pause that has lasted this long, as if it had stopped too. */
+  public void hide(long nanos) {
+    if (alive) {
+      machine.stepClock(-nanos);
+    }
+  }
+
+  /** Ends one pause. Timers, tasks and frames that came due meanwhile then race each other. */
+  public void resume() {
+    if (--pauses == 0) {
+      overdue.forEach(action -> after(world.chance().around(Timeline.MILLISECOND), action));
+      overdue.clear();
+    }
+  }
+
+  void end(boolean closingConnections) {
+    alive = false;
+    network.end(closingConnections);
+  }
+
+  /** Runs an action of this process after a delay, or once a pause ends, or never if it dies. */
+  void after(long nanos, Runnable action) {
+    world.timeline().after(nanos, () -> whenRunning(action));
+  }
+
+  void whenRunning(Runnable action) {
+    if (running()) {
+      action.run();
+    } else if (alive) {
+      overdue.add(action);
+    }
+  }
+
+  @Override
+  public long nowNanos() {
+    return machine.clock();
+  }
+
+  @Override
+  public void post(Runnable action) {
+    loop.add(action);
+    wakeLoop();
+  }
+
+  @Override
+  public void schedule(Duration delay, Runnable action) {
+    long due = nowNanos() + delay.toNanos();
+    after(delay.toNanos(), () -> fire(due, action));
+  }
+
+  private void fire(long due, Runnable action) {
+    if (due - nowNanos() > 0) {
+      // The clock stood still during a pause.
+      after(due - nowNanos(), () -> fire(due, action));
+    } else if (loopAwake) {
+      loop.add(action);
+    } else {
+      action.run();
+    }
+  }
+
+  private void wakeLoop() {
+    if (!loopAwake) {
+      loopAwake = true;
+      after(world.chance().around(world.pace().loop()), this::turnLoop);
+    }
+  }
+
+  private void turnLoop() {
+    do {
+      loop.remove().run();
+    } while (!loop.isEmpty() && !world.chance().oneIn(4));
+    loopAwake = false;
+    if (!loop.isEmpty()) {
+      wakeLoop();
+    }
+  }
+
+  @Override
+  public Task start(String name, Runnable body) {
+    world.observers().forEach(observer -> observer.taskStarted(machine));
+    return new SimulatedTask(world, this, name, body);
+  }
+
+  @Override
+  public <T> T await(CompletableFuture<T> future) {
+    world.running().await(future);
+    return future.join();
+  }
+}

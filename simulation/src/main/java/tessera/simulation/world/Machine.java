@@ -1,0 +1,114 @@
+package tessera.simulation.world;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A host with a disk and a clock, on which one process runs at a time. */
+public final class Machine {
+  private final World world;
+  private final String name;
+  private final Disk disk;
+  private @Nullable Life life;
+  private boolean powered = true;
+  private long clockOffset;
+  private int slowness = 1;
+  private long lagNanos;
+  private int mostConnections;
+
+  Machine(World world, String name) {
+    this.world = world;
+    this.name = name;
+    disk = new Disk(world);
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public String address() {
+    return name + ":7000";
+  }
+
+  public Disk disk() {
+    return disk;
+  }
+
+  /** The process, if one is running or paused. */
+  public Optional<Life> life() {
+    return Optional.ofNullable(life);
+  }
+
+  /** Turns the machine on if need be, and starts a process with a clock of any origin. */
+  public Life boot() {
+    if (life != null) {
+      throw new IllegalStateException(name + " is running already");
+    }
+    powered = true;
+    clockOffset = world.chance().bits() >> 2;
+    life = new Life(world, this);
+    return life;
+  }
+
+  /** Kills the process. The operating system closes its connections and keeps what it wrote. */
+  public void kill() {
+    if (life != null) {
+      life.end(true);
+      life = null;
+    }
+  }
+
+  /** Stops the machine without a word to anyone, and loses writes that were not made durable. */
+  public void cutPower() {
+    if (life != null) {
+      life.end(false);
+      life = null;
+    }
+    powered = false;
+    disk.losePower();
+  }
+
+  boolean powered() {
+    return powered;
+  }
+
+  long clock() {
+    return world.timeline().now() + clockOffset;
+  }
+
+  /** Moves the clock; backwards only to take back time that a pause hid from the process. */
+  public void stepClock(long nanos) {
+    clockOffset += nanos;
+  }
+
+  /** Makes computing take this many times as long. */
+  public void setSlowness(int slowness) {
+    this.slowness = slowness;
+  }
+
+  long slowed(long nanos) {
+    return nanos * slowness;
+  }
+
+  /** Delays what the machine sends and receives by about this much. */
+  public void setLag(long nanos) {
+    lagNanos = nanos;
+  }
+
+  long lagNanos() {
+    return lagNanos;
+  }
+
+  /** The most connections that a process here has had open at once. */
+  public int mostConnections() {
+    return mostConnections;
+  }
+
+  void noteConnections(int open) {
+    mostConnections = Math.max(mostConnections, open);
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

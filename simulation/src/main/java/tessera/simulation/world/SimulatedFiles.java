@@ -1,0 +1,141 @@
+package tessera.simulation.world;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import tessera.engine.port.FileStore;
+
+/**
+ * One machine's files: its own disk and the shared store. An operation takes effect after its time
+ * has passed, so a process that was paused in one does it on waking, however late that is.
+ */
+final class SimulatedFiles implements FileStore {
+  private final World world;
+  private final Machine machine;
+
+  SimulatedFiles(World world, Machine machine) {
+    this.world = world;
+    this.machine = machine;
+  }
+
+  /** Waits for the disk that holds the location. */
+  private Disk reach(String location) throws IOException {
+    Disk disk = location.startsWith(World.SHARED) ? world.shared() : machine.disk();
+    world.running().block(disk.operationNanos());
+    return disk;
+  }
+
+  /** Lets a fault come between a change and its maker's knowing of it. */
+  private void returnSlowly() throws IOException {
+    world.running().block(world.chance().around(world.pace().disk() / 4));
+  }
+
+  @Override
+  public Optional<Entry> describe(String location) throws IOException {
+    return reach(location).describe(location);
+  }
+
+  @Override
+  public List<Entry> list(String directory) throws IOException {
+    List<Entry> children = reach(directory).list(directory);
+    returnSlowly();
+    return children;
+  }
+
+  @Override
+  public void makeDirectory(String directory) throws IOException {
+    reach(directory).makeDirectory(directory);
+  }
+
+  @Override
+  public Writer create(String location) throws IOException {
+    Disk disk = reach(location);
+    Disk.Content file = disk.create(location);
+    world.observers().forEach(observer -> observer.created(machine, disk, location));
+    return new FileWriter(disk, location, file);
+  }
+
+  @Override
+  public Reader open(String location) throws IOException {
+    Disk.Content file = reach(location).open(location);
+    return new Reader() {
+      @Override
+      public int read(long position, byte[] into, int offset, int length) throws IOException {
+        reach(location);
+        int count = Math.clamp(file.length - position, 0, length);
+        System.arraycopy(file.bytes, count == 0 ? 0 : (int) position, into, offset, count);
+        return count;
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public void move(Map<String, String> targets) throws IOException {
+    for (Map.Entry<String, String> move : new TreeMap<>(targets).entrySet()) {
+      Disk disk = reach(move.getKey());
+      disk.move(move.getKey(), move.getValue());
+      world.observers().forEach(observer -> observer.created(machine, disk, move.getValue()));
+    }
+    returnSlowly();
+  }
+
+  @Override
+  public void delete(String location) throws IOException {
+    Disk disk = reach(location);
+    world.observers().forEach(observer -> observer.deleting(machine, disk, location));
+    disk.delete(location);
+  }
+
+  private final class FileWriter extends Writer {
+    private final Disk disk;
+    private final String location;
+    private final Disk.Content file;
+    private int position;
+    private boolean closed;
+
+    FileWriter(Disk disk, String location, Disk.Content file) {
+      this.disk = disk;
+      this.location = location;
+      this.file = file;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      prepare();
+      disk.write(file, position, bytes, offset, length);
+      position += length;
+    }
+
+    @Override
+    public void commit() throws IOException {
+      prepare();
+      closed = true;
+      disk.requireDirectoryOf(location);
+      file.durable = true;
+      world.observers().forEach(observer -> observer.committed(machine, disk, location));
+      returnSlowly();
+    }
+
+    private void prepare() throws IOException {
+      reach(location).requireRoom(location);
+      if (closed) {
+        throw new IOException(location + " is closed");
+      }
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package tessera.simulation.world;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+import tessera.engine.port.Network;
+
+/**
+ * One end of a connection, with the frames on their way to the other. As in TCP, a cut path holds
+ * frames up rather than losing them, so they can arrive very late, until the sender gives up.
+ */
+public final class Socket implements Network.Connection {
+  private static final long FIRST_RETRY = 200 * Timeline.MILLISECOND;
+  private static final long LAST_RETRY = 7 * Timeline.SECOND;
+
+  private final World world;
+  private final Life life;
+  private final Machine remote;
+  private final Network.Receiver receiver;
+  private final Deque<InFlight> inFlight = new ArrayDeque<>();
+  private @Nullable Socket peer;
+  private boolean open = true;
+  private boolean silent;
+  private boolean carrying;
+  private long retryNanos = FIRST_RETRY;
+
+  /** A frame, or without bytes the news that this end has closed. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record InFlight(long arrival, byte @Nullable [] bytes) {}
+
+  Socket(World world, Life life, Machine remote, Network.Receiver receiver) {
+    this.world = world;
+    this.life = life;
+    this.remote = remote;
+    this.receiver = receiver;
+  }
+
+  static void join(Socket caller, Socket called) {
+    caller.peer = called;
+    called.peer = caller;
+    caller.carry();
+  }
+
+  @Override
+  public void send(ByteBuffer head, ByteBuffer body) {
+    if (!open) {
+      return;
+    }
+    byte[] bytes = new byte[head.remaining() + body.remaining()];
+    if (bytes.length > Network.MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException("a frame of " + bytes.length + " bytes is too large");
+    }
+    head.get(head.position(), bytes, 0, head.remaining());
+    body.get(body.position(), bytes, head.remaining(), body.remaining());
+    for (Observer observer : world.observers()) {
+      observer.sent(life.machine(), remote, ByteBuffer.wrap(bytes));
+    }
+    dispatch(bytes);
+  }
+
+  @Override
+  public void close() {
+    if (open) {
+      vanish();
+      dispatch(null);
+    }
+  }
+
+  /** Closes this end and loses some of what it sent, telling the other end nothing. */
+  void vanish() {
+    if (!inFlight.isEmpty() && world.chance().oneIn(2)) {
+      world.reach("a closed connection lost frames");
+      for (int lost = 1 + world.chance().below(inFlight.size()); lost > 0; lost--) {
+        inFlight.removeLast();
+      }
+    }
+    drop();
+  }
+
+  /** From now on whatever either end sends is lost, and neither is told. */
+  public void silence() {
+    silent = true;
+    if (peer != null) {
+      peer.silent = true;
+    }
+  }
+
+  void drop() {
+    if (open) {
+      open = false;
+      life.network().forget(this);
+      life.after(world.chance().around(world.pace().loop()), () -> receiver.closed(this));
+    }
+  }
+
+  private void dispatch(byte @Nullable [] bytes) {
+    long usual = world.pace().network() + life.machine().lagNanos() + remote.lagNanos();
+    inFlight.add(new InFlight(world.timeline().now() + world.chance().around(usual), bytes));
+    carry();
+  }
+
+  private void carry() {
+    Socket to = peer;
+    if (!carrying && to != null && !inFlight.isEmpty()) {
+      carrying = true;
+      long wait = inFlight.element().arrival - world.timeline().now();
+      world.timeline().after(wait, () -> arrive(to));
+    }
+  }
+
+  private void arrive(Socket to) {
+    if (silent) {
+      inFlight.clear();
+      carrying = false;
+    } else if (!world.carries(life.machine(), remote)) {
+      retry(to);
+    } else if (!to.open) {
+      // The other machine knows nothing of this connection any more, and says so if it can.
+      inFlight.clear();
+      carrying = false;
+      if (to.inFlight.isEmpty() && world.carries(remote, life.machine())) {
+        drop();
+      }
+    } else if (to.life.running()) {
+      retryNanos = FIRST_RETRY;
+      deliver(to);
+    } else {
+      to.life.whenRunning(() -> arrive(to));
+    }
+  }
+
+  private void retry(Socket to) {
+    if (retryNanos > LAST_RETRY) {
+      inFlight.clear();
+      drop();
+    } else {
+      world.timeline().after(retryNanos, () -> arrive(to));
+      retryNanos *= 2;
+    }
+  }
+
+  private void deliver(Socket to) {
+    InFlight frame = inFlight.poll();
+    carrying = false;
+    if (frame != null && frame.bytes == null) {
+      to.drop();
+    } else if (frame != null) {
+      to.receiver.received(to, ByteBuffer.wrap(frame.bytes));
+      // A frame is valid only during the call.
+      Arrays.fill(frame.bytes, (byte) 0x55);
+    }
+    carry();
+  }
+}

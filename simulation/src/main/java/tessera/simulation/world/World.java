@@ -1,0 +1,141 @@
+package tessera.simulation.world;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** All that exists in one run: machines, the paths between them, and one shared store. */
+public final class World implements AutoCloseable {
+  /** Locations under this one are in the shared store; all others are on a machine's own disk. */
+  public static final String SHARED = "/shared";
+
+  private final Timeline timeline = new Timeline();
+  private final Chance chance;
+  private final Pace pace;
+  private final Disk shared;
+  private final Map<String, Machine> machines = new LinkedHashMap<>();
+  private final List<BiPredicate<Machine, Machine>> cuts = new ArrayList<>();
+  private final List<Observer> observers = new ArrayList<>();
+  private final Map<String, Long> reached = new TreeMap<>();
+  private final Set<SimulatedTask> unfinished = new LinkedHashSet<>();
+  private Consumer<String> log = _ -> {};
+  private @Nullable SimulatedTask running;
+
+  public World(Chance chance, Pace pace) {
+    this.chance = chance;
+    this.pace = pace;
+    shared = new Disk(this);
+    shared.makeDirectory(SHARED);
+  }
+
+  public Timeline timeline() {
+    return timeline;
+  }
+
+  public Chance chance() {
+    return chance;
+  }
+
+  public Pace pace() {
+    return pace;
+  }
+
+  public Disk shared() {
+    return shared;
+  }
+
+  public Machine addMachine(String name) {
+    Machine machine = new Machine(this, name);
+    machines.put(machine.address(), machine);
+    return machine;
+  }
+
+  public List<Machine> machines() {
+    return List.copyOf(machines.values());
+  }
+
+  @Nullable Machine machineAt(String address) {
+    return machines.get(address);
+  }
+
+  /** Blocks every path, from one machine to another, that matches. Returns what heals them. */
+  public Runnable cut(BiPredicate<Machine, Machine> paths) {
+    cuts.add(paths);
+    return () -> cuts.remove(paths);
+  }
+
+  boolean carries(Machine from, Machine to) {
+    for (BiPredicate<Machine, Machine> cut : cuts) {
+      if (from != to && cut.test(from, to)) {
+        return false;
+      }
+    }
+    return to.powered();
+  }
+
+  /** From a task: lets the time pass that one kernel takes on its machine. */
+  public void compute() {
+    SimulatedTask task = running();
+    task.sleep(task.machine().slowed(chance.around(pace.kernel())));
+  }
+
+  SimulatedTask running() {
+    if (running == null) {
+      throw new IllegalStateException("only a task may wait or use files, and this is not one");
+    }
+    return running;
+  }
+
+  void setRunning(@Nullable SimulatedTask task) {
+    running = task;
+  }
+
+  Set<SimulatedTask> unfinished() {
+    return unfinished;
+  }
+
+  public void addObserver(Observer observer) {
+    observers.add(observer);
+  }
+
+  List<Observer> observers() {
+    return observers;
+  }
+
+  /** Counts a situation that runs ought to get into now and then. */
+  public void reach(String situation) {
+    reach(situation, 1);
+  }
+
+  public void reach(String situation, long times) {
+    reached.merge(situation, times, Long::sum);
+  }
+
+  public Map<String, Long> reached() {
+    return reached;
+  }
+
+  public void logTo(Consumer<String> log) {
+    this.log = log;
+  }
+
+  /** Adds a line to the story of the run. */
+  public void log(String line) {
+    long micros = timeline.now() / Timeline.MICROSECOND;
+    String fraction = Long.toString(1_000_000 + micros % 1_000_000).substring(1);
+    log.accept(micros / 1_000_000 + "." + fraction + " " + line);
+  }
+
+  @Override
+  public void close() {
+    observers.clear();
+    List.copyOf(unfinished).forEach(SimulatedTask::discard);
+  }
+}

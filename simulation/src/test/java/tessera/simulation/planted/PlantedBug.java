@@ -1,0 +1,75 @@
+package tessera.simulation.planted;
+
+import java.io.IOException;
+import java.io.StringWriter;
+import java.net.MalformedURLException;
+import java.net.URI;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.tools.JavaFileObject;
+import javax.tools.SimpleJavaFileObject;
+import javax.tools.ToolProvider;
+
+/**
+ * A change to a copy of one of the engine's source files, so that the engine itself carries no
+ * switches for its own sabotage.
+ *
+ * @param file under the engine's package, without {@code .java}
+ * @param right code that must occur exactly once, however it is laid out
+ * @param caughtBy the invariants of which one must be the first to break
+ */
+record PlantedBug(String name, String file, String right, String wrong, List<String> caughtBy) {
+  private static final Path ENGINE = Path.of("../engine/src/main/java/tessera/engine");
+  private static final String CLASS_PATH = System.getProperty("java.class.path");
+
+  /** Loads the whole project afresh, with the changed file in place of the real one. */
+  URLClassLoader plant(Path classes) throws IOException {
+    JavaFileObject source =
+        SimpleJavaFileObject.forSource(URI.create("planted:///" + file + ".java"), patched());
+    List<String> options = List.of("-proc:none", "-cp", CLASS_PATH, "-d", classes.toString());
+    StringWriter errors = new StringWriter();
+    if (!ToolProvider.getSystemJavaCompiler()
+        .getTask(errors, null, null, options, null, List.of(source))
+        .call()) {
+      throw new AssertionError("the bug \"" + name + "\" no longer compiles:\n" + errors);
+    }
+    List<URL> places = new ArrayList<>(List.of(urlOf(classes)));
+    for (String entry : CLASS_PATH.split(java.io.File.pathSeparator)) {
+      places.add(urlOf(Path.of(entry)));
+    }
+    return new URLClassLoader(places.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
+  }
+
+  private static URL urlOf(Path path) throws MalformedURLException {
+    return path.toUri().toURL();
+  }
+
+  private String patched() throws IOException {
+    String source = Files.readString(ENGINE.resolve(file + ".java"));
+    Pattern pattern =
+        Pattern.compile(
+            Stream.of(right.replaceAll("\\s", "").split(""))
+                .map(Pattern::quote)
+                .collect(Collectors.joining("\\s*")));
+    long places = pattern.matcher(source).results().count();
+    if (places != 1) {
+      throw new AssertionError(
+          "the bug \"%s\" no longer applies: %s has \"%s\" %d times. Plant it in the new code."
+              .formatted(name, file, right, places));
+    }
+    return pattern.matcher(source).replaceFirst(Matcher.quoteReplacement(wrong));
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

@@ -1,0 +1,96 @@
+package tessera.testkit;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.SortedMap;
+import tessera.engine.wire.Event;
+import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.invariant.Lines;
+
+/** What a job that finished has left. */
+public final class JobResult {
+  private final SortedMap<String, byte[]> files;
+  private final List<Event> events;
+
+  JobResult(SoleJob.Ending ending) {
+    files = ending.files();
+    events = ending.events();
+  }
+
+  /** The lines that the kernels wrote, sorted as text. */
+  public List<String> lines() {
+    return Lines.ofParts(files);
+  }
+
+  /** The rest of each line by its first field: for a graph job, each page's value by its id. */
+  public Map<String, String> byKey() {
+    Map<String, String> values = new LinkedHashMap<>();
+    for (String line : lines()) {
+      String[] halves = line.split(" ", 2);
+      if (values.put(halves[0], halves.length > 1 ? halves[1] : "") != null) {
+        throw new IllegalStateException("more than one line starts with " + halves[0]);
+      }
+    }
+    return values;
+  }
+
+  /** A file of the output, such as one that the program wrote. */
+  public byte[] file(String name) {
+    byte[] content = files.get(name);
+    if (content == null) {
+      throw new NoSuchElementException("the output has no " + name + ", only " + files.keySet());
+    }
+    return content.clone();
+  }
+
+  /** How many numbered rounds ran. */
+  public int rounds() {
+    return eventsOf("round").size();
+  }
+
+  /** What the program told whoever watched it. */
+  public List<String> notes() {
+    return eventsOf("note").stream().flatMap(event -> event.get("message").stream()).toList();
+  }
+
+  private List<Event> eventsOf(String kind) {
+    return events.stream().filter(event -> event.kind().equals(kind)).toList();
+  }
+
+  void requireSameAs(JobResult clean, Tolerance tolerance) {
+    requireSame("the output", lines(), clean.lines(), tolerance);
+    requireSame("the list of files", otherFiles(), clean.otherFiles(), Tolerance.NONE);
+    for (String name : otherFiles()) {
+      if (!Arrays.equals(file(name), clean.file(name))) {
+        requireSame(name, linesOf(name), clean.linesOf(name), tolerance);
+      }
+    }
+  }
+
+  private List<String> otherFiles() {
+    return files.keySet().stream().filter(name -> !name.startsWith("part-")).toList();
+  }
+
+  /** Keeps every byte, so that files that are not text still differ. */
+  private List<String> linesOf(String name) {
+    return List.of(new String(file(name), StandardCharsets.ISO_8859_1).split("\n", -1));
+  }
+
+  private static void requireSame(
+      String what, List<String> lines, List<String> due, Tolerance tolerance) {
+    for (int i = 0; i < Math.min(lines.size(), due.size()); i++) {
+      if (!tolerance.accepts(lines.get(i), due.get(i))) {
+        throw new AssertionError(
+            "%s has \"%s\" in place of \"%s\"".formatted(what, lines.get(i), due.get(i)));
+      }
+    }
+    if (lines.size() != due.size()) {
+      throw new AssertionError(
+          "%s has %d lines in place of %d".formatted(what, lines.size(), due.size()));
+    }
+  }
+}
