@@ -13,6 +13,7 @@
     <module>node</module>
     <module>client</module>
     <module>jobs</module>
+    <module>gateway</module>
     <module>simulation</module>
     <module>testkit</module>
     <module>cli</module>
@@ -69,6 +70,11 @@
       <dependency>
         <groupId>dev.tessera</groupId>
         <artifactId>tessera-jobs</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tessera</groupId>
+        <artifactId>tessera-gateway</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -14,6 +14,10 @@
     </dependency>
     <dependency>
       <groupId>dev.tessera</groupId>
+      <artifactId>tessera-gateway</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tessera</groupId>
       <artifactId>tessera-jobs</artifactId>
     </dependency>
     <dependency>

@@ -45,6 +45,7 @@ class ArchitectureTest {
     "storage, api engine",
     "node, api engine storage",
     "client, api engine node",
+    "gateway, api engine node client jobs",
   })
   void importsPointDownwards(String layer, String below) {
     String[] allowed =

@@ -8,6 +8,7 @@ import tessera.api.Job;
 import tessera.engine.port.JobLoader;
 import tessera.jobs.components.Components;
 import tessera.jobs.counters.Counters;
+import tessera.jobs.frontier.Frontier;
 import tessera.jobs.ledger.Ledger;
 import tessera.jobs.pagerank.PageRank;
 import tessera.jobs.paths.Paths;
@@ -48,7 +49,12 @@ public final class BundledJobs {
               "counters",
               Counters::new,
               "",
-              "Serves the table of sums \"counts\" until it is cancelled; see \"tessera table\"."));
+              "Serves the table of sums \"counts\" until it is cancelled; see \"tessera table\"."),
+          new Entry(
+              Frontier.CODE,
+              Frontier::new,
+              "--port PORT [--tls-certificate FILE --tls-key FILE [--tls-clients FILE]]",
+              "Serves the URLFrontier gRPC API on every controller until it is cancelled."));
 
   private BundledJobs() {}
 

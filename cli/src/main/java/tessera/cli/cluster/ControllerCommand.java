@@ -7,6 +7,8 @@ import picocli.CommandLine.Option;
 import tessera.cli.bundled.BundledJobs;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
+import tessera.client.Client;
+import tessera.gateway.Gateways;
 import tessera.node.ControllerProcess;
 import tessera.node.cluster.ClusterDirectory;
 
@@ -42,6 +44,8 @@ public final class ControllerCommand implements Action {
     node.whenOrphaned(() -> ThrowawayCluster.clearAfterOwner(cluster));
     ControllerProcess.Options options =
         new ControllerProcess.Options(cluster, node.state, id, listen, "");
-    ControllerProcess.start(options, BundledJobs.loader()).awaitEnd();
+    ControllerProcess process = ControllerProcess.start(options, BundledJobs.loader());
+    Gateways.start(cluster, Client.within(cluster, process.scheduler(), process.network()));
+    process.awaitEnd();
   }
 }

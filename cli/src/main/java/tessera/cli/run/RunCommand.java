@@ -19,6 +19,7 @@ import tessera.cli.command.Numbers;
 import tessera.client.Client;
 import tessera.client.RequestException;
 import tessera.engine.wire.Status;
+import tessera.gateway.FrontierPort;
 import tessera.node.cluster.ClusterDirectory;
 
 /** {@code tessera run}. */
@@ -101,6 +102,9 @@ public final class RunCommand implements Action {
       throw new BadInputException("--min-workers is more than --workers, so the job cannot start");
     }
     Submission submission = job.check();
+    if (submission.isFrontier()) {
+      FrontierPort.checkUsable(submission.endpoint());
+    }
     events.open();
     ThrowawayCluster cluster = new ThrowawayCluster(workers, threads, job.minWorkers);
     int joined = job.minWorkers > 0 ? job.minWorkers : cluster.size().workers();
@@ -117,10 +121,17 @@ public final class RunCommand implements Action {
     }
     Submission submission = job.check();
     ClusterDirectory cluster = ClusterDirectory.open(path);
+    boolean frontierHere = submission.isFrontier() && FrontierPort.hasControllerHere(cluster);
+    if (frontierHere) {
+      FrontierPort.checkUsable(submission.endpoint());
+    }
     events.open();
     try (Client client = Client.connect(cluster)) {
       String accepted = submit(client, submission);
       if (detach) {
+        if (frontierHere) {
+          FrontierPort.awaitOpen(submission.endpoint());
+        }
         System.out.println(accepted);
       } else {
         Attachment.followNamed(cluster, client, accepted, events);

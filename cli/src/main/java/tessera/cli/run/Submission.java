@@ -3,7 +3,10 @@ package tessera.cli.run;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
+import tessera.engine.job.Arguments;
 import tessera.engine.wire.JobSpec;
+import tessera.jobs.frontier.Endpoint;
+import tessera.jobs.frontier.Frontier;
 
 /** A {@link JobSpec} but for what depends on the cluster. */
 record Submission(
@@ -17,6 +20,15 @@ record Submission(
   /** A bundled job's name, or a class's without its package. */
   String usualName() {
     return code.replaceFirst(".*[.$]", "").replaceAll("\\W", "_").toLowerCase(Locale.ROOT);
+  }
+
+  boolean isFrontier() {
+    return jar.length == 0 && code.equals(Frontier.CODE);
+  }
+
+  /** Where a frontier is to listen. */
+  Endpoint endpoint() {
+    return Endpoint.from(new Arguments(arguments, directory));
   }
 
   JobSpec as(String name, int minWorkers) {

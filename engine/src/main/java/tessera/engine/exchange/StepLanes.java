@@ -137,6 +137,11 @@ final class StepLanes implements Lanes {
     }
 
     @Override
+    public long nowNanos() {
+      return scope.nowNanos();
+    }
+
+    @Override
     public void checkAborted() {
       scope.checkAborted();
       if (firstThrown.get() != null) {

@@ -1,0 +1,96 @@
+package tessera.gateway;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import tessera.api.BadInputException;
+import tessera.jobs.frontier.Endpoint;
+import tessera.node.cluster.ClusterDirectory;
+
+/**
+ * What the command that submits a frontier can tell of its port, if a controller is on its host.
+ */
+public final class FrontierPort {
+  private static final Duration RETRY = Duration.ofMillis(20);
+
+  /** The gateway of a job that was just cancelled needs a moment to let go. */
+  private static final Duration RELEASE = Duration.ofSeconds(2);
+
+  private static final Duration OPENING = Duration.ofSeconds(30);
+
+  private FrontierPort() {}
+
+  /** Refuses a port that is taken, and credentials that cannot be used. */
+  public static void checkUsable(Endpoint endpoint) {
+    endpoint.tls().ifPresent(Gateway::credentials);
+    try {
+      retry(RELEASE, () -> checkFree(endpoint));
+    } catch (IOException e) {
+      throw new BadInputException(e.getMessage() + "; stop what uses it, or give another --port");
+    }
+  }
+
+  /** Returns once crawlers can connect. */
+  public static void awaitOpen(Endpoint endpoint) throws IOException {
+    try {
+      retry(OPENING, () -> new Socket(InetAddress.getLoopbackAddress(), endpoint.port()).close());
+    } catch (IOException e) {
+      throw new IOException(
+          "the job was accepted, but nothing listens on port %d; the controllers' logs say why"
+              .formatted(endpoint.port()),
+          e);
+    }
+  }
+
+  static InetSocketAddress address(Endpoint endpoint) {
+    return endpoint.tls().isPresent()
+        ? new InetSocketAddress(endpoint.port())
+        : new InetSocketAddress(InetAddress.getLoopbackAddress(), endpoint.port());
+  }
+
+  static void checkFree(Endpoint endpoint) throws IOException {
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.setReuseAddress(true);
+      socket.bind(address(endpoint));
+    } catch (IOException e) {
+      throw new IOException("cannot listen on port " + endpoint.port() + ": " + e.getMessage(), e);
+    }
+  }
+
+  public static boolean hasControllerHere(ClusterDirectory cluster) {
+    return cluster.controllers().stream().anyMatch(FrontierPort::isHere);
+  }
+
+  private static boolean isHere(String hostAndPort) {
+    try {
+      InetAddress host = InetAddress.getByName(hostAndPort.replaceFirst(":\\d+$", ""));
+      return host.isLoopbackAddress() || NetworkInterface.getByInetAddress(host) != null;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private interface Attempt {
+    void run() throws IOException;
+  }
+
+  private static void retry(Duration limit, Attempt attempt) throws IOException {
+    long start = System.nanoTime();
+    while (true) {
+      try {
+        attempt.run();
+        return;
+      } catch (IOException e) {
+        if (System.nanoTime() - start > limit.toNanos()) {
+          throw e;
+        }
+        LockSupport.parkNanos(RETRY.toNanos());
+      }
+    }
+  }
+}

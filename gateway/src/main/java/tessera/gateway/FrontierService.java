@@ -1,0 +1,231 @@
+package tessera.gateway;
+
+import static crawlercommons.urlfrontier.CrawlID.normaliseCrawlID;
+
+import crawlercommons.urlfrontier.URLFrontierGrpc;
+import crawlercommons.urlfrontier.Urlfrontier;
+import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
+import crawlercommons.urlfrontier.Urlfrontier.Active;
+import crawlercommons.urlfrontier.Urlfrontier.BlockQueueParams;
+import crawlercommons.urlfrontier.Urlfrontier.CountUrlParams;
+import crawlercommons.urlfrontier.Urlfrontier.Empty;
+import crawlercommons.urlfrontier.Urlfrontier.GetParams;
+import crawlercommons.urlfrontier.Urlfrontier.Local;
+import crawlercommons.urlfrontier.Urlfrontier.Pagination;
+import crawlercommons.urlfrontier.Urlfrontier.QueueDelayParams;
+import crawlercommons.urlfrontier.Urlfrontier.QueueList;
+import crawlercommons.urlfrontier.Urlfrontier.QueueWithinCrawlParams;
+import crawlercommons.urlfrontier.Urlfrontier.Stats;
+import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
+import crawlercommons.urlfrontier.Urlfrontier.URLItem;
+import io.grpc.Context;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.security.SecureRandom;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import tessera.jobs.frontier.Answer;
+import tessera.jobs.frontier.Change;
+import tessera.jobs.frontier.Command;
+import tessera.jobs.frontier.QueueName;
+
+/**
+ * The calls of the URLFrontier API; those not here answer UNIMPLEMENTED. Every gateway speaks for
+ * the whole frontier, so the API's {@code local} flags change nothing.
+ */
+final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
+  private static final int USUAL_TERM_SECONDS = 30;
+  private static final int USUAL_PAGE = 100;
+
+  private final SecureRandom tokens = new SecureRandom();
+  private final AtomicLong unacknowledgedBytes = new AtomicLong();
+  private final Shards shards;
+  private final Leasing leasing;
+  private final Surveys surveys;
+
+  FrontierService(Shards shards) {
+    this.shards = shards;
+    leasing = new Leasing(shards, System::nanoTime);
+    surveys = new Surveys(shards);
+  }
+
+  @Override
+  public StreamObserver<URLItem> putURLs(StreamObserver<AckMessage> acks) {
+    return new PutStream(shards, (ServerCallStreamObserver<AckMessage>) acks, unacknowledgedBytes);
+  }
+
+  @Override
+  public void getURLs(GetParams asked, StreamObserver<URLInfo> out) {
+    boolean oneCrawl = asked.hasCrawlID() || !asked.getKey().isEmpty();
+    Command.Wanted wanted =
+        new Command.Wanted(
+            oneCrawl ? Optional.of(normaliseCrawlID(asked.getCrawlID())) : Optional.empty(),
+            unlessEmpty(asked.getKey()),
+            unsigned(asked.getMaxUrlsPerQueue(), Integer.MAX_VALUE),
+            unsigned(asked.getDelayRequestable(), USUAL_TERM_SECONDS) * 1000L);
+    int queues = unsigned(asked.getMaxQueues(), Integer.MAX_VALUE);
+    Context call = Context.current();
+    respond(
+        out,
+        () -> leasing.lease(wanted, queues, call::isCancelled, url -> out.onNext(Items.info(url))));
+  }
+
+  @Override
+  public void listQueues(Pagination asked, StreamObserver<QueueList> out) {
+    String crawl = normaliseCrawlID(asked.getCrawlID());
+    int size = unsigned(asked.getSize(), USUAL_PAGE);
+    answer(
+        out,
+        () -> {
+          Answer.Keys page =
+              surveys.page(crawl, asked.getIncludeInactive(), unsigned(asked.getStart(), 0), size);
+          return QueueList.newBuilder()
+              .addAllValues(page.keys())
+              .setTotal(page.total())
+              .setStart(asked.getStart())
+              .setSize(page.keys().size())
+              .setCrawlID(crawl)
+              .build();
+        });
+  }
+
+  @Override
+  public void getStats(QueueWithinCrawlParams asked, StreamObserver<Stats> out) {
+    String crawl = normaliseCrawlID(asked.getCrawlID());
+    answer(
+        out,
+        () -> {
+          Answer.Totals totals = surveys.totals(crawl, unlessEmpty(asked.getKey()));
+          return Stats.newBuilder()
+              .setSize(totals.open())
+              .setInProcess((int) totals.leased())
+              .setNumberOfQueues(totals.queues())
+              .putCounts("completed", totals.completed())
+              .putCounts("active_queues", totals.activeQueues())
+              .setCrawlID(crawl)
+              .build();
+        });
+  }
+
+  @Override
+  public void countURLs(CountUrlParams asked, StreamObserver<Urlfrontier.Long> out) {
+    answer(out, () -> number(count(asked)));
+  }
+
+  private long count(CountUrlParams asked) {
+    String crawl = normaliseCrawlID(asked.getCrawlID());
+    Optional<String> key = unlessEmpty(asked.getKey());
+    if (asked.getFilter().isEmpty()) {
+      Answer.Totals totals = surveys.totals(crawl, key);
+      return totals.open() + totals.completed();
+    }
+    return surveys.matches(
+        new Command.Search(crawl, key, asked.getFilter(), asked.getIgnoreCase(), 0),
+        Context.current()::isCancelled);
+  }
+
+  @Override
+  public void deleteQueue(QueueWithinCrawlParams asked, StreamObserver<Urlfrontier.Long> out) {
+    answer(
+        out,
+        () -> {
+          QueueName queue = queue(asked.getCrawlID(), asked.getKey());
+          return number(change(queue, new Change.Delete(queue)));
+        });
+  }
+
+  @Override
+  public void blockQueueUntil(BlockQueueParams asked, StreamObserver<Empty> out) {
+    confirm(
+        out,
+        () -> {
+          QueueName queue = queue(asked.getCrawlID(), asked.getKey());
+          change(queue, new Change.Block(queue, Items.date(asked.getTime())));
+        });
+  }
+
+  @Override
+  public void setDelay(QueueDelayParams asked, StreamObserver<Empty> out) {
+    int seconds = unsigned(asked.getDelayRequestable(), 0);
+    confirm(
+        out,
+        () -> {
+          if (asked.getKey().isEmpty()) {
+            changeAll(new Change.DefaultDelay(seconds));
+          } else {
+            QueueName queue = queue(asked.getCrawlID(), asked.getKey());
+            change(queue, new Change.Delay(queue, seconds));
+          }
+        });
+  }
+
+  @Override
+  public void setActive(Active asked, StreamObserver<Empty> out) {
+    confirm(out, () -> changeAll(new Change.Activate(asked.getState())));
+  }
+
+  @Override
+  public void getActive(Local asked, StreamObserver<Urlfrontier.Boolean> out) {
+    answer(
+        out,
+        () ->
+            Urlfrontier.Boolean.newBuilder()
+                .setState(shards.ask(0, new Command.IsActive(), Answer.Activity.class).active())
+                .build());
+  }
+
+  private long change(QueueName queue, Change change) {
+    Command once = new Command.Once(tokens.nextLong(), change);
+    return shards.ask(shards.of(queue), once, Answer.Done.class).count();
+  }
+
+  private void changeAll(Change change) {
+    shards.askAll(new Command.Once(tokens.nextLong(), change), Answer.Done.class);
+  }
+
+  private static QueueName queue(String crawl, String key) {
+    if (key.isEmpty() || Math.max(key.length(), crawl.length()) > Items.MOST_KEY_CHARACTERS) {
+      throw Status.INVALID_ARGUMENT
+          .withDescription("expected a queue's key, and at most 255 characters of key or crawl id")
+          .asRuntimeException();
+    }
+    return new QueueName(normaliseCrawlID(crawl), key);
+  }
+
+  private static Optional<String> unlessEmpty(String text) {
+    return text.isEmpty() ? Optional.empty() : Optional.of(text);
+  }
+
+  private static int unsigned(int bits, int inPlaceOfZero) {
+    return bits == 0 ? inPlaceOfZero : bits < 0 ? Integer.MAX_VALUE : bits;
+  }
+
+  private static Urlfrontier.Long number(long value) {
+    return Urlfrontier.Long.newBuilder().setValue(value).build();
+  }
+
+  private static void confirm(StreamObserver<Empty> out, Runnable work) {
+    respond(
+        out,
+        () -> {
+          work.run();
+          out.onNext(Empty.getDefaultInstance());
+        });
+  }
+
+  private static <T> void answer(StreamObserver<T> out, Supplier<T> work) {
+    respond(out, () -> out.onNext(work.get()));
+  }
+
+  private static void respond(StreamObserver<?> out, Runnable work) {
+    try {
+      work.run();
+      out.onCompleted();
+    } catch (StatusRuntimeException e) {
+      out.onError(e);
+    }
+  }
+}

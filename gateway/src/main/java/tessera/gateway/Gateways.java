@@ -1,0 +1,109 @@
+package tessera.gateway;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.client.Client;
+import tessera.client.RequestException;
+import tessera.engine.job.Arguments;
+import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.Status;
+import tessera.jobs.frontier.Endpoint;
+import tessera.jobs.frontier.Frontier;
+import tessera.node.cluster.ClusterDirectory;
+
+/**
+ * Keeps a gateway open in this controller for each frontier job that has not stopped. Controllers
+ * that share a host all want the same port: one gets it, and the others keep trying, so that one of
+ * them takes over when it dies.
+ */
+public final class Gateways {
+  private static final Logger LOG = LoggerFactory.getLogger(Gateways.class);
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
+  private final ClusterDirectory cluster;
+  private final Client client;
+  private final Map<Long, Wanted> byJobId = new HashMap<>();
+
+  private Gateways(ClusterDirectory cluster, Client client) {
+    this.cluster = cluster;
+    this.client = client.withTimeout(Duration.ofSeconds(1));
+  }
+
+  /** Watches the cluster on a daemon thread, for the life of the process. */
+  public static void start(ClusterDirectory cluster, Client client) {
+    Thread.ofPlatform().name("gateways").daemon().start(new Gateways(cluster, client)::watch);
+  }
+
+  private void watch() {
+    try {
+      while (true) {
+        Thread.sleep(PAUSE);
+        try {
+          follow(client.status().jobs());
+        } catch (RequestException e) {
+          LOG.debug("The gateways stay as they are until a controller leads: {}", e.getMessage());
+        }
+        byJobId.values().forEach(Wanted::open);
+      }
+    } catch (InterruptedException _) {
+      byJobId.values().forEach(Wanted::close);
+    }
+  }
+
+  private void follow(List<Status.Job> jobs) {
+    Map<Long, Wanted> stopped = new HashMap<>(byJobId);
+    for (Status.Job job : jobs) {
+      if (job.code().equals(Frontier.CODE)
+          && !job.state().stopped()
+          && stopped.remove(job.id()) == null) {
+        byJobId.put(job.id(), new Wanted(client.specification(job.name())));
+      }
+    }
+    byJobId.keySet().removeAll(stopped.keySet());
+    stopped.values().forEach(Wanted::close);
+  }
+
+  /** A gateway that should be open, and may be. */
+  private final class Wanted {
+    private final JobSpec spec;
+    private @Nullable Gateway gateway;
+    private String complaint = "";
+
+    Wanted(JobSpec spec) {
+      this.spec = spec;
+    }
+
+    void open() {
+      if (gateway != null) {
+        return;
+      }
+      try {
+        Endpoint endpoint = Endpoint.from(new Arguments(spec.arguments(), spec.directory()));
+        FrontierPort.checkFree(endpoint);
+        gateway = Gateway.open(cluster, spec.name(), endpoint);
+        LOG.info("Serving the frontier {} on port {}", spec.name(), endpoint.port());
+      } catch (IOException | RuntimeException e) {
+        if (!complaint.equals(e.toString())) {
+          complaint = e.toString();
+          LOG.warn(
+              "This controller cannot serve the frontier {} and will keep trying: {}."
+                  + " That is expected only if another controller on this host has the port.",
+              spec.name(),
+              e.getMessage());
+        }
+      }
+    }
+
+    void close() {
+      if (gateway != null) {
+        gateway.close();
+      }
+    }
+  }
+}

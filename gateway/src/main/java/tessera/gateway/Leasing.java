@@ -1,0 +1,95 @@
+package tessera.gateway;
+
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import tessera.jobs.frontier.Answer.Leased;
+import tessera.jobs.frontier.Command.Lease;
+import tessera.jobs.frontier.Command.Wanted;
+import tessera.jobs.frontier.QueueName;
+import tessera.jobs.frontier.Url;
+
+/**
+ * Gets leases for crawlers.
+ *
+ * <p>A term starts at the owner, but its answer is held until it is saved, which during a fault can
+ * take longer than the term. So the owner adds a grace to each term, and an answer is passed on
+ * only if it came within that grace. Otherwise the leases are renewed first. Either way the crawler
+ * has its whole term, counted from when the URL leaves here.
+ */
+final class Leasing {
+  static final long FIRST_GRACE_MILLIS = 500;
+
+  private final SecureRandom tokens = new SecureRandom();
+  private final AtomicInteger turn = new AtomicInteger();
+  private final Shards shards;
+  private final LongSupplier nanoTime;
+
+  Leasing(Shards shards, LongSupplier nanoTime) {
+    this.shards = shards;
+    this.nanoTime = nanoTime;
+  }
+
+  /**
+   * Shares the number of queues among the partitions, and then what they left unused among those
+   * that have more.
+   */
+  void lease(Wanted wanted, int queues, BooleanSupplier cancelled, Consumer<Url> crawler) {
+    List<Integer> candidates = candidates(wanted);
+    int left = queues;
+    while (left > 0 && !candidates.isEmpty()) {
+      Map<Integer, Integer> shares = new LinkedHashMap<>();
+      for (int at = 0; at < candidates.size(); at++) {
+        int extra = at < left % candidates.size() ? 1 : 0;
+        shares.put(candidates.get(at), left / candidates.size() + extra);
+      }
+      Map<Integer, Leased> answers = leaseInTime(wanted, shares, cancelled);
+      for (Leased answer : answers.values()) {
+        answer.urls().forEach(crawler);
+        left -= answer.queues();
+      }
+      candidates.removeIf(shard -> !answers.containsKey(shard) || !answers.get(shard).more());
+    }
+  }
+
+  private List<Integer> candidates(Wanted wanted) {
+    if (wanted.key().isPresent()) {
+      QueueName queue = new QueueName(wanted.crawl().orElseThrow(), wanted.key().get());
+      return new ArrayList<>(List.of(shards.of(queue)));
+    }
+    List<Integer> all = new ArrayList<>(IntStream.range(0, shards.count()).boxed().toList());
+    Collections.rotate(all, turn.getAndIncrement());
+    return all;
+  }
+
+  private Map<Integer, Leased> leaseInTime(
+      Wanted wanted, Map<Integer, Integer> shares, BooleanSupplier cancelled) {
+    long token = tokens.nextLong();
+    Map<Integer, Leased> answers = new LinkedHashMap<>();
+    for (long grace = FIRST_GRACE_MILLIS; !cancelled.getAsBoolean(); grace *= 2) {
+      Map<Integer, Lease> leases = new LinkedHashMap<>();
+      for (Map.Entry<Integer, Integer> share : shares.entrySet()) {
+        Leased late = answers.get(share.getKey());
+        if (late == null || !late.urls().isEmpty()) {
+          leases.put(
+              share.getKey(), new Lease(token, wanted, share.getValue(), grace, Items.today()));
+        }
+      }
+      long start = nanoTime.getAsLong();
+      answers.putAll(shards.ask(leases, Leased.class));
+      if (nanoTime.getAsLong() - start <= TimeUnit.MILLISECONDS.toNanos(grace)) {
+        return answers;
+      }
+    }
+    return Map.of();
+  }
+}

@@ -1,0 +1,70 @@
+package tessera.gateway;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import tessera.jobs.frontier.Answer.Keys;
+import tessera.jobs.frontier.Answer.Matches;
+import tessera.jobs.frontier.Answer.Totals;
+import tessera.jobs.frontier.Command;
+import tessera.jobs.frontier.Command.ListQueues;
+import tessera.jobs.frontier.Command.Search;
+import tessera.jobs.frontier.QueueName;
+
+/** The questions whose answers are put together from many partitions. */
+record Surveys(Shards shards) {
+  Totals totals(String crawl, Optional<String> key) {
+    return shards.ask(to(crawl, key, new Command.Total(crawl, key)), Totals.class).values().stream()
+        .reduce(Totals.NONE, Totals::plus);
+  }
+
+  /** Counts each partition's queues, and then fetches only those of the page. */
+  Keys page(String crawl, boolean inactiveToo, long start, int size) {
+    long today = Items.today();
+    Map<Integer, ListQueues> stretches = new LinkedHashMap<>();
+    long before = 0;
+    for (Map.Entry<Integer, Keys> counted :
+        shards.askAll(new ListQueues(crawl, inactiveToo, 0, 0, today), Keys.class).entrySet()) {
+      long from = Math.max(start - before, 0);
+      long to = Math.min(start + size - before, counted.getValue().total());
+      if (from < to) {
+        stretches.put(
+            counted.getKey(), new ListQueues(crawl, inactiveToo, from, (int) (to - from), today));
+      }
+      before += counted.getValue().total();
+    }
+    List<String> keys =
+        shards.ask(stretches, Keys.class).values().stream()
+            .flatMap(stretch -> stretch.keys().stream())
+            .toList();
+    return new Keys(keys, before);
+  }
+
+  long matches(Search search, BooleanSupplier cancelled) {
+    long count = 0;
+    Map<Integer, Search> unfinished = to(search.crawl(), search.key(), search);
+    while (!unfinished.isEmpty() && !cancelled.getAsBoolean()) {
+      Map<Integer, Matches> answers = shards.ask(unfinished, Matches.class);
+      unfinished = new LinkedHashMap<>();
+      for (Map.Entry<Integer, Matches> answer : answers.entrySet()) {
+        Matches found = answer.getValue();
+        count += found.count();
+        if (!found.finished()) {
+          unfinished.put(
+              answer.getKey(),
+              new Search(
+                  search.crawl(), search.key(), search.text(), search.ignoreCase(), found.next()));
+        }
+      }
+    }
+    return count;
+  }
+
+  private <C extends Command> Map<Integer, C> to(String crawl, Optional<String> key, C command) {
+    return key.isPresent()
+        ? Map.of(shards.of(new QueueName(crawl, key.get())), command)
+        : shards.toAll(command);
+  }
+}

@@ -1,0 +1,91 @@
+package tessera.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.gateway.Stubs.discovered;
+
+import crawlercommons.urlfrontier.URLFrontierGrpc;
+import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
+import crawlercommons.urlfrontier.Urlfrontier.URLItem;
+import io.grpc.Status;
+import io.grpc.stub.BlockingClientCall;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+import tessera.jobs.frontier.Answer;
+import tessera.jobs.frontier.Command;
+import tessera.jobs.frontier.Url;
+
+class SlowClusterTest {
+  private final FakeFrontier frontier = new FakeFrontier(1);
+
+  @Test
+  void aLeaseThatWasSavedLateStillHasItsWholeTerm() throws Exception {
+    try (Stubs stubs = new Stubs(frontier)) {
+      stubs.put(discovered("http://a.example/"));
+      Deque<Duration> delays = new ArrayDeque<>();
+      Shards shards =
+          new Shards(
+              envelopes -> {
+                List<Answer> answers = frontier.apply(envelopes);
+                frontier.advance(delays.isEmpty() ? Duration.ZERO : delays.remove());
+                return answers;
+              });
+      shards.count();
+      delays.add(Duration.ofSeconds(8));
+      List<Url> leased = new ArrayList<>();
+      Command.Wanted wanted = new Command.Wanted(Optional.empty(), Optional.empty(), 9, 10_000);
+      new Leasing(shards, frontier::nanoTime).lease(wanted, 1, () -> false, leased::add);
+
+      assertThat(leased).hasSize(1);
+      frontier.advance(Duration.ofSeconds(10));
+      assertThat(stubs.get()).isEmpty();
+      frontier.advance(Duration.ofSeconds(2));
+      assertThat(stubs.get()).hasSize(1);
+    }
+  }
+
+  @Test
+  void whatMayNotHaveBeenSavedIsAcknowledgedAsFailed() throws Exception {
+    try (Stubs stubs =
+        new Stubs(
+            _ -> {
+              throw Status.UNAVAILABLE.asRuntimeException();
+            })) {
+      assertThat(stubs.put(discovered("http://a.example/")).getFirst().getStatus())
+          .isEqualTo(AckMessage.Status.FAIL);
+    }
+  }
+
+  @Test
+  void aStalledClusterHoldsTheCrawlerBackAndThenAcknowledgesEverything() throws Exception {
+    CompletableFuture<Void> recovered = new CompletableFuture<>();
+    try (Stubs stubs = new Stubs(all -> recovered.thenApply(_ -> frontier.apply(all)).join())) {
+      BlockingClientCall<URLItem, AckMessage> call =
+          URLFrontierGrpc.newBlockingV2Stub(stubs.channel).putURLs();
+      String site = "http://a.example/" + "x".repeat(10_000);
+      int written = 0;
+      try {
+        for (; written < 10_000; written++) {
+          call.write(
+              discovered(site + written).toBuilder().setID("id").build(), 1, TimeUnit.SECONDS);
+        }
+      } catch (TimeoutException _) {
+        recovered.complete(null);
+      }
+      assertThat(recovered).as("100 MB were refused").isDone();
+      call.halfClose();
+      int acknowledged = 0;
+      while (call.hasNext()) {
+        acknowledged += call.read().getStatus() == AckMessage.Status.OK ? 1 : 0;
+      }
+      assertThat(frontier.entries("urls")).isEqualTo(written).isEqualTo(acknowledged);
+    }
+  }
+}
