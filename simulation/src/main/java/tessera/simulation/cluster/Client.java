@@ -35,10 +35,12 @@ public final class Client implements Network.Receiver {
   private static final class Question {
     final Request request;
     final Consumer<Reply> then;
+    long patienceNanos;
     long latestAttempt;
     boolean answered;
 
-    Question(Request request, Consumer<Reply> then) {
+    Question(Request request, Consumer<Reply> then, long patienceNanos) {
+      this.patienceNanos = patienceNanos;
       this.request = request;
       this.then = then;
     }
@@ -54,10 +56,10 @@ public final class Client implements Network.Receiver {
 
   /** Calls back once, with a reply that is neither "not the leader" nor "busy". */
   public void ask(Request request, Consumer<Reply> then) {
-    attempt(new Question(request, then), 1);
+    attempt(new Question(request, then, patienceNanos));
   }
 
-  private void attempt(Question question, int patience) {
+  private void attempt(Question question) {
     if (connections[favourite] == null) {
       connections[favourite] = network.connect(controllers.get(favourite).address(), this);
       send(connections[favourite], new Message.Hello(""));
@@ -67,7 +69,7 @@ public final class Client implements Network.Receiver {
     question.latestAttempt = id;
     attempts.put(id, attempt);
     send(attempt.connection, new Message.Ask(id, question.request));
-    world.timeline().after(patience * patienceNanos, () -> giveUp(id, attempt, patience));
+    world.timeline().after(question.patienceNanos, () -> giveUp(id, attempt));
   }
 
   private static void send(Network.Connection connection, Message message) {
@@ -75,14 +77,16 @@ public final class Client implements Network.Receiver {
   }
 
   /** The attempt stays listed: a late answer to it counts as much as any other. */
-  private void giveUp(long id, Attempt attempt, int patience) {
+  private void giveUp(long id, Attempt attempt) {
+    Question question = attempt.question;
     if (attempts.containsKey(id) && isCurrent(id, attempt)) {
-      if (patience * patienceNanos > SECOND && world.chance().oneIn(2)) {
+      if (question.patienceNanos > SECOND && world.chance().oneIn(2)) {
         attempt.connection.close();
         forget(attempt.connection);
       }
       turnFrom(attempt);
-      attempt(attempt.question, patience * patienceNanos < 2 * SECOND ? 2 * patience : patience);
+      question.patienceNanos = Math.min(2 * question.patienceNanos, 3 * SECOND);
+      attempt(question);
     }
   }
 
@@ -103,7 +107,7 @@ public final class Client implements Network.Receiver {
             world.chance().span(20 * MILLISECOND, 500 * MILLISECOND),
             () -> {
               if (isCurrent(id, attempt)) {
-                attempt(attempt.question, 1);
+                attempt(attempt.question);
               }
             });
   }
