@@ -31,6 +31,7 @@ final class Leader {
   private final Supplier<List<Status.Controller>> controllers;
   private final Jobs jobs;
   private final Watchers watchers;
+  private final Confirmations confirmations;
 
   /** Workers whose marks have been checked. From then on they carry this term's own. */
   private final Set<String> vetted = new HashSet<>();
@@ -44,6 +45,7 @@ final class Leader {
     this.cluster = cluster;
     this.controllers = controllers;
     jobs = new Jobs(cluster);
+    confirmations = new Confirmations(cluster.term());
     watchers = new Watchers(cluster.ports().scheduler());
     halted = cluster.term().incompatibility();
     if (halted.isEmpty()) {
@@ -99,7 +101,8 @@ final class Leader {
     }
   }
 
-  void asked(Request request, Consumer<Reply> client) {
+  void asked(Request request, Consumer<Reply> asker) {
+    Consumer<Reply> client = confirmations.guard(request, asker);
     if (halted.isPresent() && !(request instanceof Request.Describe)) {
       // A leader that is merely deposed is about to find out, and its client should look elsewhere.
       client.accept(
@@ -128,6 +131,7 @@ final class Leader {
     cluster.term().end();
     jobs.close();
     watchers.close();
+    confirmations.close();
   }
 
   private void vet(Message.Heartbeat heartbeat) {

@@ -85,6 +85,12 @@ public final class Term {
         });
   }
 
+  /** Runs the action if the record still takes this term's writes. It changes nothing there. */
+  public void confirm(Runnable done) {
+    Head head = new Head(inherited.format, issued);
+    records.write(Map.of(HEAD, Wire.encode(Head.class, head)), Set.of(), done);
+  }
+
   public void end() {
     over = true;
   }

@@ -1,0 +1,56 @@
+package tessera.engine.node;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import tessera.engine.record.Term;
+import tessera.engine.wire.JobState;
+import tessera.engine.wire.Reply;
+import tessera.engine.wire.Request;
+
+/**
+ * Holds back replies that a client would take as final until the record shows that this controller
+ * still leads. One that is deposed and does not know it would say that a running job does not
+ * exist, or that a worker in use can be taken away. Lives on the loop.
+ */
+final class Confirmations {
+  private final Term term;
+  private final Set<Consumer<Reply>> waiting = new LinkedHashSet<>();
+
+  Confirmations(Term term) {
+    this.term = term;
+  }
+
+  /** The same client, told nothing final that is not current. */
+  Consumer<Reply> guard(Request request, Consumer<Reply> client) {
+    return reply -> {
+      if (mayBeStale(request, reply)) {
+        waiting.add(client);
+        term.confirm(
+            () -> {
+              if (waiting.remove(client)) {
+                client.accept(reply);
+              }
+            });
+      } else {
+        client.accept(reply);
+      }
+    };
+  }
+
+  void close() {
+    List.copyOf(waiting).forEach(client -> client.accept(new Reply.NotLeader()));
+    waiting.clear();
+  }
+
+  /** A job that was recorded or done stays so, and served replies wait for a write of their own. */
+  private static boolean mayBeStale(Request request, Reply reply) {
+    return switch (reply) {
+      case Reply.Refused _ -> true;
+      case Reply.Accepted _ -> !(request instanceof Request.Submit);
+      case Reply.Progress progress -> progress.state() == JobState.FAILED;
+      default -> false;
+    };
+  }
+}
