@@ -86,12 +86,21 @@ final class Conclusion {
                 .get()
                 .filter(manifest -> History.decode(manifest.history()).hasParts())
                 .isPresent();
-    boolean piecesNeeded = record.checkpoint.get().isPresent();
-    cluster
-        .term()
-        .write(
-            record.events.flush(changes),
-            () -> scope.start("tidy", () -> tidy(stagingNeeded, piecesNeeded)));
+    // A removal cannot be fenced, so one that came late could take a resumed job's checkpoint.
+    record.leftovers.set(new JobRecord.Leftovers(!stagingNeeded, !resumable), changes);
+    cluster.term().write(record.events.flush(changes), this::tidy);
+  }
+
+  /** Removes what the record lists as left over, whichever leader stopped the job. */
+  void tidy() {
+    stopping = true;
+    JobRecord.Leftovers leftovers = record.leftovers.get().orElseThrow();
+    scope.start(
+        "tidy",
+        () -> {
+          remove(leftovers);
+          scope.post(this::tidied);
+        });
   }
 
   boolean isStopping() {
@@ -118,20 +127,26 @@ final class Conclusion {
     }
   }
 
-  private void tidy(boolean stagingNeeded, boolean piecesNeeded) {
+  private void tidied() {
+    Term.Changes changes = new Term.Changes();
+    record.leftovers.clear(changes);
+    cluster.term().write(changes, () -> {});
+    onStopped.run();
+  }
+
+  private void remove(JobRecord.Leftovers leftovers) {
     try {
-      if (!stagingNeeded && !record.job().output().isEmpty()) {
+      if (leftovers.staging() && !record.job().output().isEmpty()) {
         output().abandon();
       }
       Optional<PieceDirectory> shared =
           PieceDirectory.shared(cluster.ports().files(), record.spec());
-      if (!piecesNeeded && shared.isPresent()) {
+      if (leftovers.pieces() && shared.isPresent()) {
         cluster.ports().files().delete(shared.get().location());
       }
     } catch (IOException | RuntimeException e) {
       LOG.warn("cannot remove what {} left behind: {}", record.spec().name(), e.toString());
     }
-    scope.post(onStopped);
   }
 
   private OutputDirectory output() {
