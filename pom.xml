@@ -17,6 +17,7 @@
     <module>simulation</module>
     <module>testkit</module>
     <module>cli</module>
+    <module>interop</module>
   </modules>
 
   <properties>

@@ -1,7 +1,6 @@
 package tessera.storage;
 
 import java.io.IOException;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,19 +8,26 @@ import tessera.api.BadInputException;
 import tessera.engine.port.FileStore;
 import tessera.storage.generate.GeneratedVectors;
 import tessera.storage.local.LocalFiles;
+import tessera.storage.optional.OptionalLibraries;
 
 /** Passes each call to the store that its location's scheme names. */
 final class FilesByScheme implements FileStore {
   private final FileStore local = new LocalFiles();
   private final FileStore generated = new GeneratedVectors();
 
+  private static String scheme(String location) {
+    int colon = location.startsWith("/") ? -1 : location.indexOf(":/");
+    return colon < 0 ? "file" : location.substring(0, colon);
+  }
+
   private FileStore storeOf(String location) {
     if (GeneratedVectors.isNamedBy(location)) {
       return generated;
     }
-    int colon = location.startsWith("/") ? -1 : location.indexOf(":/");
-    return switch (colon < 0 ? "file" : location.substring(0, colon)) {
+    return switch (scheme(location)) {
       case "file" -> local;
+      case "hdfs" -> OptionalLibraries.instance(FileStore.class, "tessera.storage.hdfs.HdfsFiles");
+      case "s3", "s3a" -> OptionalLibraries.instance(FileStore.class, "tessera.storage.s3.S3Files");
       default ->
           throw new BadInputException(location + ": expected a path, hdfs://... or s3://...");
     };
@@ -59,18 +65,18 @@ final class FilesByScheme implements FileStore {
 
   @Override
   public void move(Map<String, String> targets) throws IOException {
-    Map<FileStore, Map<String, String>> byStore = new LinkedHashMap<>();
+    if (targets.isEmpty()) {
+      return;
+    }
+    String first = targets.keySet().iterator().next();
     targets.forEach(
         (source, target) -> {
-          FileStore store = storeOf(source);
-          if (!store.equals(storeOf(target))) {
-            throw new IllegalArgumentException(source + " and " + target + " are in two stores");
+          if (!scheme(source).equals(scheme(first)) || !scheme(target).equals(scheme(first))) {
+            throw new IllegalArgumentException(
+                "a move spans two stores: " + source + ", " + target);
           }
-          byStore.computeIfAbsent(store, _ -> new LinkedHashMap<>()).put(source, target);
         });
-    for (Map.Entry<FileStore, Map<String, String>> moves : byStore.entrySet()) {
-      moves.getKey().move(moves.getValue());
-    }
+    storeOf(first).move(targets);
   }
 
   @Override

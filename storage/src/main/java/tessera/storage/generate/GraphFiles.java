@@ -13,7 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import tessera.engine.port.FileStore;
-import tessera.storage.parallel.Parallel;
+import tessera.storage.remote.Parallel;
 
 /** Writes a generated graph as text. Read in name order, the files hold its links in order. */
 public final class GraphFiles {

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.engine.port.FileStore;
-import tessera.storage.parallel.Parallel;
+import tessera.storage.remote.Parallel;
 
 /**
  * The files of one part of some generated data, which appear only once all are written. Whole data

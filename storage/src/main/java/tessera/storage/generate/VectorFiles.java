@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.stream.IntStream;
 import tessera.engine.port.FileStore;
-import tessera.storage.parallel.Parallel;
+import tessera.storage.remote.Parallel;
 
 /** Writes generated vectors as {@code .fvecs} files, which hold them in order when read by name. */
 public record VectorFiles(FileStore store, VectorRecipe recipe) {

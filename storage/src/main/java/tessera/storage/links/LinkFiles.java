@@ -10,6 +10,7 @@ import tessera.api.BadInputException;
 import tessera.engine.port.FileStore;
 import tessera.engine.port.LinkSource;
 import tessera.storage.generate.GeneratedLinks;
+import tessera.storage.optional.OptionalLibraries;
 
 /**
  * Links from files. A split is a range of a file's bytes, cut without opening the file; the first
@@ -113,7 +114,7 @@ public final class LinkFiles implements LinkSource {
       return new GzipLinks();
     }
     if (Arrays.equals(magic, PARQUET_MAGIC)) {
-      throw new BadInputException("Parquet is not supported yet");
+      return OptionalLibraries.instance(LinkFormat.class, "tessera.storage.parquet.ParquetLinks");
     }
     return new TextLinks();
   }

@@ -1,4 +1,4 @@
-package tessera.storage.parallel;
+package tessera.storage.remote;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -50,12 +50,7 @@ public final class Parallel {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
     } catch (ExecutionException e) {
-      switch (e.getCause()) {
-        case IOException cause -> throw cause;
-        case RuntimeException cause -> throw cause;
-        case Error cause -> throw cause;
-        case null, default -> throw new IOException(e);
-      }
+      throw Call.failure(e);
     }
   }
 }

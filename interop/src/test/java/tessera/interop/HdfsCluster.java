@@ -1,0 +1,95 @@
+package tessera.interop;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** A NameNode and three DataNodes with Hadoop's own timeouts, shared by all tests in this JVM. */
+final class HdfsCluster {
+  static final int DATA_NODES = 3;
+  static final int BLOCK_BYTES = 1 << 20;
+
+  private static final Path SCRIPT = Machine.ROOT.resolve("bench/hdfs");
+  private static final Path JARS = Machine.TARGET.resolve("hdfs");
+  private static final int PORT = Machine.freePorts(3 * (1 + DATA_NODES));
+  private static final String NAME_NODE = "127.0.0.1:" + PORT;
+  private static final Path STATE = start();
+
+  private HdfsCluster() {}
+
+  static String freshLocation() {
+    return "hdfs://" + NAME_NODE + "/" + UUID.randomUUID();
+  }
+
+  /** Runs Hadoop's own shell. */
+  static String shell(Object... words) {
+    ProcessBuilder command = Machine.command(SCRIPT, "dfs", JARS, NAME_NODE);
+    for (Object word : words) {
+      command.command().add(word.toString());
+    }
+    return Machine.run(command);
+  }
+
+  /** How many DataNodes hold a file's first block. */
+  static int copies(String location) throws IOException {
+    String path = location.substring(location.indexOf('/', "hdfs://".length()));
+    URI fsck =
+        URI.create("http://127.0.0.1:%d/fsck?files=1&blocks=1&path=%s".formatted(PORT + 1, path));
+    try (InputStream report = fsck.toURL().openStream()) {
+      Matcher live =
+          Pattern.compile("Live_repl=(\\d+)").matcher(new String(report.readAllBytes(), UTF_8));
+      return live.find() ? Integer.parseInt(live.group(1)) : 0;
+    }
+  }
+
+  /** Makes a DataNode silent, with its connections left open, until the result is closed. */
+  static AutoCloseable silence(int dataNode) throws IOException {
+    String pid = Files.readString(STATE.resolve("data-" + dataNode + "/pid")).strip();
+    Machine.run("bash", "-c", "kill -STOP " + pid);
+    return () -> Machine.run("bash", "-c", "kill -CONT " + pid);
+  }
+
+  private static Path start() {
+    try {
+      Path state = Machine.scratch("hdfs-state");
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(state)));
+      Machine.run(SCRIPT, "namenode", JARS, state.resolve("name"), NAME_NODE);
+      for (Process starting :
+          IntStream.range(0, DATA_NODES).mapToObj(node -> startDataNode(state, node)).toList()) {
+        starting.onExit().join();
+      }
+      Machine.run(SCRIPT, "wait", JARS, NAME_NODE, DATA_NODES);
+      return state;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Process startDataNode(Path state, int node) {
+    String address = "127.0.0.1:" + (PORT + 3 * (1 + node));
+    try {
+      return Machine.command(
+              SCRIPT, "datanode", JARS, state.resolve("data-" + node), address, NAME_NODE)
+          .redirectOutput(state.resolve("start-" + node + ".log").toFile())
+          .start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void stop(Path state) {
+    for (String server : new String[] {"name", "data-0", "data-1", "data-2"}) {
+      Machine.run(SCRIPT, "stop", state.resolve(server));
+    }
+    Machine.run("rm", "-rf", state);
+  }
+}

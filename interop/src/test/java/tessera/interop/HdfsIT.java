@@ -1,0 +1,106 @@
+package tessera.interop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static tessera.interop.HdfsCluster.BLOCK_BYTES;
+import static tessera.interop.Store.FILES;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.engine.port.FileStore;
+import tessera.engine.port.LinkSource.Split;
+import tessera.storage.Storage;
+
+class HdfsIT {
+  private final byte[] bytes = Store.randomBytes(20_000_000);
+
+  @Test
+  void splitsStayInsideBlocksAndNameTheirHosts(@TempDir Path local) throws IOException {
+    Path file = Files.writeString(local.resolve("links"), "1000 2000000\n".repeat(200_000));
+    String location = HdfsCluster.freshLocation();
+    HdfsCluster.shell("-Ddfs.blocksize=" + BLOCK_BYTES, "-put", file, location);
+    List<Split> splits = Storage.links(FILES).split(location, 700_000);
+    assertThat(splits)
+        .hasSize(5)
+        .allMatch(split -> split.start() / BLOCK_BYTES == (split.end() - 1) / BLOCK_BYTES)
+        .allMatch(split -> split.hosts().contains("127.0.0.1"));
+    assertThat(Store.links(location, 700_000).length).isEqualTo(3 * 200_000);
+  }
+
+  @Test
+  void aWriteSurvivesADataNodeThatFallsSilentInTheMiddleOfIt() throws Exception {
+    String location = Store.HDFS.freshDirectory() + "/file";
+    try (FileStore.Writer file = FILES.create(location)) {
+      file.write(bytes, 0, 7_000_000);
+      try (var _ = HdfsCluster.silence(0)) {
+        file.write(bytes, 7_000_000, bytes.length - 7_000_000);
+        file.commit();
+        assertThat(Arrays.mismatch(Store.read(location), bytes)).isEqualTo(-1);
+      }
+    }
+    awaitThreeCopiesOfNewFiles();
+  }
+
+  @Test
+  void aReadSurvivesAllButOneDataNodeFallingSilentInTheMiddleOfIt() throws Exception {
+    awaitThreeCopiesOfNewFiles();
+    String location = Store.HDFS.freshDirectory() + "/file";
+    Store.write(location, bytes);
+    byte[] read = new byte[bytes.length];
+    try (FileStore.Reader file = FILES.open(location)) {
+      file.read(0, read, 0, 1_000_000);
+      try (var _ = HdfsCluster.silence(1);
+          var _ = HdfsCluster.silence(2)) {
+        file.read(1_000_000, read, 1_000_000, read.length - 1_000_000);
+        assertThat(Arrays.mismatch(Store.read(location), bytes)).isEqualTo(-1);
+      }
+    }
+    assertThat(Arrays.mismatch(read, bytes)).isEqualTo(-1);
+  }
+
+  @Test
+  void aWriteThatCannotFinishEndsWhenItIsInterrupted() throws Exception {
+    String location = Store.HDFS.freshDirectory() + "/file";
+    CompletableFuture<IOException> failure = new CompletableFuture<>();
+    try (var _ = HdfsCluster.silence(0);
+        var _ = HdfsCluster.silence(1);
+        var _ = HdfsCluster.silence(2);
+        FileStore.Writer file = FILES.create(location)) {
+      file.write(1);
+      Thread writer =
+          Thread.ofPlatform()
+              .start(
+                  () -> {
+                    try {
+                      file.commit();
+                      failure.complete(null);
+                    } catch (IOException e) {
+                      failure.complete(e);
+                    }
+                  });
+      await().until(() -> writer.getState() == Thread.State.TIMED_WAITING);
+      writer.interrupt();
+      assertThat(failure.get()).isInstanceOf(InterruptedIOException.class);
+    }
+  }
+
+  /** Shows that a DataNode which answers again is used again. */
+  private static void awaitThreeCopiesOfNewFiles() throws IOException {
+    String location = Store.HDFS.freshDirectory() + "/probe";
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              Store.write(location, new byte[1]);
+              return HdfsCluster.copies(location) == HdfsCluster.DATA_NODES;
+            });
+  }
+}

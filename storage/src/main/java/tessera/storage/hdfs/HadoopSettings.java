@@ -1,0 +1,56 @@
+package tessera.storage.hdfs;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.HdfsConfiguration;
+import org.apache.hadoop.security.UserGroupInformation;
+
+/** Hadoop's settings: the site's own files, from where Hadoop looks, over a few better defaults. */
+final class HadoopSettings {
+  private static final Map<String, String> DEFAULTS =
+      Map.of(
+          // Closing a file polls the NameNode, by default after 400 ms. Poll sooner and as long.
+          "dfs.client.block.write.locateFollowingBlock.initial.delay.ms", "2",
+          "dfs.client.block.write.locateFollowingBlock.max.delay.ms", "250",
+          "dfs.client.block.write.locateFollowingBlock.retries", "240",
+          // A cluster with no DataNode to spare may finish a block with two copies.
+          "dfs.client.block.write.replace-datanode-on-failure.min-replication", "2",
+          "dfs.client.retry.window.base", "500",
+          "dfs.client.max.block.acquire.failures", "6",
+          // Finding a user's groups would start a shell, and only servers use them.
+          "hadoop.security.group.mapping", "org.apache.hadoop.security.NullGroupsMapping");
+
+  private HadoopSettings() {}
+
+  static Configuration load() {
+    Configuration defaults = new Configuration(false);
+    DEFAULTS.forEach(defaults::set);
+    Optional<Path> site = siteDirectory();
+    // Hadoop's own XML files repeat the defaults in its code, so only a site's files need them.
+    Configuration settings = new HdfsConfiguration(site.isPresent());
+    settings.setClassLoader(HadoopSettings.class.getClassLoader());
+    settings.addResource(defaults);
+    for (String name : List.of("core-site.xml", "hdfs-site.xml")) {
+      site.map(directory -> directory.resolve(name))
+          .filter(Files::exists)
+          .ifPresent(file -> settings.addResource(new org.apache.hadoop.fs.Path(file.toUri())));
+    }
+    UserGroupInformation.setConfiguration(settings);
+    return settings;
+  }
+
+  private static Optional<Path> siteDirectory() {
+    List<Path> candidates = new ArrayList<>();
+    Optional.ofNullable(System.getenv("HADOOP_CONF_DIR")).map(Path::of).ifPresent(candidates::add);
+    Optional.ofNullable(System.getenv("HADOOP_HOME"))
+        .map(home -> Path.of(home, "etc", "hadoop"))
+        .ifPresent(candidates::add);
+    candidates.add(Path.of("/etc/hadoop/conf"));
+    return candidates.stream().filter(Files::isDirectory).findFirst();
+  }
+}

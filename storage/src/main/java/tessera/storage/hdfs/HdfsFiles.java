@@ -1,0 +1,172 @@
+package tessera.storage.hdfs;
+
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.hdfs.protocol.DirectoryListing;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.security.AccessControlException;
+import tessera.engine.port.FileStore;
+import tessera.storage.remote.Address;
+import tessera.storage.remote.Call;
+import tessera.storage.remote.Parallel;
+
+/**
+ * Files at {@code hdfs://} locations. The NameNode logs each change of a name before it answers.
+ */
+public final class HdfsFiles implements FileStore {
+  private static final int PARALLEL_MOVES = 32;
+
+  private final Map<String, Connection> connections = new HashMap<>();
+
+  @Override
+  public Optional<Entry> describe(String location) throws IOException {
+    return at(
+        location,
+        (hdfs, path) ->
+            Optional.ofNullable(hdfs.client().getFileInfo(path))
+                .map(status -> entry(location, status)));
+  }
+
+  @Override
+  public List<Entry> list(String directory) throws IOException {
+    return children(directory, false).stream()
+        .filter(status -> !status.isEmptyLocalName())
+        .map(status -> entry(Address.child(directory, status.getLocalName()), status))
+        .sorted(Comparator.comparing(Entry::location))
+        .toList();
+  }
+
+  @Override
+  public Map<String, List<Block>> blocks(String location) throws IOException {
+    Map<String, List<Block>> blocks = new HashMap<>();
+    for (HdfsFileStatus status : children(location, true)) {
+      if (status instanceof HdfsLocatedFileStatus file && file.getLocatedBlocks() != null) {
+        blocks.put(
+            file.isEmptyLocalName() ? location : Address.child(location, file.getLocalName()),
+            file.getLocatedBlocks().getLocatedBlocks().stream().map(HdfsFiles::block).toList());
+      }
+    }
+    return blocks;
+  }
+
+  @Override
+  public void makeDirectory(String directory) throws IOException {
+    at(directory, (hdfs, path) -> hdfs.client().mkdirs(path, null, true));
+  }
+
+  @Override
+  public Writer create(String location) throws IOException {
+    return at(location, HdfsWriter::new);
+  }
+
+  @Override
+  public Reader open(String location) throws IOException {
+    return at(location, HdfsReader::open);
+  }
+
+  @Override
+  public void move(Map<String, String> targets) throws IOException {
+    Parallel.forEach(
+        targets.entrySet(), PARALLEL_MOVES, move -> move(move.getKey(), move.getValue()));
+  }
+
+  @Override
+  public void delete(String location) throws IOException {
+    at(location, (hdfs, path) -> hdfs.client().delete(path, true));
+  }
+
+  private void move(String source, String target) throws IOException {
+    try {
+      at(
+          source,
+          (hdfs, path) -> {
+            hdfs.client().rename(path, path(target), Options.Rename.OVERWRITE);
+            return true;
+          });
+    } catch (NoSuchFileException e) {
+      if (describe(target).isEmpty()) {
+        throw e;
+      }
+    }
+  }
+
+  /** A file is listed as its own child, with an empty name. */
+  private List<HdfsFileStatus> children(String location, boolean withBlocks) throws IOException {
+    return at(
+        location,
+        (hdfs, path) -> {
+          List<HdfsFileStatus> children = new ArrayList<>();
+          for (byte[] after = HdfsFileStatus.EMPTY_NAME; ; ) {
+            DirectoryListing page = hdfs.client().listPaths(path, after, withBlocks);
+            if (page == null) {
+              return List.of();
+            }
+            children.addAll(List.of(page.getPartialListing()));
+            if (!page.hasMore()) {
+              return children;
+            }
+            after = page.getLastName();
+          }
+        });
+  }
+
+  private interface Operation<T> {
+    T run(Connection hdfs, String path) throws IOException;
+  }
+
+  private <T> T at(String location, Operation<T> operation) throws IOException {
+    String authority = Address.of(location).authority();
+    try {
+      return Call.await(() -> operation.run(connection(authority), path(location)));
+    } catch (FileNotFoundException e) {
+      throw new NoSuchFileException(location, null, firstLine(e));
+    } catch (AccessControlException e) {
+      throw new AccessDeniedException(location, null, firstLine(e));
+    }
+  }
+
+  private synchronized Connection connection(String authority) throws IOException {
+    Connection connection = connections.get(authority);
+    if (connection == null) {
+      connection = Connection.open(authority, HadoopSettings.load());
+      connections.put(authority, connection);
+    }
+    return connection;
+  }
+
+  private static String path(String location) {
+    return "/" + Address.of(location).path();
+  }
+
+  /** Without the server's stack trace. */
+  private static String firstLine(IOException e) {
+    return String.valueOf(e.getMessage()).lines().findFirst().orElse("");
+  }
+
+  private static Entry entry(String location, HdfsFileStatus status) {
+    String version =
+        status.getFileId() + "-" + status.getLen() + "-" + status.getModificationTime();
+    return new Entry(location, status.isDirectory(), status.getLen(), version);
+  }
+
+  private static Block block(LocatedBlock block) {
+    List<String> hosts =
+        Stream.of(block.getLocations())
+            .flatMap(node -> Stream.of(node.getHostName(), node.getIpAddr()))
+            .distinct()
+            .toList();
+    return new Block(block.getStartOffset(), block.getStartOffset() + block.getBlockSize(), hosts);
+  }
+}

@@ -1,0 +1,95 @@
+package tessera.storage.hdfs;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.hadoop.hdfs.DFSInputStream;
+import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import tessera.storage.remote.Call;
+import tessera.storage.remote.ReadAhead;
+
+/** Reads a file, and opens it afresh whenever a DataNode that holds the bytes falls silent. */
+final class HdfsReader extends ReadAhead {
+  /** Below half of G1's smallest region, and still in the cache when it is parsed. */
+  private static final int FETCH_BYTES = 480 << 10;
+
+  /**
+   * A stream makes the DataNode send on to the end of the block, which a short read would waste.
+   */
+  private static final int STREAMED_BYTES = 1 << 16;
+
+  private static final int ATTEMPTS = 4;
+
+  private final Connection hdfs;
+  private final String path;
+  private Opened opened;
+
+  /** The DataNodes that hold the bytes being fetched, looked up only if the fetch stalls. */
+  private final Set<DatanodeInfo> holders = new HashSet<>();
+
+  private record Opened(HdfsDataInputStream stream, long bytes, Set<DatanodeInfo> knownSuspects) {
+    static Opened open(Connection hdfs, String path) throws IOException {
+      Set<DatanodeInfo> known = hdfs.suspects().current();
+      DFSInputStream plain = hdfs.client().open(path);
+      return new Opened(
+          hdfs.client().createWrappedInputStream(plain), plain.getFileLength(), known);
+    }
+
+    byte[] read(long position, int length, byte[] into) throws IOException {
+      if (length < STREAMED_BYTES && (position == 0 || position != stream.getPos())) {
+        stream.readFully(position, into, 0, length);
+      } else {
+        stream.seek(position);
+        stream.readFully(into, 0, length);
+      }
+      return into;
+    }
+  }
+
+  private HdfsReader(Connection hdfs, String path, Opened opened) {
+    super(opened.bytes(), FETCH_BYTES);
+    this.hdfs = hdfs;
+    this.path = path;
+    this.opened = opened;
+  }
+
+  static HdfsReader open(Connection hdfs, String path) throws IOException {
+    return new HdfsReader(hdfs, path, Opened.open(hdfs, path));
+  }
+
+  @Override
+  protected byte[] fetch(long position, int length, byte[] spare) throws IOException {
+    holders.clear();
+    for (int attempt = 1; ; attempt++) {
+      Opened current = opened;
+      byte[] into = attempt == 1 ? spare : new byte[spare.length];
+      Call.Watch watch = attempt < ATTEMPTS ? () -> checkHolders(position, length) : () -> {};
+      try {
+        return Call.await(() -> current.read(position, length, into), watch);
+      } catch (Suspects.Silence _) {
+        close();
+        opened = Call.await(() -> Opened.open(hdfs, path));
+        if (opened.bytes() != current.bytes()) {
+          throw new IOException(path + " changed while it was read");
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    // Closing waits for a read that was given up.
+    Call.detach(opened.stream());
+  }
+
+  private void checkHolders(long position, int length) throws IOException {
+    if (holders.isEmpty()) {
+      Call.await(() -> hdfs.client().getLocatedBlocks(path, position, length))
+          .getLocatedBlocks()
+          .forEach(block -> holders.addAll(List.of(block.getLocations())));
+    }
+    hdfs.suspects().check(holders, opened.knownSuspects());
+  }
+}

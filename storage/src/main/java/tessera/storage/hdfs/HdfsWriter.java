@@ -1,0 +1,162 @@
+package tessera.storage.hdfs;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.EnumSet;
+import java.util.concurrent.Callable;
+import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.DFSOutputStream;
+import org.slf4j.LoggerFactory;
+import tessera.engine.port.FileStore;
+import tessera.storage.remote.Call;
+
+/**
+ * Writes a file, and writes it anew from a spool whenever a DataNode in its pipeline falls silent.
+ * The stream that was given up belongs to a file that no longer exists, so it can harm nothing.
+ */
+final class HdfsWriter extends FileStore.Writer {
+  private static final int CHUNK_BYTES = 480 << 10;
+  private static final int ATTEMPTS = 4;
+
+  private final Connection hdfs;
+  private final String path;
+  private final Spool spool = new Spool();
+  private final byte[] chunk = new byte[CHUNK_BYTES];
+  private int filled;
+  private int attempts = 1;
+  private Created created;
+  private boolean closed;
+
+  private record Created(OutputStream stream, long file) {}
+
+  HdfsWriter(Connection hdfs, String path) throws IOException {
+    this.hdfs = hdfs;
+    this.path = path;
+    created = create();
+  }
+
+  @Override
+  public void write(int value) throws IOException {
+    write(new byte[] {(byte) value}, 0, 1);
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    for (int done = 0; done < length; ) {
+      int count = Math.min(length - done, chunk.length - filled);
+      System.arraycopy(bytes, offset + done, chunk, filled, count);
+      done += count;
+      filled += count;
+      if (filled == chunk.length) {
+        send(false);
+        spool.add(chunk);
+        filled = 0;
+      }
+    }
+  }
+
+  @Override
+  public void commit() throws IOException {
+    send(true);
+    close();
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      spool.close();
+      release();
+    }
+  }
+
+  private void send(boolean last) throws IOException {
+    if (closed) {
+      throw new IOException(path + " is closed");
+    }
+    boolean sent = false;
+    try {
+      for (boolean again = false; !sent; again = true) {
+        sent = trySending(again, last);
+      }
+    } finally {
+      // Nobody knows how much of the chunk arrived, so nothing may follow it.
+      if (!sent) {
+        close();
+      }
+    }
+  }
+
+  private boolean trySending(boolean again, boolean last) throws IOException {
+    try {
+      if (again) {
+        startAgain();
+      }
+      Call.await(writing(chunk, filled, last), this::checkPipeline);
+      return true;
+    } catch (Suspects.Silence e) {
+      LoggerFactory.getLogger(HdfsWriter.class).warn("{}; writing {} again", e.getMessage(), path);
+      return false;
+    }
+  }
+
+  private void startAgain() throws IOException {
+    attempts++;
+    // The name may have passed to another writer, or been removed to stop this one.
+    var status = Call.await(() -> hdfs.client().getFileInfo(path));
+    if (status == null || status.getFileId() != created.file()) {
+      throw new IOException(path + " was removed or replaced while it was written");
+    }
+    Created fresh = Call.await(this::create);
+    release();
+    created = fresh;
+    byte[] earlier = new byte[CHUNK_BYTES];
+    for (int index = 0; index < spool.chunks(); index++) {
+      spool.read(index, earlier);
+      Call.await(writing(earlier, earlier.length, false), this::checkPipeline);
+    }
+  }
+
+  private Callable<Boolean> writing(byte[] bytes, int length, boolean last) {
+    OutputStream stream = created.stream();
+    return () -> {
+      stream.write(bytes, 0, length);
+      if (last) {
+        stream.close();
+      }
+      return true;
+    };
+  }
+
+  private void checkPipeline() throws IOException {
+    if (spool.isWhole() && attempts < ATTEMPTS) {
+      Steering.Pipeline pipeline = hdfs.steering().pipeline(created.file());
+      hdfs.suspects().check(pipeline.nodes(), pipeline.knownSuspects());
+    }
+  }
+
+  private Created create() throws IOException {
+    DFSClient client = hdfs.client();
+    // SYNC_BLOCK: every DataNode syncs a block to its disk before it acknowledges the block's end.
+    DFSOutputStream stream =
+        client.create(
+            path,
+            null,
+            EnumSet.of(CreateFlag.CREATE, CreateFlag.OVERWRITE, CreateFlag.SYNC_BLOCK),
+            /* createParent= */ false,
+            client.getConf().getDefaultReplication(),
+            client.getConf().getDefaultBlockSize(),
+            null,
+            client.getConf().getIoBufferSize(),
+            null);
+    hdfs.steering().follow(stream.getFileId());
+    return new Created(client.createWrappedOutputStream(stream, null), stream.getFileId());
+  }
+
+  private void release() {
+    hdfs.steering().forget(created.file());
+    // Closing a stream that is stuck takes as long as Hadoop's timeouts.
+    Call.detach(created.stream());
+  }
+}

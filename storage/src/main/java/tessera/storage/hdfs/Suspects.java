@@ -1,0 +1,104 @@
+package tessera.storage.hdfs;
+
+import java.io.IOException;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.DFSUtilClient;
+import org.apache.hadoop.hdfs.protocol.ClientDatanodeProtocol;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.ipc.RPC;
+import tessera.storage.remote.Call;
+
+/**
+ * The DataNodes that were asked whether they are there and have not answered for a while. A busy
+ * one answers long before its disk does, and any answer clears it, so a mistake costs little.
+ */
+final class Suspects {
+  private static final Duration PATIENCE = Duration.ofMillis(1500);
+  private static final Duration BETWEEN_QUESTIONS = Duration.ofSeconds(1);
+  private static final int QUESTION_TIMEOUT_MILLIS = 5000;
+
+  /** By then the NameNode has declared it dead, and offers it no more. */
+  private static final Duration MEMORY = Duration.ofMinutes(15);
+
+  private final Configuration settings;
+  private final Map<DatanodeInfo, Long> askedAtNanos = new ConcurrentHashMap<>();
+
+  /** Ends a transfer that is worth starting again. */
+  static final class Silence extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private Silence(DatanodeInfo node) {
+      super("DataNode " + node.getXferAddr() + " does not answer");
+    }
+  }
+
+  Suspects(Configuration site) {
+    settings = new Configuration(site);
+    settings.setInt("ipc.client.connect.timeout", QUESTION_TIMEOUT_MILLIS);
+    settings.setInt("ipc.client.connect.max.retries", 0);
+    settings.setInt("ipc.client.connect.max.retries.on.timeouts", 0);
+  }
+
+  Set<DatanodeInfo> current() {
+    long now = System.nanoTime();
+    return askedAtNanos.entrySet().stream()
+        .filter(asked -> now - asked.getValue() > PATIENCE.toNanos())
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Asks after the DataNodes of a stalled transfer, and throws once one of them is a suspect that
+   * was not {@code known} when they were chosen: only then can choosing again help.
+   */
+  void check(Collection<DatanodeInfo> involved, Set<DatanodeInfo> known) throws Silence {
+    Set<DatanodeInfo> suspects = current();
+    for (DatanodeInfo node : involved) {
+      if (suspects.contains(node) && !known.contains(node)) {
+        throw new Silence(node);
+      }
+      if (askedAtNanos.putIfAbsent(node, System.nanoTime()) == null) {
+        Call.detach(() -> askUntilAnswered(node));
+      }
+    }
+  }
+
+  private void askUntilAnswered(DatanodeInfo node) throws InterruptedException {
+    long start = System.nanoTime();
+    try {
+      while (!answers(node) && System.nanoTime() - start < MEMORY.toNanos()) {
+        Thread.sleep(BETWEEN_QUESTIONS);
+      }
+    } finally {
+      askedAtNanos.remove(node);
+    }
+  }
+
+  private boolean answers(DatanodeInfo node) {
+    boolean byName = settings.getBoolean("dfs.client.use.datanode.hostname", false);
+    try {
+      ClientDatanodeProtocol proxy =
+          DFSUtilClient.createClientDatanodeProtocolProxy(
+              node, settings, QUESTION_TIMEOUT_MILLIS, byName);
+      try {
+        proxy.getDatanodeInfo();
+      } finally {
+        RPC.stopProxy(proxy);
+      }
+      return true;
+    } catch (SocketException | SocketTimeoutException _) {
+      return false;
+    } catch (IOException _) {
+      // A refusal is an answer too.
+      return true;
+    }
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * Files on HDFS. Loaded with the optional libraries.
+ *
+ * <p>Hadoop's client waits a minute or more for a silent DataNode, and shorter timeouts would fail
+ * a busy one. So they stay as they are, and a transfer that stalls asks its DataNodes whether they
+ * are there. If one does not answer, the transfer starts again without it.
+ */
+package tessera.storage.hdfs;

@@ -1,2 +1,0 @@
-/** Runs many slow file operations side by side. */
-package tessera.storage.parallel;

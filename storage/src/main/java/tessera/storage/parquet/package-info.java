@@ -1,0 +1,2 @@
+/** Parquet links in and results out. Loaded with the optional libraries. */
+package tessera.storage.parquet;

@@ -1,0 +1,53 @@
+package tessera.storage.s3;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import tessera.api.BadInputException;
+import tessera.storage.remote.Address;
+import tessera.storage.remote.Call;
+
+/** A place in a bucket, and the way to make requests about it. */
+record S3Key(String location, String bucket, String key) {
+  private static final int FORBIDDEN = 403;
+  private static final int NOT_FOUND = 404;
+
+  interface Request<T> {
+    T send(S3Client client) throws IOException;
+  }
+
+  private static final class Shared {
+    static final S3Client CLIENT = S3Settings.connect();
+  }
+
+  static S3Key of(String location) {
+    Address address = Address.of(location);
+    if (address.authority().isEmpty()) {
+      throw new BadInputException(location + ": expected s3://bucket/path");
+    }
+    return new S3Key(location, address.authority(), address.path());
+  }
+
+  /** What the keys below this one begin with. */
+  String prefix() {
+    return key.isEmpty() ? "" : key + "/";
+  }
+
+  /** Sends a request, interruptibly, and fails as a file system would. */
+  <T> T send(Request<T> request) throws IOException {
+    try {
+      return Call.await(() -> request.send(Shared.CLIENT));
+    } catch (S3Exception e) {
+      throw switch (e.statusCode()) {
+        case NOT_FOUND -> new NoSuchFileException(location, null, e.getMessage());
+        case FORBIDDEN -> new AccessDeniedException(location, null, e.getMessage());
+        default -> new IOException(location + ": " + e.getMessage(), e);
+      };
+    } catch (SdkException e) {
+      throw new IOException(location + ": " + e.getMessage(), e);
+    }
+  }
+}
