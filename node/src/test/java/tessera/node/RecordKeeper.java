@@ -39,7 +39,7 @@ final class RecordKeeper implements Leadership.Candidate {
       String[] words = line.split(" ");
       switch (words[0]) {
         case "write" -> scheduler.post(() -> keeper.write(words[1], Integer.parseInt(words[2])));
-        case "seat" -> System.out.println("seat " + ensemble.seat());
+        case "seat" -> System.out.println("seat " + words[1] + " " + ensemble.seat());
         default -> throw new IllegalArgumentException(line);
       }
     }

@@ -29,7 +29,8 @@ final class QuorumMember extends QuorumPeer implements Member {
   private static final Logger LOG = LoggerFactory.getLogger(QuorumMember.class);
   private static final int FAST_LEADER_ELECTION = 3;
   private static final Duration CONSENT_PATIENCE = Duration.ofSeconds(1);
-  private static final Duration REPORT_PERIOD = Duration.ofSeconds(10);
+  private static final Duration FIRST_REPORT = Duration.ofSeconds(3);
+  private static final Duration REPORT_PERIOD = Duration.ofSeconds(30);
 
   /** After a long cut TCP retries only every minute or two, so a stuck election dials afresh. */
   private static final Duration REDIAL_PERIOD = Duration.ofSeconds(3);
@@ -75,7 +76,7 @@ final class QuorumMember extends QuorumPeer implements Member {
     setZKDatabase(new ZKDatabase(getTxnFactory()));
     settle();
     data.syncSnapshots();
-    while (!guard.awaitWitnesses(REPORT_PERIOD)) {
+    for (Duration wait = FIRST_REPORT; !guard.awaitWitnesses(wait); wait = REPORT_PERIOD) {
       LOG.warn(
           "waiting for the other controllers, which may hold writes that this disk has lost; if one"
               + " is gone for good, start it again at its address with an empty state directory");

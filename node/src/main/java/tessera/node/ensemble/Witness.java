@@ -5,10 +5,14 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.engine.port.Network;
 
 /** Tells the other members how this one stands, and holds their pledges. Runs on one thread. */
 final class Witness implements Network.Receiver {
+  private static final Logger LOG = LoggerFactory.getLogger(Witness.class);
+
   private final Guard guard;
   private final Map<Integer, Long> tokens = new HashMap<>();
   private final Map<Integer, Position> pledges = new HashMap<>();
@@ -35,7 +39,9 @@ final class Witness implements Network.Receiver {
       pledges.remove(asker);
     } else if (question.wish() == Testimony.Wish.HOLD
         && Long.valueOf(question.token()).equals(expected)) {
-      pledges.put(asker, question.from());
+      if (pledges.put(asker, question.from()) == null) {
+        LOG.info("the third controller is gone; vouching for controller-{} if it restarts", asker);
+      }
     }
     return new Testimony.Answer(token, guard.standing(), Optional.ofNullable(pledges.get(asker)));
   }

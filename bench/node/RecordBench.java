@@ -1,0 +1,54 @@
+import java.util.concurrent.CompletableFuture;
+import tessera.engine.port.Records;
+import tessera.node.Warmup;
+import tessera.node.cluster.ClusterDirectory;
+import tessera.node.ensemble.EmbeddedEnsemble;
+import tessera.node.net.LoopScheduler;
+import tessera.node.record.Leadership;
+
+/**
+ * One controller's record without the engine: RecordBench CLUSTER ID WRITES. Prints the wall-clock
+ * millisecond at which each term begins, and then times that many writes of 1 KB, one at a time.
+ */
+void main(String[] arguments) throws Exception {
+  Warmup.begin();
+  ClusterDirectory cluster = ClusterDirectory.open(Path.of(arguments[0]));
+  int id = Integer.parseInt(arguments[1]);
+  int writes = Integer.parseInt(arguments[2]);
+  Path state = Files.createDirectories(cluster.path().resolve("state-" + id));
+  var ensemble = EmbeddedEnsemble.start(cluster, id, "127.0.0.1", state, Throwable::printStackTrace);
+  LoopScheduler scheduler = new LoopScheduler(Throwable::printStackTrace);
+  Leadership.Candidate candidate =
+      new Leadership.Candidate() {
+        @Override
+        public void lead(Records records) {
+          IO.println("lead " + System.currentTimeMillis() + " " + id);
+          if (writes > 0) {
+            scheduler.start("writes", () -> time(records, writes));
+          }
+        }
+
+        @Override
+        public void standBy() {}
+      };
+  new Leadership(ensemble, scheduler, candidate).start(Throwable::printStackTrace).join();
+}
+
+void time(Records records, int writes) {
+  double[] millis = new double[writes];
+  for (int i = 0; i < writes; i++) {
+    millis[i] = write(records, 1_000);
+  }
+  Arrays.sort(millis);
+  System.out.printf(
+      "writes of 1 KB: median %.2f ms, 99th percentile %.2f, worst %.1f; one of 32 MB: %.0f ms%n",
+      millis[writes / 2], millis[writes * 99 / 100], millis[writes - 1], write(records, 32 << 20));
+}
+
+double write(Records records, int bytes) {
+  CompletableFuture<Void> done = new CompletableFuture<>();
+  long start = System.nanoTime();
+  records.write(Map.of("key", new byte[bytes]), Set.of(), () -> done.complete(null));
+  done.join();
+  return (System.nanoTime() - start) / 1e6;
+}
