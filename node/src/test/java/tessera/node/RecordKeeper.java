@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import tessera.engine.port.Records;
-import tessera.node.cluster.Address;
 import tessera.node.cluster.ClusterDirectory;
 import tessera.node.ensemble.EmbeddedEnsemble;
 import tessera.node.net.LoopScheduler;
@@ -30,7 +29,8 @@ final class RecordKeeper implements Leadership.Candidate {
     Logs.toConsoleAnd(state.path());
     int id = Integer.parseInt(arguments[2]);
     EmbeddedEnsemble ensemble =
-        EmbeddedEnsemble.start(cluster, id, Address.LOOPBACK, state.path(), NodeProcess::halt);
+        EmbeddedEnsemble.start(
+            cluster, id, cluster.ports().get(id).engine().host(), state.path(), NodeProcess::halt);
     LoopScheduler scheduler = new LoopScheduler(NodeProcess::halt);
     RecordKeeper keeper = new RecordKeeper();
     new Leadership(ensemble, scheduler, keeper).start(NodeProcess::halt);

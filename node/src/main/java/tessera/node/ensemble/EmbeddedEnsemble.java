@@ -1,11 +1,10 @@
 package tessera.node.ensemble;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
-import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +33,6 @@ public final class EmbeddedEnsemble implements Ensemble {
   private final DataDirectory data;
   private final Guard guard;
   private volatile @Nullable Member member;
-  private volatile int clientPort;
   private volatile boolean exitRequested;
 
   private EmbeddedEnsemble(ClusterDirectory cluster, int id, String listenHost, Path state) {
@@ -81,10 +79,10 @@ public final class EmbeddedEnsemble implements Ensemble {
 
   @Override
   public Session connect() throws IOException {
-    return new Session(
-        Address.LOOPBACK + ":" + clientPort,
-        ZooKeeperSettings.SESSION_MILLIS,
-        ZooKeeperSettings.clientConfig());
+    return Optional.ofNullable(member)
+        .flatMap(Member::leadingServer)
+        .map(LocalSession::new)
+        .orElseThrow(() -> new IOException("this controller's ZooKeeper does not lead"));
   }
 
   @Override
@@ -120,12 +118,8 @@ public final class EmbeddedEnsemble implements Ensemble {
         cluster.ports().size() == 1
             ? new LoneMember()
             : new QuorumMember(id, cluster.ports(), listenHost, guard);
-    // Only this process is a client, so any port on the loopback interface will do.
-    ServerCnxnFactory clients = ServerCnxnFactory.createFactory();
     try {
-      clients.configure(new InetSocketAddress(Address.LOOPBACK, 0), 0, -1, true);
-      life.begin(data, clients);
-      clientPort = clients.getLocalPort();
+      life.begin(data);
       member = life;
       while (!exitRequested && life.tend()) {
         purge();
@@ -133,7 +127,6 @@ public final class EmbeddedEnsemble implements Ensemble {
       }
     } finally {
       member = null;
-      clients.shutdown();
       life.end();
     }
   }

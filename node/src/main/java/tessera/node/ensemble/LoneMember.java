@@ -1,22 +1,25 @@
 package tessera.node.ensemble;
 
 import java.io.IOException;
-import org.apache.zookeeper.server.ServerCnxnFactory;
+import java.util.Optional;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import tessera.node.record.Ensemble;
 
 /** The server of a cluster with one controller, which leads whenever its disk works. */
 final class LoneMember extends ZooKeeperServer implements Member {
   @Override
-  public void begin(DataDirectory data, ServerCnxnFactory clients)
-      throws IOException, InterruptedException {
+  public void begin(DataDirectory data) throws IOException, InterruptedException {
     setTxnLogFactory(data.open());
-    setTickTime(ZooKeeperSettings.TICK_MILLIS);
-    setMinSessionTimeout(ZooKeeperSettings.SESSION_MILLIS);
-    setMaxSessionTimeout(ZooKeeperSettings.SESSION_MILLIS);
+    setZKDatabase(new Database(getTxnLogFactory()));
+    setTickTime(DEFAULT_TICK_TIME);
     startdata();
     data.syncSnapshots();
-    clients.startup(this);
+    startup();
+  }
+
+  @Override
+  public Optional<ZooKeeperServer> leadingServer() {
+    return Optional.of(this);
   }
 
   /** Nobody looks, and loading JMX takes a good part of start-up. */
@@ -36,5 +39,12 @@ final class LoneMember extends ZooKeeperServer implements Member {
   @Override
   public void end() {
     shutdown(true);
+    try {
+      if (getTxnLogFactory() != null) {
+        getTxnLogFactory().close();
+      }
+    } catch (IOException e) {
+      LOG.debug("cannot close the log: {}", e.toString());
+    }
   }
 }

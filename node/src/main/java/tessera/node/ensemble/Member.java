@@ -1,14 +1,17 @@
 package tessera.node.ensemble;
 
 import java.io.IOException;
-import org.apache.zookeeper.server.ServerCnxnFactory;
+import java.util.Optional;
+import org.apache.zookeeper.server.ZooKeeperServer;
 import tessera.node.record.Ensemble;
 
 /** One life of this controller's ZooKeeper server. */
 interface Member {
-  /** Reads the disk and starts to serve clients, or to look for the other members. */
-  void begin(DataDirectory data, ServerCnxnFactory clients)
-      throws IOException, InterruptedException;
+  /** Reads the disk and starts to serve, or to look for the other members. */
+  void begin(DataDirectory data) throws IOException, InterruptedException;
+
+  /** The server, while this member has the seat. */
+  Optional<ZooKeeperServer> leadingServer();
 
   Ensemble.Seat seat();
 

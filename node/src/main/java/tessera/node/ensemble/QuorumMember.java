@@ -7,10 +7,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import org.apache.zookeeper.server.ServerCnxnFactory;
-import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
@@ -63,17 +64,14 @@ final class QuorumMember extends QuorumPeer implements Member {
     setTickTime(ZooKeeperSettings.TICK_MILLIS);
     setSyncLimit(ZooKeeperSettings.SILENCE_TICKS);
     setInitLimit(ZooKeeperSettings.CATCH_UP_TICKS);
-    setMinSessionTimeout(ZooKeeperSettings.SESSION_MILLIS);
-    setMaxSessionTimeout(ZooKeeperSettings.SESSION_MILLIS);
     setMultiAddressEnabled(false);
     setMultiAddressReachabilityCheckEnabled(false);
   }
 
   @Override
-  public void begin(DataDirectory data, ServerCnxnFactory clients)
-      throws IOException, InterruptedException {
+  public void begin(DataDirectory data) throws IOException, InterruptedException {
     setTxnFactory(data.open());
-    setZKDatabase(new ZKDatabase(getTxnFactory()));
+    setZKDatabase(new Database(getTxnFactory()));
     settle();
     data.syncSnapshots();
     for (Duration wait = FIRST_REPORT; !guard.awaitWitnesses(wait); wait = REPORT_PERIOD) {
@@ -82,9 +80,8 @@ final class QuorumMember extends QuorumPeer implements Member {
               + " is gone for good, start it again at its address with an empty state directory");
     }
     // Starting reads the disk again, and must not replay it over what has been read.
-    setZKDatabase(new ZKDatabase(getTxnFactory()));
+    setZKDatabase(new Database(getTxnFactory()));
     initConfigInZKDatabase();
-    setSecureCnxnFactory(clients);
     start();
   }
 
@@ -161,6 +158,12 @@ final class QuorumMember extends QuorumPeer implements Member {
   @Override
   public Ensemble.Seat seat() {
     return seat;
+  }
+
+  @Override
+  public Optional<ZooKeeperServer> leadingServer() {
+    return Optional.ofNullable(getActiveServer())
+        .filter(server -> server instanceof LeaderZooKeeperServer && server.isRunning());
   }
 
   @Override

@@ -6,8 +6,6 @@ import java.util.function.Supplier;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
-import org.apache.zookeeper.client.ZKClientConfig;
-import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
 import org.jspecify.annotations.Nullable;
 import tessera.node.cluster.Credentials;
 import tessera.node.net.ClusterKey;
@@ -22,7 +20,6 @@ public final class ZooKeeperSettings {
   static final int SILENCE_TICKS = 20;
 
   static final int CATCH_UP_TICKS = 50;
-  static final int SESSION_MILLIS = 30_000;
 
   private static volatile @Nullable Credentials credentials;
 
@@ -31,17 +28,11 @@ public final class ZooKeeperSettings {
   static void apply(Credentials clusterCredentials) {
     credentials = clusterCredentials;
     set("admin.enableServer", "false");
-    set("4lw.commands.whitelist", "");
-    set("jmx.log4j.disable", "true");
-    set("serverCnxnFactory", "org.apache.zookeeper.server.NettyServerCnxnFactory");
-    set("authProvider.x509", Authentication.class.getName());
-    for (String prefix : new String[] {"ssl.", "ssl.quorum."}) {
-      set(prefix + "context.supplier.class", Context.class.getName());
-      set(prefix + "enabledProtocols", Tls.PROTOCOL);
-      set(prefix + "clientAuth", "need");
-      // A peer is known by the cluster's certificate, which names no host.
-      set(prefix + "hostnameVerification", "false");
-    }
+    set("ssl.quorum.context.supplier.class", Context.class.getName());
+    set("ssl.quorum.enabledProtocols", Tls.PROTOCOL);
+    set("ssl.quorum.clientAuth", "need");
+    // A peer is known by the cluster's certificate, which names no host.
+    set("ssl.quorum.hostnameVerification", "false");
     set("preAllocSize", "1024");
     set("snapSizeLimitInKb", "65536");
     set("cnxTimeout", "2000");
@@ -50,15 +41,6 @@ public final class ZooKeeperSettings {
     // Closing TLS to a paused peer blocks, and would hold up the election that replaces it.
     set("learner.closeSocketAsync", "true");
     set("leader.closeSocketAsync", "true");
-  }
-
-  static ZKClientConfig clientConfig() {
-    ZKClientConfig config = new ZKClientConfig();
-    config.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
-    config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
-    config.setProperty(
-        ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, "org.apache.zookeeper.ClientCnxnSocketNetty");
-    return config;
   }
 
   private static void set(String name, String value) {
@@ -83,13 +65,6 @@ public final class ZooKeeperSettings {
       } catch (GeneralSecurityException e) {
         throw new IllegalStateException("this JDK has no " + Tls.PROTOCOL, e);
       }
-    }
-  }
-
-  /** ZooKeeper makes this by its name. */
-  public static final class Authentication extends X509AuthenticationProvider {
-    public Authentication() {
-      super(new ClusterTrust(credentials()), new ClusterKey(credentials()));
     }
   }
 }

@@ -7,7 +7,7 @@ public interface Ensemble {
   /** Whether this controller ought to lead. It is advice: safety rests on the term alone. */
   Seat seat();
 
-  /** Opens a session, whose first request waits for the connection. */
+  /** Opens a session. Only a controller that has the seat needs one. */
   Session connect() throws IOException;
 
   /** Where the record lives. */

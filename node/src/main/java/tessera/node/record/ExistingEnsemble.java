@@ -87,16 +87,16 @@ public final class ExistingEnsemble implements Ensemble {
     return open(RECORD_TIMEOUT_MILLIS);
   }
 
-  private Session open(int timeoutMillis) throws IOException {
-    Session session = new Session(cluster.zooKeeper(), timeoutMillis, config);
-    session.client().addAuthInfo("digest", password);
-    return session;
+  private ClientSession open(int timeoutMillis) throws IOException {
+    ZooKeeper client = new ZooKeeper(cluster.zooKeeper(), timeoutMillis, _ -> {}, config);
+    client.addAuthInfo("digest", password);
+    return new ClientSession(client);
   }
 
   private void contend() {
     try {
       while (true) {
-        try (Session session = open(SEAT_TIMEOUT_MILLIS)) {
+        try (ClientSession session = open(SEAT_TIMEOUT_MILLIS)) {
           while (session.client().getState().isAlive()) {
             observe(session.client());
             Thread.sleep(POLL);

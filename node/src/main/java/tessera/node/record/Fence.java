@@ -60,7 +60,7 @@ final class Fence {
       session.apply(guard(operations));
     } catch (KeeperException.BadVersionException e) {
       // Either an earlier attempt got through, or the term is over.
-      Session.Versioned latest = session.readLatest(path);
+      Session.Versioned latest = session.read(path);
       if (termOf(latest) > term) {
         throw new Superseded();
       }
