@@ -69,8 +69,14 @@ public final class Checkpoints {
     settled = stamp;
   }
 
-  /** Counts the automatic interval from now, when rounds start. */
-  public void resumed(long nowNanos) {
+  /** What the next checkpoint builds on. */
+  public Manifest base() {
+    return base;
+  }
+
+  /** Rounds start, from what was restored: the automatic interval counts from now. */
+  public void resumed(Optional<Manifest> restored, long nowNanos) {
+    base = restored.map(Manifest::lastingPart).orElse(Manifest.EMPTY);
     begunNanos = nowNanos;
   }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import tessera.engine.wire.EpochMessage;
@@ -20,16 +21,29 @@ import tessera.engine.wire.PieceName;
 public record Manifest(
     long id, long round, byte[] history, List<Piece> pieces, List<Chain> chains, long bytes) {
   /** A file, and the workers on whose disks it is; none if it is in shared storage. */
-  public record Piece(PieceName name, List<String> holders) {}
+  public record Piece(PieceName name, List<String> holders, long bytes) {
+    int copiesAmong(Set<String> workers) {
+      return (int) holders.stream().filter(workers::contains).count();
+    }
+  }
 
-  /** The segments that, applied in order, give one partition of one table. */
-  public record Chain(int table, int partition, List<Segment> segments) {}
+  /**
+   * The segments that, applied in order, give one partition of one table. A lasting chain goes on
+   * in the next epoch.
+   */
+  public record Chain(int table, int partition, boolean lasting, List<Segment> segments) {}
 
   /** A stretch of a piece, with its CRC-32C. */
   public record Segment(PieceName piece, long offset, long bytes, int crc) {}
 
-  /** What every epoch's first checkpoint builds on. */
+  /** What a job's first checkpoint builds on. */
   static final Manifest EMPTY = new Manifest(0, 0, new byte[0], List.of(), List.of(), 0);
+
+  /** What the first checkpoint of an epoch that restored this one builds on. */
+  Manifest lastingPart() {
+    List<Chain> lasting = chains.stream().filter(Chain::lasting).toList();
+    return new Manifest(id, round, history, neededBy(lasting, pieces), lasting, 0);
+  }
 
   /** The checkpoint that follows this one, from what the workers saved. */
   Manifest next(
@@ -39,26 +53,33 @@ public record Manifest(
     List<Piece> nextPieces = new ArrayList<>(pieces);
     long written = 0;
     for (EpochMessage.PieceReport report : saved) {
-      nextPieces.add(new Piece(report.piece(), report.holders()));
+      long pieceBytes = report.changes().stream().mapToLong(EpochMessage.ChainChange::bytes).sum();
+      nextPieces.add(new Piece(report.piece(), report.holders(), pieceBytes));
+      written += pieceBytes;
       for (EpochMessage.ChainChange change : report.changes()) {
         nextChains.compute(
             key(change.table(), change.partition()),
             (_, chain) ->
                 changed(chain == null ? List.of() : chain.segments, report.piece(), change));
-        written += change.bytes();
       }
     }
     nextChains.values().removeIf(chain -> chain.segments.isEmpty());
-    Set<PieceName> needed = new HashSet<>();
-    nextChains.values().forEach(chain -> chain.segments.forEach(each -> needed.add(each.piece)));
-    nextPieces.removeIf(piece -> !needed.contains(piece.name));
-    return new Manifest(
-        nextId, nextRound, nextHistory, nextPieces, List.copyOf(nextChains.values()), written);
+    List<Chain> kept = List.copyOf(nextChains.values());
+    return new Manifest(nextId, nextRound, nextHistory, neededBy(kept, nextPieces), kept, written);
   }
 
-  /** How many disks can be lost without losing this checkpoint, if it is on the workers' own. */
-  public java.util.OptionalInt survivableDiskLosses() {
-    return pieces.stream().mapToInt(piece -> piece.holders.size() - 1).filter(n -> n >= 0).min();
+  private static List<Piece> neededBy(List<Chain> chains, List<Piece> pieces) {
+    Set<PieceName> needed = new HashSet<>();
+    chains.forEach(chain -> chain.segments.forEach(each -> needed.add(each.piece)));
+    return pieces.stream().filter(piece -> needed.contains(piece.name)).toList();
+  }
+
+  /** How many of these workers' disks can be lost without losing this, if it is on their disks. */
+  public OptionalInt survivableDiskLosses(Set<String> workers) {
+    return pieces.stream()
+        .filter(piece -> !piece.holders.isEmpty())
+        .mapToInt(piece -> Math.max(0, piece.copiesAmong(workers) - 1))
+        .min();
   }
 
   private static Chain changed(
@@ -66,10 +87,13 @@ public record Manifest(
     int from = Math.min(before.size(), change.dropsOldest());
     int to = Math.max(from, before.size() - change.dropsNewest());
     List<Segment> segments = new ArrayList<>(before.subList(from, to));
-    if (change.bytes() > 0) {
-      segments.add(new Segment(piece, change.offset(), change.bytes(), change.crc()));
+    Segment added = new Segment(piece, change.offset(), change.bytes(), change.crc());
+    if (change.renews().isPresent()) {
+      segments.set(change.renews().get(), added);
+    } else if (change.bytes() > 0) {
+      segments.add(added);
     }
-    return new Chain(change.table(), change.partition(), segments);
+    return new Chain(change.table(), change.partition(), change.lasting(), segments);
   }
 
   private static long key(int table, int partition) {

@@ -47,6 +47,8 @@ final class PieceStream extends OutputStream {
     return new EpochMessage.ChainChange(
         snapshot.table(),
         snapshot.partition(),
+        snapshot.lasting(),
+        snapshot.renews(),
         snapshot.dropsOldest(),
         snapshot.dropsNewest(),
         offset,

@@ -68,6 +68,16 @@ public final class TableShare implements Share {
   }
 
   @Override
+  public Snapshot renew(int table, int partition, int position) {
+    return holdings
+        .tables()
+        .all()
+        .get(table)
+        .partition(partition)
+        .renew(table, partition, position);
+  }
+
+  @Override
   public Map<String, Long> bytes() {
     Map<String, Long> bytes = new LinkedHashMap<>();
     for (HeldTable<?> table : holdings.tables().all()) {

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tessera.engine.checkpoint.CopyGroups;
 import tessera.engine.checkpoint.Manifest;
+import tessera.engine.checkpoint.Renewals;
 import tessera.engine.checkpoint.Restoration;
 import tessera.engine.exchange.Scope;
 import tessera.engine.exchange.Ticks;
@@ -222,7 +223,7 @@ final class Epoch implements Script.Progress {
     if (result.lost().isEmpty() && result.unavailable().isEmpty()) {
       setUpNanos = scope.nowNanos() - begunNanos;
       firstRoundStep = barrier.step() + 1;
-      saving.restored(barrier);
+      saving.restored(barrier, new Renewals(plan, stamp, record.job().serves()));
     }
     outcome.restored(result);
   }
@@ -277,6 +278,8 @@ final class Epoch implements Script.Progress {
     } else if (move != null) {
       saving.want();
       moveIfSaved();
+    } else {
+      saving.renew();
     }
   }
 

@@ -3,12 +3,14 @@ package tessera.engine.recovery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.engine.checkpoint.Checkpoints;
 import tessera.engine.checkpoint.Manifest;
 import tessera.engine.checkpoint.PieceDirectory;
+import tessera.engine.checkpoint.Renewals;
 import tessera.engine.exchange.Scope;
 import tessera.engine.program.Calls;
 import tessera.engine.program.History;
@@ -17,6 +19,7 @@ import tessera.engine.record.Term;
 import tessera.engine.round.Barrier;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.Event.Field;
+import tessera.engine.wire.Member;
 
 /**
  * Decides when one job takes a checkpoint, records it, and only then says so: to watchers, to the
@@ -36,6 +39,7 @@ final class Saving {
   private record Rest(Script.Cut cut, Barrier barrier) {}
 
   private @Nullable Rest rest;
+  private Optional<Renewals> renewals = Optional.empty();
   private boolean unsaved;
   private boolean wanted;
   private boolean sweeping;
@@ -62,9 +66,10 @@ final class Saving {
   }
 
   /** The tables are as the recorded checkpoint has them, or empty. */
-  void restored(Barrier barrier) {
-    checkpoints.resumed(now());
+  void restored(Barrier barrier, Renewals ofEpoch) {
+    renewals = Optional.of(ofEpoch);
     Optional<Manifest> from = record.checkpoint.get();
+    checkpoints.resumed(from, now());
     rest = new Rest(from.map(Saving::cutOf).orElse(new Script.Cut(0, History.EMPTY)), barrier);
     // Holders may have gone with their disks, so it is saved again by those who are here now.
     unsaved = from.isPresent() && record.spec().checkpoints().isEmpty();
@@ -86,6 +91,16 @@ final class Saving {
   void want() {
     wanted = true;
     consider(false);
+  }
+
+  /**
+   * Goes on writing an earlier epoch's pieces again, even if nothing else calls for checkpoints.
+   */
+  void renew() {
+    if (checkpoints.isIdle() && renewals.orElseThrow().unfinished(checkpoints.base())) {
+      unsaved = true;
+      want();
+    }
   }
 
   /** Whether the tables are at rest and exactly as recorded, so that an epoch can end for free. */
@@ -125,7 +140,7 @@ final class Saving {
       long id = cluster.term().nextStamp();
       checkpoints.begin(id, rest.cut.round(), rest.cut.history().encode(), now());
       calls.cut();
-      rest.barrier.save(id);
+      rest.barrier.save(id, renewals.orElseThrow().choose(checkpoints.base()));
       unsaved = false;
       wanted = false;
     }
@@ -137,7 +152,11 @@ final class Saving {
     fields.add(Field.seconds("seconds", nanos));
     fields.add(Field.of("bytes", manifest.bytes()));
     manifest
-        .survivableDiskLosses()
+        .survivableDiskLosses(
+            record.owners.get().stream()
+                .flatMap(owners -> owners.members().stream())
+                .map(Member::name)
+                .collect(Collectors.toSet()))
         .ifPresent(disks -> fields.add(Field.of("survives_lost_disks", disks)));
     record.events.add("checkpoint", fields);
   }

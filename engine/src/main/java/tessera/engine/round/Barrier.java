@@ -60,8 +60,8 @@ public final class Barrier {
   }
 
   /** Has every worker save its frozen version. Only between steps. */
-  public void save(long checkpoint) {
-    streams.send(Tree.ROOT, new EpochMessage.Save(checkpoint));
+  public void save(long checkpoint, Map<Integer, List<EpochMessage.Renewal>> renewals) {
+    streams.send(Tree.ROOT, new EpochMessage.Save(checkpoint, renewals));
   }
 
   /** The latest step to have begun. */

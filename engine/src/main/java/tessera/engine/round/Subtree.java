@@ -32,11 +32,13 @@ final class Subtree {
     for (int child : children) {
       streams.send(
           child,
-          message
-                  instanceof
-                  EpochMessage.Order(long step, var work, int input, byte[] common, var own)
-              ? new EpochMessage.Order(step, work, input, common, tree.within(child, own))
-              : message);
+          switch (message) {
+            case EpochMessage.Order(long step, var work, int input, byte[] common, var own) ->
+                new EpochMessage.Order(step, work, input, common, tree.within(child, own));
+            case EpochMessage.Save(long checkpoint, var renewals) ->
+                new EpochMessage.Save(checkpoint, tree.within(child, renewals));
+            default -> message;
+          });
     }
   }
 

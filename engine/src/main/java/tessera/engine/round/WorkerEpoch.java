@@ -2,6 +2,7 @@ package tessera.engine.round;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ import tessera.engine.port.Ports;
 import tessera.engine.step.InputTable;
 import tessera.engine.step.Placement;
 import tessera.engine.step.Share;
+import tessera.engine.step.Snapshot;
 import tessera.engine.step.Step;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.EpochMessage.Report;
@@ -148,7 +150,7 @@ public final class WorkerEpoch {
       }
       case EpochMessage.Save save -> {
         subtree.passDown(save);
-        orders.add(_ -> saver.save(save.checkpoint(), share().snapshot()));
+        orders.add(_ -> save(save));
       }
       case Report report -> subtree.received(report);
       case EpochMessage.Batch batch -> exchange.received(sender, batch, payload);
@@ -166,6 +168,16 @@ public final class WorkerEpoch {
     scope.post(saver::warm);
     holdings = Holdings.carriedInto(plan, scope.await(inherited), ports);
     report(new Report(0, new byte[0], 0, 0, 0), (own, _) -> own);
+  }
+
+  /** Renewals go first: their positions are in the chains as the last checkpoint left them. */
+  private void save(EpochMessage.Save save) {
+    List<Snapshot> snapshots = new ArrayList<>();
+    for (EpochMessage.Renewal renewal : save.renewals().getOrDefault(self, List.of())) {
+      snapshots.add(share().renew(renewal.table(), renewal.partition(), renewal.position()));
+    }
+    snapshots.addAll(share().snapshot());
+    saver.save(save.checkpoint(), snapshots);
   }
 
   private void carryOut(EpochMessage.Order order) throws IOException {

@@ -31,6 +31,12 @@ public interface Share {
    */
   List<Snapshot> snapshot();
 
+  /**
+   * Pins a stand-in for one segment of a lasting chain, counted from the oldest. Called just before
+   * {@link #snapshot}, and saved with it or not at all.
+   */
+  Snapshot renew(int table, int partition, int position);
+
   /** The bytes that each table holds here, roughly, by name. Callable from any thread. */
   Map<String, Long> bytes();
 }

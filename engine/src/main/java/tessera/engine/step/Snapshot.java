@@ -2,19 +2,26 @@ package tessera.engine.step;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Optional;
 
 /**
  * One partition of one table as a barrier left it, pinned while later rounds run.
  *
  * <p>What is saved of it is a <em>chain</em> of segments, which restores it when applied in order
- * to an empty partition. Every epoch starts with empty chains. A snapshot drops segments from
- * either end of the chain that the one before it left, and adds one. Each is saved before the next
- * is taken, or else the epoch ends.
+ * to an empty partition. An epoch starts with the {@link #lasting} chains that it restored, and
+ * otherwise with empty ones. A snapshot drops segments from either end of the chain that the one
+ * before it left, and adds one. Each is saved before the next is taken, or else the epoch ends.
  */
 public interface Snapshot {
   int table();
 
   int partition();
+
+  /** Whether the chain goes on from one epoch to the next, and {@link Share#renew} works on it. */
+  boolean lasting();
+
+  /** The position of the one segment that this stands in for, if it is from {@link Share#renew}. */
+  Optional<Integer> renews();
 
   /** How many of the chain's oldest segments are no longer needed; more than it has means all. */
   int dropsOldest();

@@ -152,7 +152,7 @@ final class HashedPartition implements NumberPartition {
 
   @Override
   public synchronized void restore(InputStream segment) throws IOException {
-    LogSegment.read(segment, width, frozen, changed);
+    LogSegment.read(segment, width, frozen, changed, () -> frozen.clean(0));
   }
 
   @Override

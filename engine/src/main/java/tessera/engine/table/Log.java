@@ -122,14 +122,13 @@ final class Log {
     tail = address;
   }
 
-  /** The records from an address to the head, to be read on another thread until {@link #unpin}. */
-  Log pin(long from) {
+  /** The records between two addresses, to be read on another thread until {@link #unpin}. */
+  Log pin(long from, long to) {
     pins.incrementAndGet();
     Log pinned = new Log();
     pinned.tail = from;
-    pinned.head = head;
-    pinned.copyRings(
-        this, from, 2 * Integer.highestOneBit((int) (number(head) - number(from) + 1)));
+    pinned.head = to;
+    pinned.copyRings(this, from, 2 * Integer.highestOneBit((int) (number(to) - number(from) + 1)));
     return pinned;
   }
 

@@ -1,5 +1,7 @@
 package tessera.engine.table;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -37,6 +39,28 @@ final class LogChain {
     return excess > 0 ? stretches.get(excess - 1).to() : 0;
   }
 
+  /**
+   * Applies a saved segment as a stretch of its own, so that the chain goes on from the saved one.
+   * Nothing is cleaned meanwhile: a record that moved would be in a stretch whose segment lacks it.
+   */
+  void restore(InputStream segment) throws IOException {
+    LogSegment.read(segment, 0, map, new LongList(), () -> {});
+    map.seal();
+    map.forgetWork();
+    stretches.add(new Stretch(savedTo, map.log().head(), map.appendedBytes() - savedBytes));
+    savedTo = map.log().head();
+    savedBytes = map.appendedBytes();
+  }
+
+  /** A saved stretch once more, less what has been replaced since. */
+  Segment again(int position) {
+    Stretch stretch = stretches.get(position);
+    Log log = map.log();
+    Log pinned = log.pin(Math.max(stretch.from(), log.tail()), Math.max(stretch.to(), log.tail()));
+    return new Segment(
+        0, 0, out -> LogSegment.write(pinned, stretch.bytes(), new long[0], out), log::unpin);
+  }
+
   /** The next segment, which also lists the keys that the last round changed. */
   Segment next(long[] changed) {
     Log log = map.log();
@@ -61,7 +85,7 @@ final class LogChain {
       bytes += replaced.bytes();
     }
     stretches.add(new Stretch(from, log.head(), bytes));
-    Log pinned = log.pin(from);
+    Log pinned = log.pin(from, log.head());
     long expectedBytes = bytes;
     return new Segment(
         dropsOldest,

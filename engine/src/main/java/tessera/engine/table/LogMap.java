@@ -169,6 +169,11 @@ final class LogMap {
     }
   }
 
+  /** Keeps the writes so far from counting towards the next {@link #clean}. */
+  void forgetWork() {
+    workSinceCleaning = 0;
+  }
+
   /** Seals all that is in the log now. The previous snapshot must have been written. */
   void seal() {
     for (int i = 0; i < justReplaced.size(); i++) {

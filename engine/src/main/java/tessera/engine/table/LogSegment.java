@@ -72,12 +72,12 @@ final class LogSegment {
    *
    * @param width how many longs a value has, in a table with long keys; otherwise 0
    */
-  static void read(InputStream segment, int width, LogMap map, LongList changed)
+  static void read(InputStream segment, int width, LogMap map, LongList changed, Runnable afterEach)
       throws IOException {
     LogSegment reader = new LogSegment(segment);
     while (reader.need(1)[reader.at] != END) {
       reader.readRecord(width, map);
-      map.clean(0);
+      afterEach.run();
     }
     int count = Bytes.getInt(reader.need(1 + Integer.BYTES), reader.at + 1);
     reader.at += 1 + Integer.BYTES;

@@ -3,11 +3,13 @@ package tessera.engine.table;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Codec;
 import tessera.api.Lifetime;
 import tessera.api.ObjectTable;
+import tessera.engine.step.Snapshot;
 
 /** A partition of any keys and values. They stay encoded, except while two values merge. */
 public final class ObjectPartition<K, V> implements TablePartition {
@@ -132,7 +134,17 @@ public final class ObjectPartition<K, V> implements TablePartition {
 
   @Override
   public synchronized void restore(InputStream segment) throws IOException {
-    LogSegment.read(segment, 0, frozen, new LongList());
+    chain.restore(segment);
+  }
+
+  @Override
+  public Snapshot snapshot(int table, int partition) {
+    return snapshot().of(table, partition, true, Optional.empty());
+  }
+
+  @Override
+  public synchronized Snapshot renew(int table, int partition, int position) {
+    return chain.again(position).of(table, partition, true, Optional.of(position));
   }
 
   @Override

@@ -2,6 +2,7 @@ package tessera.engine.table;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Optional;
 import tessera.engine.step.Snapshot;
 
 /** The next segment of a partition's chain; see {@link Snapshot}. */
@@ -15,11 +16,18 @@ public record Segment(int dropsOldest, int dropsNewest, Content content, Runnabl
     void writeTo(OutputStream out) throws IOException;
   }
 
-  Snapshot of(int table, int partition) {
-    return new Named(table, partition, dropsOldest, dropsNewest, this);
+  Snapshot of(int table, int partition, boolean lasting, Optional<Integer> renews) {
+    return new Named(table, partition, lasting, renews, dropsOldest, dropsNewest, this);
   }
 
-  private record Named(int table, int partition, int dropsOldest, int dropsNewest, Segment segment)
+  private record Named(
+      int table,
+      int partition,
+      boolean lasting,
+      Optional<Integer> renews,
+      int dropsOldest,
+      int dropsNewest,
+      Segment segment)
       implements Snapshot {
     @Override
     public void writeTo(OutputStream out) throws IOException {

@@ -2,6 +2,7 @@ package tessera.engine.table;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Optional;
 import tessera.engine.step.Snapshot;
 
 /**
@@ -30,6 +31,11 @@ public interface TablePartition {
 
   /** Names a segment as the snapshot of this partition of a table. */
   default Snapshot snapshot(int table, int partition) {
-    return snapshot().of(table, partition);
+    return snapshot().of(table, partition, false, Optional.empty());
+  }
+
+  /** See {@link tessera.engine.step.Share#renew}. */
+  default Snapshot renew(int table, int partition, int position) {
+    throw new IllegalStateException("table " + table + " has no lasting chains");
   }
 }

@@ -2,6 +2,7 @@ package tessera.engine.wire;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** What members of one epoch send each other: exactly once and in order, or the epoch ends. */
 public sealed interface EpochMessage {
@@ -35,8 +36,11 @@ public sealed interface EpochMessage {
   /** The answer to a question. */
   record Response(int to, long id, byte[] answer) implements EpochMessage {}
 
-  /** Down the tree, between steps: save the frozen version. */
-  record Save(long checkpoint) implements EpochMessage {}
+  /** Down the tree, between steps: save the frozen version, and write some segments again. */
+  record Save(long checkpoint, Map<Integer, List<Renewal>> renewals) implements EpochMessage {}
+
+  /** A segment for its partition's owner to write again, counted from the chain's oldest. */
+  record Renewal(int table, int partition, int position) {}
 
   /** Up the tree: every copy of a subtree's pieces is durable. */
   record Saved(long checkpoint, List<PieceReport> pieces) implements EpochMessage {}
@@ -54,6 +58,8 @@ public sealed interface EpochMessage {
   record ChainChange(
       int table,
       int partition,
+      boolean lasting,
+      Optional<Integer> renews,
       int dropsOldest,
       int dropsNewest,
       long offset,

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,7 +50,7 @@ class TableModelTest {
   private record Model(Map<Long, Long> values, Map<Long, Long> changed) {}
 
   private final Map<Integer, SavedChain> chains = new HashMap<>();
-  private final Map<Snapshot, byte[]> pinned = new HashMap<>();
+  private final Map<Snapshot, byte[]> pinned = new LinkedHashMap<>();
   private Kind kind;
   private Table table;
   private Random random;
@@ -95,12 +96,22 @@ class TableModelTest {
   }
 
   private void pin() {
-    workers.shares.forEach(
-        share -> share.snapshot().forEach(each -> pinned.put(each, SavedChain.bytesOf(each))));
+    List<Snapshot> snapshots = new ArrayList<>();
+    chains.forEach(
+        (partition, chain) -> {
+          for (int at = 0; kind == Kind.OBJECTS && at < chain.segments.size(); at++) {
+            if (random.nextInt(6) == 0) {
+              var owner = workers.shares.get(workers.placement.ownerOf(partition));
+              snapshots.add(owner.renew(table.index(), partition, at));
+            }
+          }
+        });
+    workers.shares.forEach(share -> snapshots.addAll(share.snapshot()));
+    snapshots.forEach(each -> pinned.put(each, SavedChain.bytesOf(each)));
   }
 
   private void savePinned() {
-    if (newEpoch) {
+    if (newEpoch && kind != Kind.OBJECTS) {
       chains.clear();
     }
     newEpoch = false;

@@ -17,7 +17,9 @@ public final class SavedChain {
     snapshot.release();
     segments.subList(0, Math.min(snapshot.dropsOldest(), segments.size())).clear();
     segments.subList(segments.size() - snapshot.dropsNewest(), segments.size()).clear();
-    if (segment.length > 0) {
+    if (snapshot.renews().isPresent()) {
+      segments.set(snapshot.renews().get(), segment);
+    } else if (segment.length > 0) {
       segments.add(segment);
     }
     return segment.length;

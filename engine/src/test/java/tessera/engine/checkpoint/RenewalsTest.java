@@ -1,0 +1,85 @@
+package tessera.engine.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import tessera.engine.wire.EpochMessage.ChainChange;
+import tessera.engine.wire.EpochMessage.PieceReport;
+import tessera.engine.wire.EpochMessage.Renewal;
+import tessera.engine.wire.PieceName;
+
+/** One partition, with a table that grows and one that is replaced by every checkpoint. */
+class RenewalsTest {
+  private static final long MB = 1 << 20;
+  private static final List<String> HERE = List.of("a", "b", "c");
+
+  private Manifest manifest = Manifest.EMPTY;
+
+  @Test
+  void inheritedPiecesGoAFewAtATimeAndThoseThatLostACopyFirst() {
+    for (int i = 0; i < 30; i++) {
+      save(i < 20 ? HERE : List.of("a", "b", "dead"), List.of(), MB, 0);
+    }
+    Renewals renewals = epoch(true);
+    int checkpoints = 0;
+    for (; renewals.unfinished(manifest); checkpoints++) {
+      assertThat(manifest.survivableDiskLosses(Set.copyOf(HERE))).hasValue(checkpoints < 2 ? 1 : 2);
+      save(HERE, renewals.choose(manifest).get(0), 0, 0);
+    }
+    assertThat(checkpoints).isEqualTo(6);
+    assertThat(onDisk()).isEqualTo(30 * MB);
+  }
+
+  @Test
+  void piecesFromASmallerClusterGoAtOnce() {
+    for (int i = 0; i < 30; i++) {
+      save(List.of("a"), List.of(), MB, 0);
+    }
+    assertThat(epoch(true).choose(manifest).get(0)).hasSize(30);
+  }
+
+  @Test
+  void sharedStorageNeedsNothingWrittenAgain() {
+    save(List.of(), List.of(), MB, 0);
+    assertThat(epoch(false).choose(manifest)).isEmpty();
+  }
+
+  @Test
+  void deadSegmentsDoNotKeepTheirDiskSpace() {
+    Renewals renewals = epoch(true);
+    long written = 0;
+    for (int i = 0; i < 1000; i++) {
+      save(HERE, renewals.choose(manifest).getOrDefault(0, List.of()), MB, MB / 2);
+      written += manifest.bytes();
+    }
+    assertThat(onDisk()).isLessThan(1250 * MB);
+    assertThat(written).isLessThan(5000 * MB);
+  }
+
+  private Renewals epoch(boolean ownDisks) {
+    manifest = manifest.lastingPart();
+    return new Renewals(new int[] {0}, Set.copyOf(HERE), ownDisks, manifest.id() + 1, 5 * MB);
+  }
+
+  private void save(List<String> holders, List<Renewal> renewed, long grown, long replaced) {
+    List<ChainChange> changes = new ArrayList<>();
+    for (Renewal each : renewed) {
+      long bytes = manifest.chains().get(each.table()).segments().get(each.position()).bytes();
+      changes.add(
+          new ChainChange(each.table(), 0, true, Optional.of(each.position()), 0, 0, 0, bytes, 0));
+    }
+    changes.add(new ChainChange(0, 0, true, Optional.empty(), 0, 0, 0, grown, 0));
+    changes.add(new ChainChange(1, 0, true, Optional.empty(), 1, 0, 0, replaced, 0));
+    long id = manifest.id() + 1;
+    PieceReport report = new PieceReport(new PieceName(id, 0), holders, changes);
+    manifest = manifest.next(id, id, new byte[0], List.of(report));
+  }
+
+  private long onDisk() {
+    return manifest.pieces().stream().mapToLong(Manifest.Piece::bytes).sum();
+  }
+}
