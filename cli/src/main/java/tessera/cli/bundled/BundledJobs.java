@@ -9,6 +9,7 @@ import tessera.engine.port.JobLoader;
 import tessera.jobs.components.Components;
 import tessera.jobs.counters.Counters;
 import tessera.jobs.frontier.Frontier;
+import tessera.jobs.kmeans.KMeans;
 import tessera.jobs.ledger.Ledger;
 import tessera.jobs.pagerank.PageRank;
 import tessera.jobs.paths.Paths;
@@ -40,6 +41,11 @@ public final class BundledJobs {
               Paths::new,
               "--input IN --output OUT --source ID",
               "Finds each page's shortest distance from the source, along weighted links."),
+          new Entry(
+              "kmeans",
+              KMeans::new,
+              "--input IN --output OUT (--k K [--seed 1] | --centroids FILE) [--iterations 10] [--tolerance 0]",
+              "Clusters .fvecs vectors by Lloyd's algorithm, with the same bits on any workers."),
           new Entry(
               "ledger",
               Ledger::new,

@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "generate",
     description = "Makes test data. The same seed always gives the same data.",
-    subcommands = {GraphCommand.class})
+    subcommands = {GraphCommand.class, VectorsCommand.class})
 public final class GenerateCommand {}

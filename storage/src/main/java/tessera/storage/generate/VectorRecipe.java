@@ -8,10 +8,11 @@ import java.util.List;
 /**
  * All that decides some generated vectors. Any one of them can be made alone.
  *
- * @param clusters how many overlapping clouds of unequal sizes they form, around centres between -1
- *     and 1; with 0 they are uniform from 0 to 1
+ * @param clusters how many clouds of unequal sizes they form, around centres between -1 and 1; with
+ *     0 they are uniform from 0 to 1
  */
 public record VectorRecipe(long count, int dimensions, long seed, int clusters) {
+  public static final int USUAL_DIMENSIONS = 128;
   public static final int USUAL_CLUSTERS = 256;
 
   private static final long MOST_VECTORS = 1_000_000_000_000L;
@@ -33,7 +34,7 @@ public record VectorRecipe(long count, int dimensions, long seed, int clusters) 
           require(query.kind().equals("vectors"), "kind", "vectors", query.kind());
           return new VectorRecipe(
               query.integer("count", 1, MOST_VECTORS),
-              (int) query.integer("dimensions", 1, MOST_DIMENSIONS, 128),
+              (int) query.integer("dimensions", 1, MOST_DIMENSIONS, USUAL_DIMENSIONS),
               query.integer("seed", Long.MIN_VALUE, Long.MAX_VALUE, 1),
               (int) query.integer("clusters", 0, Integer.MAX_VALUE, USUAL_CLUSTERS));
         });
