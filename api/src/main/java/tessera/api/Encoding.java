@@ -101,11 +101,18 @@ final class Encoding {
   }
 
   static byte[] fromDoubles(double[] values) {
-    return fromLongs(Arrays.stream(values).mapToLong(Double::doubleToLongBits).toArray());
+    long[] bits = new long[values.length];
+    for (int i = 0; i < values.length; i++) {
+      // Not the raw bits, because equal values must give equal bytes and NaNs differ.
+      bits[i] = Double.doubleToLongBits(values[i]);
+    }
+    return fromLongs(bits);
   }
 
   static double[] toDoubles(byte[] bytes) {
-    return Arrays.stream(toLongs(bytes)).mapToDouble(Double::longBitsToDouble).toArray();
+    double[] values = new double[bytes.length / Double.BYTES];
+    ByteBuffer.wrap(bytes).asDoubleBuffer().get(values);
+    return values;
   }
 
   static byte[] fromFloats(float[] values) {

@@ -2,6 +2,8 @@ package tessera.cli.run;
 
 import java.io.PrintStream;
 import java.time.Duration;
+import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import tessera.cli.command.Numbers;
 import tessera.engine.wire.Event;
@@ -12,6 +14,9 @@ import tessera.engine.wire.Event;
  */
 final class Progress {
   private static final String ERASE_LINE = "\r\033[K";
+
+  /** What every round reports. Any other field is one of the job's aggregates. */
+  private static final Pattern ROUND_FIELDS = Pattern.compile("round|at|bytes_sent|.*seconds");
 
   private final PrintStream out;
   private final boolean terminal;
@@ -33,10 +38,7 @@ final class Progress {
     switch (event.kind()) {
       case "round" -> passing(round(event));
       case "checkpoint" -> saved = ", saved up to round " + text(event, "round");
-      case "loaded" ->
-          lasting(
-              "Loaded %s pages and %s links in %s"
-                  .formatted(count(event, "pages"), count(event, "links"), seconds(event)));
+      case "loaded" -> lasting("Loaded " + inputs(event) + " in " + seconds(event));
       case "recovery" ->
           lasting(
               "Recovered in %s, from round %s: %s"
@@ -55,7 +57,25 @@ final class Progress {
 
   private String round(Event event) {
     String sent = event.get("bytes_sent").map(Long::parseLong).map(Numbers::bytes).orElse("0 B");
-    return "Round " + text(event, "round") + ": " + seconds(event) + ", " + sent + " sent" + saved;
+    StringBuilder line = new StringBuilder("Round " + text(event, "round") + ": " + seconds(event));
+    for (Event.Field field : event.fields()) {
+      if (!ROUND_FIELDS.matcher(field.name()).matches()) {
+        line.append(", ").append(field.name()).append(' ').append(shortened(field.value()));
+      }
+    }
+    return line + ", " + sent + " sent" + saved;
+  }
+
+  private static String shortened(String number) {
+    return number.contains(".")
+        ? String.format(Locale.ROOT, "%.7g", Double.parseDouble(number))
+        : number;
+  }
+
+  private static String inputs(Event event) {
+    return event.get("links").isPresent()
+        ? count(event, "pages") + " pages and " + count(event, "links") + " links"
+        : count(event, "vectors") + " vectors of " + count(event, "dimensions") + " dimensions";
   }
 
   synchronized void passing(String line) {

@@ -33,8 +33,10 @@ final class Sample {
   }
 
   Sample merge(Sample other) {
-    other.members.forEach(this::add);
-    return this;
+    Sample larger = capacity > other.capacity ? this : other;
+    Sample smaller = capacity > other.capacity ? other : this;
+    larger.members.forEach(smaller::add);
+    return smaller;
   }
 
   List<double[]> points() {
