@@ -117,6 +117,7 @@
           <argLine>${test.jvm.options} --sun-misc-unsafe-memory-access=allow</argLine>
           <systemPropertyVariables>
             <tessera.root>${project.basedir}/..</tessera.root>
+            <tessera.home>${project.basedir}/../cli/${build.folder}/tessera</tessera.home>
             <tessera.target>${project.build.directory}</tessera.target>
           </systemPropertyVariables>
         </configuration>

@@ -98,6 +98,9 @@ public interface Tables {
       Partitioner partitioner,
       Service.Handler<Q, R> handler);
 
-  /** The job's one output directory, from {@code --output} and {@code --overwrite}. */
+  /**
+   * The job's one output directory, from {@code --output}, {@code --overwrite} and {@code
+   * --output-format}.
+   */
   Output output();
 }

@@ -1,8 +1,10 @@
 package tessera.storage;
 
+import tessera.engine.port.ColumnFormat;
 import tessera.engine.port.FileStore;
 import tessera.engine.port.LinkSource;
 import tessera.storage.links.LinkFiles;
+import tessera.storage.optional.OptionalLibraries;
 
 /** Makes the real implementations of the engine's storage ports. */
 public final class Storage {
@@ -18,5 +20,12 @@ public final class Storage {
   /** Links from the files of any store, and from {@code generated:} graphs. */
   public static LinkSource links(FileStore files) {
     return new LinkFiles(files);
+  }
+
+  /** Results as Parquet. Its library is loaded when the first file begins. */
+  public static ColumnFormat parquet() {
+    return (file, columns) ->
+        OptionalLibraries.instance(ColumnFormat.class, "tessera.storage.parquet.ParquetResults")
+            .begin(file, columns);
   }
 }

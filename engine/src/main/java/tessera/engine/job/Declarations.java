@@ -73,6 +73,10 @@ public final class Declarations implements Tables {
     return program;
   }
 
+  public Output.Format outputFormat() {
+    return output.map(Output::format).orElse(Output.Format.TEXT);
+  }
+
   public List<Table> allTables() {
     return tables;
   }
@@ -216,7 +220,12 @@ public final class Declarations implements Tables {
   public Output output() {
     if (output.isEmpty()) {
       checkOpen("the output");
-      output = Optional.of(new Output(options.location("--output"), options.flag("--overwrite")));
+      output =
+          Optional.of(
+              new Output(
+                  options.location("--output"),
+                  options.flag("--overwrite"),
+                  Output.Format.from(options)));
     }
     return output.get();
   }

@@ -24,7 +24,7 @@ final class KernelPartition implements Partition {
   private final Lane lane;
   private final Workbench bench;
   private final Tally tally;
-  private final PartLines lines;
+  private final Part lines;
 
   // Made on first use, so that a kernel may ask for one in its innermost loop.
   private final @Nullable Object[] tableViews;
@@ -32,7 +32,7 @@ final class KernelPartition implements Partition {
 
   private boolean ended;
 
-  KernelPartition(Holdings holdings, int index, Lane lane, Tally tally, PartLines lines) {
+  KernelPartition(Holdings holdings, int index, Lane lane, Tally tally, Part lines) {
     this.holdings = holdings;
     this.index = index;
     this.lane = lane;

@@ -3,21 +3,18 @@ package tessera.engine.kernel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Output;
-import tessera.engine.job.RoundOrder;
 import tessera.engine.port.FileStore;
 import tessera.engine.step.Lane;
 
-/** A partition's output file for one round, which exists only if a line is written. */
-final class PartLines implements Output.Lines, AutoCloseable {
+/** A part as text. */
+final class PartLines implements Part {
   private static final int FLUSH_CHARS = 128 << 10;
 
   private final FileStore files;
-  private final RoundOrder order;
-  private final int partition;
+  private final String location;
   private final Lane lane;
 
   /** It formats a double in place, with the fewest digits that read back exactly. */
@@ -29,10 +26,9 @@ final class PartLines implements Output.Lines, AutoCloseable {
   private FileStore.@Nullable Writer writer;
   private @Nullable IOException failure;
 
-  PartLines(FileStore files, RoundOrder order, int partition, Lane lane) {
+  PartLines(FileStore files, String location, Lane lane) {
     this.files = files;
-    this.order = order;
-    this.partition = partition;
+    this.location = location;
     this.lane = lane;
   }
 
@@ -80,8 +76,8 @@ final class PartLines implements Output.Lines, AutoCloseable {
     }
   }
 
-  /** Makes the file durable, and says whether there is one. */
-  boolean commit() {
+  @Override
+  public boolean commit() {
     if (inLine) {
       endLine();
     }
@@ -92,8 +88,8 @@ final class PartLines implements Output.Lines, AutoCloseable {
     return written;
   }
 
-  /** What the store threw, even if the kernel caught that and threw something else, or nothing. */
-  Optional<IOException> failure() {
+  @Override
+  public Optional<IOException> failure() {
     return Optional.ofNullable(failure);
   }
 
@@ -104,8 +100,7 @@ final class PartLines implements Output.Lines, AutoCloseable {
     lane.checkAborted();
     try {
       if (writer == null) {
-        String number = String.format(Locale.ROOT, "%05d", partition);
-        writer = files.create(order.partPrefix() + number + order.partSuffix());
+        writer = files.create(location);
       }
       writeText(writer);
       if (last) {
@@ -144,7 +139,6 @@ final class PartLines implements Output.Lines, AutoCloseable {
     text.setLength(0);
   }
 
-  /** Abandons the file unless it was committed. */
   @Override
   public void close() throws IOException {
     if (writer != null) {

@@ -10,7 +10,6 @@ import tessera.api.Kernel;
 import tessera.api.Partition;
 import tessera.engine.job.RoundOrder;
 import tessera.engine.job.RoundReport;
-import tessera.engine.port.FileStore;
 import tessera.engine.step.Aborted;
 import tessera.engine.step.Lane;
 import tessera.engine.step.Lanes;
@@ -30,15 +29,15 @@ final class Round implements Step {
   private final Holdings holdings;
   private final RoundOrder order;
   private final Calls calls;
-  private final FileStore files;
+  private final Parts parts;
   private final Fragments fragments = new Fragments();
   private final Map<Integer, Tally> tallyByLane = new ConcurrentSkipListMap<>();
 
-  Round(Holdings holdings, RoundOrder order, List<RoundOrder.Call> calls, FileStore files) {
+  Round(Holdings holdings, RoundOrder order, List<RoundOrder.Call> calls, Parts parts) {
     this.holdings = holdings;
     this.order = order;
     this.calls = new Calls(holdings.job(), calls);
-    this.files = files;
+    this.parts = parts;
   }
 
   @Override
@@ -68,7 +67,7 @@ final class Round implements Step {
 
   private void runKernel(Consumer<Partition> body, int index, Lane lane) {
     Tally tally = tallyByLane.computeIfAbsent(lane.index(), _ -> new Tally(holdings.job()));
-    PartLines lines = new PartLines(files, order, index, lane);
+    Part lines = parts.of(order, index, lane);
     KernelPartition partition = new KernelPartition(holdings, index, lane, tally, lines);
     try (lines) {
       body.accept(partition);

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import tessera.engine.job.Declarations;
 import tessera.engine.job.RoundOrder;
-import tessera.engine.port.FileStore;
+import tessera.engine.port.Ports;
 import tessera.engine.step.InputTable;
 import tessera.engine.step.Placement;
 import tessera.engine.step.Share;
@@ -23,17 +23,19 @@ import tessera.engine.wire.Wire;
 /** A worker's share of a job's tables, and the rounds that change them, for one epoch. */
 public final class TableShare implements Share {
   private final Holdings holdings;
-  private final FileStore files;
+  private final Parts parts;
 
   /** The inputs are loaded, and start with the job's tables of links in the order declared. */
   public TableShare(
-      Declarations job, Placement placement, int worker, List<InputTable> inputs, FileStore files) {
-    this(new Holdings(job, placement, worker, inputs), files);
+      Declarations job, Placement placement, int worker, List<InputTable> inputs, Ports ports) {
+    this(
+        new Holdings(job, placement, worker, inputs),
+        new Parts(ports.files(), job.outputFormat(), ports.parquet()));
   }
 
-  TableShare(Holdings holdings, FileStore files) {
+  TableShare(Holdings holdings, Parts parts) {
     this.holdings = holdings;
-    this.files = files;
+    this.parts = parts;
   }
 
   @Override
@@ -46,7 +48,7 @@ public final class TableShare implements Share {
     RoundOrder order = Wire.decode(RoundOrder.class, common);
     List<RoundOrder.Call> calls =
         own.length == 0 ? List.of() : Wire.decode(RoundOrder.Calls.class, own).calls();
-    return new Round(holdings, order, calls, files);
+    return new Round(holdings, order, calls, parts);
   }
 
   @Override

@@ -2,4 +2,9 @@ package tessera.engine.port;
 
 /** What one node is handed. */
 public record Ports(
-    Scheduler scheduler, Network network, FileStore files, LinkSource links, JobLoader jobs) {}
+    Scheduler scheduler,
+    Network network,
+    FileStore files,
+    LinkSource links,
+    ColumnFormat parquet,
+    JobLoader jobs) {}

@@ -200,7 +200,8 @@ public final class ProgramRun implements Controller {
       for (int partition : last.parts()) {
         String digits = Integer.toString(partition);
         String part = PART + "0".repeat(Math.max(0, 5 - digits.length())) + digits;
-        parts.put(earlier == 0 ? part : part + "-" + earlier, part + ran.partSuffix());
+        String name = earlier == 0 ? part : part + "-" + earlier;
+        parts.put(name + job.outputFormat().extension(), part + ran.partSuffix());
       }
       products = new Products(earlier + 1, parts, products.files());
     }

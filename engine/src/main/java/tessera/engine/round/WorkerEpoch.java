@@ -215,7 +215,7 @@ public final class WorkerEpoch {
     return switch (order.work()) {
       case LOAD -> held.inputs().get(order.input()).step(placement, self, order.common(), own);
       case RESTORE -> {
-        share = new TableShare(held.job(), placement, self, held.inputs(), ports.files());
+        share = new TableShare(held.job(), placement, self, held.inputs(), ports);
         yield new RestoreStep(scope, ports.files(), store, plan, self, share(), own);
       }
       case ROUND -> share().round(order.common(), own);

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import tessera.api.Kernel;
+import tessera.api.Output;
 import tessera.api.Partition;
 import tessera.api.Tables;
 import tessera.engine.job.Arguments;
@@ -71,7 +72,10 @@ final class FakeWorkers {
             Collections.nCopies(workers, new Placement.Machine("host", LANES, 1 << 16)));
     shares.clear();
     for (int worker = 0; worker < workers; worker++) {
-      shares.add(new TableShare(new Holdings(job, placement, worker, _ -> new Thirds()), files));
+      shares.add(
+          new TableShare(
+              new Holdings(job, placement, worker, _ -> new Thirds()),
+              new Parts(files, Output.Format.TEXT, null)));
     }
   }
 

@@ -41,7 +41,7 @@ import tessera.engine.wire.Failure;
 import tessera.engine.wire.WireException;
 
 class RoundTest {
-  private static final Output OUTPUT = new Output("out", false);
+  private static final Output OUTPUT = new Output("out", false, Output.Format.TEXT);
   private static final int WIDE = 20_000;
 
   private LongTable counts;

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.security.UserGroupInformation;
@@ -25,9 +27,14 @@ final class HadoopSettings {
           // Finding a user's groups would start a shell, and only servers use them.
           "hadoop.security.group.mapping", "org.apache.hadoop.security.NullGroupsMapping");
 
+  /** It warns that Hadoop's native library is missing, which a client does not need. */
+  private static final Logger NATIVE_CODE =
+      Logger.getLogger("org.apache.hadoop.util.NativeCodeLoader");
+
   private HadoopSettings() {}
 
   static Configuration load() {
+    NATIVE_CODE.setLevel(Level.SEVERE);
     Configuration defaults = new Configuration(false);
     DEFAULTS.forEach(defaults::set);
     Optional<Path> site = siteDirectory();

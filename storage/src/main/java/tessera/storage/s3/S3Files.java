@@ -86,6 +86,12 @@ public final class S3Files implements FileStore {
 
   @Override
   public void move(Map<String, String> targets) throws IOException {
+    // A deposed leader is stopped by the removal of its staging directory, as on a file system.
+    for (String directory : targets.values().stream().map(S3Files::parent).distinct().toList()) {
+      if (describe(directory).isEmpty()) {
+        throw new NoSuchFileException(directory);
+      }
+    }
     Parallel.forEach(
         targets.entrySet(),
         PARALLEL_REQUESTS,
@@ -183,6 +189,10 @@ public final class S3Files implements FileStore {
   private static Entry file(String location, long bytes, String tag) {
     // Some stores quote a tag in one kind of answer and not in another.
     return new Entry(location, false, bytes, bytes + "-" + String.valueOf(tag).replace("\"", ""));
+  }
+
+  private static String parent(String location) {
+    return location.substring(0, location.lastIndexOf('/'));
   }
 
   private static Entry directory(String location) {

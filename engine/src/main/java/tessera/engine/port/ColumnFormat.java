@@ -1,0 +1,27 @@
+package tessera.engine.port;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+
+/** Writes results as typed columns, as Parquet does. Methods block. */
+public interface ColumnFormat {
+  /** Begins a file with these columns. The stream is never closed. */
+  Encoder begin(OutputStream file, List<Type> columns) throws IOException;
+
+  enum Type {
+    SIGNED,
+    UNSIGNED,
+    DOUBLE,
+    TEXT
+  }
+
+  /** One file being written. */
+  interface Encoder {
+    /** Adds a row. Each column's value is at its index in one array; a double is given as bits. */
+    void add(long[] numbers, String[] texts) throws IOException;
+
+    /** Writes the rest of the file. */
+    void finish() throws IOException;
+  }
+}

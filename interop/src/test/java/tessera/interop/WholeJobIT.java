@@ -1,0 +1,185 @@
+package tessera.interop;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static tessera.interop.Store.FILES;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tessera.engine.port.FileStore.Entry;
+import tessera.storage.generate.GraphFiles;
+import tessera.storage.generate.GraphRecipe;
+
+/** Jobs run by the packaged command, on one cluster that loses a worker to each store. */
+class WholeJobIT {
+  private static final Path TESSERA = Path.of(System.getProperty("tessera.home"), "tessera");
+  private static final String GRAPH = "generated:web?links=200K&seed=5";
+  private static final int ITERATIONS = 200;
+
+  @TempDir static Path cluster;
+  private static List<String> ranks;
+
+  @TempDir Path scratch;
+
+  @BeforeAll
+  static void startClusterAndRankWithoutFaults() throws IOException {
+    Machine.run(tessera("cluster", "up", cluster, "--workers", 4, "--threads", 1));
+    String output = Store.LOCAL.freshLocation();
+    Machine.run(pageRank(GRAPH, output));
+    ranks = sortedLines(output);
+    assertThat(ranks).hasSizeGreaterThan(15_000);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    Machine.run(tessera("cluster", "down", cluster));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HDFS", "S3"})
+  void aKilledWorkerCostsOnlyTheRoundsSinceACheckpointInTheStore(Store store) throws Exception {
+    String home = store.freshLocation();
+    Machine.run(
+        tessera(
+            "generate",
+            "graph",
+            "--shape=web",
+            "--links=200K",
+            "--seed=5",
+            "--output",
+            home + "/in"));
+    ProcessHandle victim = liveWorker();
+    Process job = startSavingJob(home);
+    victim.destroyForcibly();
+    expectRanks(job, home);
+    assertThat(events()).containsPattern("\"event\":\"recovery\",\"from_round\":[1-9]");
+  }
+
+  @Test
+  void aSilentDataNodeChangesNoRank() throws Exception {
+    String home = Store.HDFS.freshDirectory();
+    new GraphFiles(FILES, GraphRecipe.parse(GRAPH))
+        .write(home + "/in", GraphFiles.Layout.WHOLE, false);
+    Process job = startSavingJob(home);
+    try (var _ = HdfsCluster.silence(1)) {
+      expectRanks(job, home);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HDFS", "S3"})
+  void anOldOutputIsReplacedOnlyOnRequestAndOnlyByAJobThatSucceeds(Store store) throws Exception {
+    String home = store.freshDirectory();
+    String output = home + "/out";
+    FILES.makeDirectory(output);
+    Store.write(output + "/part-99999", "old\n".getBytes(UTF_8));
+    Store.write(output + "/_SUCCESS", new byte[0]);
+    Store.write(home + "/bad", "1 2\n17 abc\n".getBytes(UTF_8));
+    assertThat(refusal(pageRank(GRAPH, output))).contains("not empty");
+    assertThat(refusal(pageRank(home + "/bad", output, "--overwrite")))
+        .contains(home + "/bad:2: expected \"source target\", found \"17 abc\"");
+    assertThat(sortedLines(output)).containsExactly("old");
+    Machine.run(pageRank(GRAPH, output, "--overwrite"));
+    assertThat(sortedLines(output)).isEqualTo(ranks);
+  }
+
+  @Test
+  void duckDbReadsTheSameRanksFromParquetMadeFromItsOwnLinks() throws Exception {
+    new GraphFiles(FILES, GraphRecipe.parse(GRAPH))
+        .write(scratch + "/text", GraphFiles.Layout.WHOLE, false);
+    DuckDb.run(
+        "COPY (FROM read_csv('%s/text/part-*', delim=' ', header=false, names=['src','dst'])) TO '%s/in.parquet'",
+        scratch, scratch);
+    Machine.run(pageRank(scratch + "/in.parquet", scratch + "/out", "--output-format=parquet"));
+    List<String> read =
+        DuckDb.run("SELECT id || ' ' || value FROM '%s/out/part-*.parquet'", scratch).stream()
+            .map(line -> line.split(" ", -1))
+            .map(fields -> fields[0] + " " + Double.parseDouble(fields[1]))
+            .sorted()
+            .toList();
+    assertThat(read).isEqualTo(ranks);
+  }
+
+  /** Returns once the job has saved its first checkpoint. */
+  private Process startSavingJob(String home) throws IOException {
+    Process job =
+        pageRank(
+                home + "/in",
+                home + "/out",
+                "--checkpoints=" + home + "/saved",
+                "--checkpoint-every=5",
+                "--events=" + Files.createFile(scratch.resolve("events")))
+            .redirectOutput(scratch.resolve("console").toFile())
+            .start();
+    await()
+        .pollInterval(Duration.ofMillis(5))
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> events().contains("\"checkpoint\"") || !job.isAlive());
+    return job;
+  }
+
+  private void expectRanks(Process job, String home) throws Exception {
+    assertThat(job.waitFor(Duration.ofMinutes(3))).as("the job ended").isTrue();
+    assertThat(job.exitValue()).as(Files.readString(scratch.resolve("console"))).isZero();
+    assertThat(sortedLines(home + "/out")).isEqualTo(ranks);
+    await().atMost(Duration.ofMinutes(1)).until(() -> FILES.list(home + "/saved").isEmpty());
+  }
+
+  private String events() throws IOException {
+    return Files.readString(scratch.resolve("events"));
+  }
+
+  private static ProcessHandle liveWorker() {
+    return Pattern.compile("\"id\":\"worker-[^}]*?\"pid\":(\\d+)")
+        .matcher(Machine.run(tessera("status", "--json", "--cluster", cluster)))
+        .results()
+        .flatMap(found -> ProcessHandle.of(Long.parseLong(found.group(1))).stream())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static String refusal(ProcessBuilder command) throws Exception {
+    Process process = command.start();
+    String message = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(message).isEqualTo(2);
+    return message;
+  }
+
+  private static List<String> sortedLines(String output) throws IOException {
+    assertThat(FILES.describe(output + "/_SUCCESS")).isPresent();
+    List<String> lines = new ArrayList<>();
+    for (Entry file : FILES.list(output)) {
+      if (file.name().startsWith("part-")) {
+        lines.addAll(new String(Store.read(file.location()), UTF_8).lines().toList());
+      }
+    }
+    return lines.stream().sorted().toList();
+  }
+
+  private static ProcessBuilder pageRank(String input, String output, String... more) {
+    ProcessBuilder command =
+        tessera("run", "pagerank", "--cluster", cluster, "--iterations", ITERATIONS);
+    command.command().addAll(List.of("--input", input, "--output", output));
+    command.command().addAll(List.of(more));
+    return command;
+  }
+
+  private static ProcessBuilder tessera(Object... words) {
+    ProcessBuilder command = Machine.command(words);
+    command.command().addFirst(TESSERA.toString());
+    command.environment().putAll(S3Server.ENVIRONMENT);
+    return command;
+  }
+}

@@ -1,0 +1,54 @@
+package tessera.storage;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tessera.engine.port.FileStore;
+
+/** A store that has the same bytes at every location, and cannot be changed. */
+record OneFile(byte[] bytes) implements FileStore, FileStore.Reader {
+  @Override
+  public Optional<Entry> describe(String location) {
+    return Optional.of(new Entry(location, false, bytes.length, "1"));
+  }
+
+  @Override
+  public Reader open(String location) {
+    return this;
+  }
+
+  @Override
+  public int read(long position, byte[] into, int offset, int length) {
+    int count = Math.clamp(bytes.length - position, 0, length);
+    System.arraycopy(bytes, Math.clamp(position, 0, bytes.length), into, offset, count);
+    return count;
+  }
+
+  @Override
+  public void close() {}
+
+  @Override
+  public List<Entry> list(String directory) {
+    return List.of();
+  }
+
+  @Override
+  public void makeDirectory(String directory) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Writer create(String location) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void move(Map<String, String> targets) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void delete(String location) {
+    throw new UnsupportedOperationException();
+  }
+}
