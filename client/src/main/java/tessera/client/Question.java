@@ -10,7 +10,7 @@ import tessera.engine.wire.Request;
 /** One request, from when it is asked until it is settled, through however many copies. */
 final class Question {
   private static final long FIRST_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long BUSY_PAUSE_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long BUSY_PAUSE_NANOS = Duration.ofMillis(20).toNanos();
 
   final long id;
   final Request request;

@@ -4,7 +4,6 @@ import java.io.PrintStream;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import tessera.cli.command.Numbers;
 import tessera.engine.wire.Event;
 
@@ -43,15 +42,15 @@ final class Progress {
           lasting(
               "Recovered in %s, from round %s: %s"
                   .formatted(seconds(event), text(event, "from_round"), text(event, "cause")));
-      case "note" -> lasting(text(event, "message"));
+      case "fault" -> lasting("Fault: " + text(event, "cause"));
+      case "moved" ->
+          lasting("Moved partitions in " + seconds(event) + ": " + text(event, "cause"));
+      case "note", "checkpoint_lost" -> lasting(text(event, "message"));
+      case "bad_copy" ->
+          lasting("Skipped a corrupt copy of a checkpoint on " + text(event, "holder"));
       case "done" -> lasting("Done in " + seconds(event));
-      // The command's own last words cover these.
-      case "failed", "cancelled", "violation" -> clear();
-      default ->
-          lasting(
-              event.fields().stream()
-                  .map(field -> field.name() + " " + field.value())
-                  .collect(Collectors.joining(", ", event.kind() + ": ", "")));
+      // A failure is the command's own last word, and a long wait is explained from the status.
+      default -> {}
     }
   }
 

@@ -83,10 +83,6 @@ public final class RunCommand implements Action {
 
   @Override
   public void perform() throws IOException {
-    if (!name.isEmpty() && !name.matches("[\\w][\\w.-]{0,99}")) {
-      throw new BadInputException(
-          "--name: expected up to 100 letters, digits and . _ -, found \"" + name + "\"");
-    }
     if (directory == null) {
       runLocally();
     } else {

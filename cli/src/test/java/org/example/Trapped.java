@@ -1,0 +1,95 @@
+package org.example;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import tessera.api.Job;
+import tessera.api.Kernel;
+import tessera.api.Options;
+import tessera.api.Program;
+import tessera.api.Tables;
+
+/**
+ * Another job with a trap in one of its kernels, so that a fault comes at a known point. It springs
+ * once that kernel has run {@code --after} times for partition 1, when its updates or lines are out
+ * but its round is not over, and only while the file {@code --bait} exists.
+ */
+public final class Trapped implements Job {
+  /** What the trap does. */
+  public enum Trap {
+    THROW,
+    EXHAUST_MEMORY,
+    /** Writes its pid to the bait, and holds the round up until that is emptied or removed. */
+    WAIT
+  }
+
+  @Override
+  public Program declare(Tables tables, Options options) {
+    Trap trap = Trap.valueOf(options.text("--trap"));
+    String kernel = options.text("--kernel");
+    Path bait = Path.of(options.location("--bait"));
+    AtomicLong left = new AtomicLong(options.integer("--after", 1, 1000));
+    InvocationHandler trapping =
+        (proxy, method, arguments) -> {
+          if (method.isDefault()) {
+            return InvocationHandler.invokeDefault(proxy, method, arguments);
+          }
+          if (method.getName().equals("kernel") && arguments[0].equals(kernel)) {
+            arguments[2] = trapped((Kernel.Body<?>) arguments[2], left, () -> spring(trap, bait));
+          }
+          return method.invoke(tables, arguments);
+        };
+    Object trappingTables =
+        Proxy.newProxyInstance(
+            Tables.class.getClassLoader(), new Class<?>[] {Tables.class}, trapping);
+    try {
+      Class<?> inner = Class.forName(options.text("--job"));
+      return ((Job) inner.getConstructor().newInstance()).declare((Tables) trappingTables, options);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException(e);
+    }
+  }
+
+  private static <A> Kernel.Body<A> trapped(Kernel.Body<A> body, AtomicLong left, Runnable trap) {
+    return (partition, argument) -> {
+      body.run(partition, argument);
+      if (partition.index() == 1 && left.decrementAndGet() <= 0) {
+        trap.run();
+      }
+    };
+  }
+
+  private static void spring(Trap trap, Path bait) {
+    if (!Files.exists(bait)) {
+      return;
+    }
+    try {
+      switch (trap) {
+        case THROW -> throw new IllegalStateException("the trap has sprung");
+        case EXHAUST_MEMORY -> {
+          List<long[]> hoard = new ArrayList<>();
+          while (hoard.add(new long[4096])) {}
+        }
+        case WAIT -> {
+          Files.writeString(bait, "" + ProcessHandle.current().pid(), StandardOpenOption.WRITE);
+          while (Files.size(bait) > 0) {
+            LockSupport.parkNanos(5_000_000);
+          }
+        }
+      }
+    } catch (NoSuchFileException _) {
+      // The bait has just gone.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

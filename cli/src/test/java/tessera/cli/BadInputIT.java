@@ -1,0 +1,68 @@
+package tessera.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each mistake gets exit status 2 and one line that names it, and leaves nothing behind. */
+class BadInputIT {
+  @TempDir Path work;
+
+  @BeforeEach
+  void writeInputs() throws IOException {
+    Files.writeString(work.resolve("good"), "1 2\n2 3\n");
+    Files.writeString(work.resolve("malformed"), "# links\n1 2\n17 abc\n2 3\n");
+    Files.writeString(work.resolve("blank"), "");
+    Files.writeString(work.resolve("comments"), "# nothing\n\n");
+    Files.createDirectory(work.resolve("hollow"));
+    Files.writeString(Files.createDirectory(work.resolve("occupied")).resolve("mine"), "keep");
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          run pagerank --input malformed --output out --workers 2    | malformed:3:
+          run pagerank --input missing --output out --workers 1      | missing
+          run pagerank --input blank --output out --workers 1        | blank
+          run pagerank --input hollow --output out --workers 1       | hollow
+          run pagerank --input comments --output out --workers 1     | comments
+          run pagerank --input good --output occupied --workers 1    | --overwrite
+          run pagerank --input good --output out --iteration 3       | did you mean --iterations?
+          run pagerank --input good --output out --damping -1        | --damping
+          run pagerank --input good --output out --workers 0         | --workers
+          run pagerank --input good --output out --detach            | --cluster
+          run pagerank --input good --output out --cluster hollow    | not a cluster directory
+          run pagerank --output out                                  | --input
+          run pagerang --input good --output out                     | no job is named pagerang
+          run --jar missing org.example.Labelled                     | missing
+          run --jar good org.example.Labelled                        | jar
+          generate graph --shape ring --links 10 --output out        | rmat or web
+          generate graph --shape web --links 10 --output occupied    | not empty
+          generate graph --shape web --links 9 --output out --part 2/2 | I/N
+          statsu                                                     | did you mean status?
+          status                                                     | --cluster
+          cluster down hollow                                        | not a cluster directory
+          """)
+  void isRefused(String line, String named) throws IOException {
+    Command command = Command.start(work, (Object[]) line.split(" ")).exitsWith(2);
+
+    assertThat(command.err().lines())
+        .singleElement()
+        .asString()
+        .startsWith("tessera: ")
+        .contains(named);
+    assertThat(command.out()).isEmpty();
+    assertThat(Results.names(work.resolve("out"))).isEmpty();
+    assertThat(Results.names(work.resolve("occupied"))).containsExactly("mine");
+    assertThat(Results.names(work)).noneMatch(name -> name.contains("tessera"));
+    assertThat(Results.processesUsing(work)).isEmpty();
+  }
+}

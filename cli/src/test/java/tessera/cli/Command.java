@@ -1,0 +1,97 @@
+package tessera.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
+
+/** One run of the packaged {@code tessera}, as a user's shell would start it. */
+record Command(Process process, Path outFile, Path errFile) {
+  /** Only a hang takes this long. */
+  static final Duration HANG = Duration.ofMinutes(1);
+
+  /** Starts a command in the directory, which also takes its temporary files. */
+  static Command start(Path directory, Object... words) {
+    List<String> line = new ArrayList<>();
+    line.addAll(List.of("bash", System.getProperty("tessera.home") + "/tessera"));
+    for (Object word : words) {
+      if (word instanceof Collection<?> several) {
+        several.forEach(each -> line.add(each.toString()));
+      } else {
+        line.add(word.toString());
+      }
+    }
+    try {
+      Path out = Files.createTempFile(directory, "stdout", "");
+      Path err = Files.createTempFile(directory, "stderr", "");
+      ProcessBuilder builder = new ProcessBuilder(line).directory(directory.toFile());
+      builder.environment().put("TESSERA_HEAP", "384m");
+      builder.environment().put("TMPDIR", directory.toString());
+      return new Command(
+          builder.redirectOutput(out.toFile()).redirectError(err.toFile()).start(), out, err);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static ConditionFactory eventually() {
+    return Awaitility.await().atMost(HANG).pollInterval(Duration.ofMillis(10)).pollInSameThread();
+  }
+
+  static void signal(String name, long pid) throws Exception {
+    assertThat(new ProcessBuilder("bash", "-c", "kill -" + name + " " + pid).start().waitFor())
+        .isZero();
+  }
+
+  /** Waits until this command's job is held in its trap, and returns that worker's pid. */
+  long awaitTrap(Path bait) {
+    return Long.parseLong(
+        eventually()
+            .failFast(() -> assertThat(process.isAlive()).as(this::err).isTrue())
+            .until(() -> read(bait), pid -> !pid.isEmpty()));
+  }
+
+  int status() {
+    Process ended =
+        process.onExit().completeOnTimeout(null, HANG.toSeconds(), TimeUnit.SECONDS).join();
+    if (ended == null) {
+      process.destroyForcibly();
+      throw new AssertionError("the command hangs, having said:\n" + err());
+    }
+    return ended.exitValue();
+  }
+
+  Command exitsWith(int expected) {
+    assertThat(status()).as(this::err).isEqualTo(expected);
+    return this;
+  }
+
+  Command succeeds() {
+    return exitsWith(0);
+  }
+
+  String out() {
+    return read(outFile);
+  }
+
+  String err() {
+    return read(errFile);
+  }
+
+  static String read(Path file) {
+    try {
+      return Files.exists(file) ? Files.readString(file) : "";
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

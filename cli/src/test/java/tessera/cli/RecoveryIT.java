@@ -1,0 +1,220 @@
+package tessera.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.cli.Command.eventually;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.example.Trapped;
+import org.example.Trapped.Trap;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.Status;
+
+/** Real processes die at known points, and the results are those of an undisturbed run. */
+class RecoveryIT {
+  /** A bundled job, the kernels of its rounds and of its output, and its options. */
+  enum Work {
+    PAGERANK("tessera.jobs.pagerank.PageRank", "spread", "write", "--input links --iterations 12"),
+    LEDGER(
+        "tessera.jobs.ledger.Ledger",
+        "send",
+        "write",
+        "--rounds 12 --senders 9 --updates 2000 --keys 5000");
+
+    final String type;
+    final String roundKernel;
+    final String outputKernel;
+    final List<String> options;
+
+    Work(String type, String roundKernel, String outputKernel, String options) {
+      this.type = type;
+      this.roundKernel = roundKernel;
+      this.outputKernel = outputKernel;
+      this.options = List.of(options.split(" "));
+    }
+  }
+
+  private static final Map<Work, List<String>> UNDISTURBED = new EnumMap<>(Work.class);
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path work;
+
+  private static TestCluster cluster;
+  private static int jobs;
+
+  private final String name = "job-" + ++jobs;
+  private final Path events = work.resolve(name + ".jsonl");
+  private final Path bait = work.resolve(name + ".bait");
+
+  @BeforeAll
+  static void runUndisturbedOnOneWorker() throws Exception {
+    Command.start(
+            work, "generate", "graph", "--shape", "web", "--links", "400K", "--output", "links")
+        .succeeds();
+    UserJar.write(work.resolve("user.jar"), "");
+    for (Work job : Work.values()) {
+      String code = job.name().toLowerCase();
+      Command.start(work, "run", code, job.options, "--output", code, "--workers", 1).succeeds();
+      UNDISTURBED.put(job, Results.lines(work.resolve(code)));
+      assertThat(UNDISTURBED.get(job)).hasSizeGreaterThan(1000);
+    }
+    cluster = new TestCluster(work, 4, 3);
+  }
+
+  @AfterAll
+  static void down() {
+    if (cluster != null) {
+      cluster.close();
+    }
+    assertThat(Results.processesUsing(work)).isEmpty();
+  }
+
+  @BeforeEach
+  void restartTheDead() {
+    cluster.up();
+  }
+
+  @Test
+  void aWorkerKilledDuringLoadingChangesNothing() throws Exception {
+    long victim = cluster.worker("worker-2").pid();
+    long bystander = cluster.worker("worker-3").pid();
+    List<String> options = new ArrayList<>(Work.PAGERANK.options);
+    options.addAll(List.of("--output", name));
+    // Loading needs every worker, so it cannot end while one of them is paused.
+    Command.signal("STOP", bystander);
+    try {
+      cluster
+          .client()
+          .submit(
+              new JobSpec(name, 1, "pagerank", new byte[0], options, work.toString(), 1, 5, "", 0));
+      long id = cluster.job(name).orElseThrow().id();
+      eventually()
+          .until(() -> cluster.worker("worker-2").jobs().stream().anyMatch(job -> job.job() == id));
+      TestCluster.kill(victim);
+    } finally {
+      Command.signal("CONT", bystander);
+    }
+    finishesUndisturbed(Work.PAGERANK, cluster.start("resume", name, "--events", events));
+    assertThat(Results.events(events).stream().map(Results::kind))
+        .containsSubsequence("fault", "loaded");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aWorkerKilledDuringACheckpointChangesNothing(Work job) throws Exception {
+    Command run = start(job, job.roundKernel, 10);
+    long victim = run.awaitTrap(bait);
+    awaitSavedRound(5);
+    // The others write their pieces of round 10, while a file is in the way of the victim's.
+    Path pieces = cluster.stateOf(victim).resolve("pieces");
+    Files.move(pieces, pieces.resolveSibling(name + "-pieces"));
+    Files.createFile(pieces);
+    Files.writeString(bait, "");
+    eventually().until(() -> !cluster.job(name).orElseThrow().detail().isEmpty());
+    TestCluster.kill(victim);
+    Files.delete(bait);
+    finishesUndisturbed(job, run);
+    Files.delete(pieces);
+    assertThat(recoveredFrom()).containsExactly(5L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aWorkerKilledDuringARoundChangesNothing(Work job) throws Exception {
+    Command run = start(job, job.roundKernel, 8);
+    long victim = run.awaitTrap(bait);
+    awaitSavedRound(5);
+    TestCluster.kill(victim);
+    Files.delete(bait);
+    finishesUndisturbed(job, run);
+    assertThat(recoveredFrom()).containsExactly(5L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aWorkerKilledDuringOutputChangesNothing(Work job) throws Exception {
+    Command run = start(job, job.outputKernel, 1);
+    TestCluster.kill(run.awaitTrap(bait));
+    Files.delete(bait);
+    finishesUndisturbed(job, run);
+    assertThat(recoveredFrom()).hasSize(1);
+  }
+
+  @Test
+  void afterEveryProcessIsKilledClusterUpResumesTheJobAndRunIsStillAttached() throws Exception {
+    Command run = start(Work.LEDGER, Work.LEDGER.roundKernel, 8);
+    run.awaitTrap(bait);
+    awaitSavedRound(5);
+    cluster.killEverything();
+    Files.delete(bait);
+    cluster.up();
+    finishesUndisturbed(Work.LEDGER, run);
+    assertThat(recoveredFrom()).containsOnly(5L);
+  }
+
+  @Test
+  void aStandbyTakesOverFromAKilledLeader() throws Exception {
+    Command run = start(Work.PAGERANK, Work.PAGERANK.roundKernel, 8);
+    run.awaitTrap(bait);
+    awaitSavedRound(5);
+    Status.Controller leader = cluster.leader();
+    TestCluster.kill(leader.pid());
+    Files.delete(bait);
+    finishesUndisturbed(Work.PAGERANK, run);
+    assertThat(cluster.leader().id()).isNotEqualTo(leader.id());
+  }
+
+  @Test
+  void aStandbyTakesOverFromAPausedLeader() throws Exception {
+    Command run = start(Work.LEDGER, Work.LEDGER.roundKernel, 8);
+    run.awaitTrap(bait);
+    long leader = cluster.leader().pid();
+    Command.signal("STOP", leader);
+    try {
+      Files.delete(bait);
+      finishesUndisturbed(Work.LEDGER, run);
+    } finally {
+      Command.signal("CONT", leader);
+    }
+  }
+
+  private Command start(Work job, String kernel, int after) throws IOException {
+    Files.createFile(bait);
+    return cluster.start(
+        List.of("run", "--jar", "user.jar", Trapped.class.getName(), "--job", job.type),
+        List.of("--trap", Trap.WAIT, "--kernel", kernel, "--after", after, "--bait", bait),
+        List.of("--name", name, "--output", name, "--events", events, "--checkpoint-every", 5),
+        job.options);
+  }
+
+  private void awaitSavedRound(long round) {
+    eventually().until(() -> cluster.job(name).orElseThrow().savedRound() == round);
+  }
+
+  private void finishesUndisturbed(Work job, Command run) throws IOException {
+    run.succeeds();
+    assertThat(Results.lines(work.resolve(name))).isEqualTo(UNDISTURBED.get(job));
+    assertThat(Results.names(work.resolve(name)))
+        .allMatch(file -> file.matches("_SUCCESS|part-.*"));
+    assertThat(Results.kind(Results.events(events).getLast())).isEqualTo("done");
+  }
+
+  private List<Long> recoveredFrom() {
+    return Results.events(events, "recovery").stream()
+        .map(event -> event.get("from_round").asLong())
+        .toList();
+  }
+}
