@@ -16,20 +16,18 @@ record Bundle(
     long identity,
     List<Member> members,
     long links,
-    int slots,
-    List<Strip> strips,
+    Route route,
     List<Fan> fans,
     List<KeyBlock> keys) {
 
-  static Bundle of(List<Member> members, List<Strip> strips, List<Fan> fans, List<KeyBlock> keys) {
+  static Bundle of(List<Member> members, Route route, List<Fan> fans, List<KeyBlock> keys) {
     long identity = members.stream().mapToLong(Member::partition).reduce(0, Bits::fold);
-    return new Bundle(
-        identity, members, linksOf(members), members.getLast().endSlot(), strips, fans, keys);
+    return new Bundle(identity, members, linksOf(members), route, fans, keys);
   }
 
   Bundle keeping(IntPredicate partitions) {
     List<Member> kept = members.stream().filter(each -> partitions.test(each.partition())).toList();
-    return new Bundle(identity, kept, links, slots, strips, fans, keys);
+    return new Bundle(identity, kept, links, route, fans, keys);
   }
 
   /**
@@ -43,9 +41,7 @@ record Bundle(
   long bytes() {
     return members.stream().mapToLong(Member::bytes).sum()
         + keys.stream().mapToLong(block -> block.runs().length).sum()
-        + strips.stream()
-            .mapToLong(strip -> (strip.weights() == null ? 4L : 12L) * (strip.to() - strip.from()))
-            .sum();
+        + route.bytes();
   }
 
   private static long linksOf(List<Member> members) {

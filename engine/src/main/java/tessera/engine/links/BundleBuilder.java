@@ -61,7 +61,8 @@ final class BundleBuilder {
     buckets.sort(ranges, lanes);
     List<KeyBlock> keys = new ArrayList<>(buckets.keys());
     List<Fan> fans = buildFans(drafts, keys, lanes);
-    return Bundle.of(drafts.stream().map(Draft::member).toList(), buckets.strips(), fans, keys);
+    Route route = Route.of(buckets.strips(), slots, lanes);
+    return Bundle.of(drafts.stream().map(Draft::member).toList(), route, fans, keys);
   }
 
   /** Adds the fans' keys to the list. */

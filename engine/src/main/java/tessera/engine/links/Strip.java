@@ -92,6 +92,10 @@ public record Strip(
     }
   }
 
+  long bytes() {
+    return (weights == null ? 4L : 12L) * (to - from);
+  }
+
   private void takeDifferences(long[] totals) {
     long before = 0;
     for (int key = 0; key < keys; key++) {

@@ -34,18 +34,15 @@ public final class Wave {
 
   private static final int ADDRESS_BYTES = 3 * Integer.BYTES + Long.BYTES;
 
-  /** A strip, with what it needs of its bundle. */
-  private record Item(long bundle, long[] values, Strip strip) {}
-
   private final Placement placement;
   private final List<Bundle> bundles;
   private final List<long[]> values = new ArrayList<>();
-  private final List<Item> items = new ArrayList<>();
+
   private final boolean[] filled;
   private final long silence;
   private final byte[] header;
   private final Combiner combiner;
-  private final int firstItem;
+  private final int worker;
   private long[][] totals = new long[0][];
 
   /**
@@ -62,21 +59,19 @@ public final class Wave {
       byte[] header,
       Combiner combiner) {
     this.placement = placement;
+    this.worker = worker;
     this.silence = silence;
     this.header = header;
     this.combiner = combiner;
     bundles = List.copyOf(table.holdings().bundles());
     filled = new boolean[placement.partitions()];
     for (Bundle bundle : bundles) {
-      long[] slots = new long[bundle.slots()];
+      long[] slots = new long[bundle.route().slots()];
       if (silence != 0) {
         Arrays.fill(slots, silence);
       }
       values.add(slots);
-      bundle.strips().forEach(strip -> items.add(new Item(bundle.identity(), slots, strip)));
     }
-    // Each worker starts elsewhere, so that they do not all send to the same one at once.
-    firstItem = (int) ((long) items.size() * worker / placement.workers());
   }
 
   /** The array in which the caller must now set every one of the member's slots. */
@@ -105,15 +100,9 @@ public final class Wave {
     if (totals.length != lanes.count()) {
       totals = new long[lanes.count()][KeyBlock.MAX_KEYS];
     }
-    lanes.forEach(
-        bundles.size() + items.size(),
-        (lane, item) -> {
-          if (item < bundles.size()) {
-            sendFans(bundles.get(item), values.get(item), lane);
-          } else {
-            send(items.get((firstItem + item) % items.size()), lane);
-          }
-        });
+    for (int i = 0; i < bundles.size(); i++) {
+      send(bundles.get(i), values.get(i), lanes);
+    }
   }
 
   /** Takes a parcel from just after its header. */
@@ -134,24 +123,48 @@ public final class Wave {
     return filled[member.partition()];
   }
 
-  private void send(Item item, Lane lane) {
-    Strip strip = item.strip();
+  private void send(Bundle bundle, long[] slots, Lanes lanes) throws IOException {
+    lanes.forEach(
+        bundle.fans().size(), (lane, fan) -> send(bundle, bundle.fans().get(fan), slots, lane));
+    for (List<Ferry> leg : bundle.route().legs()) {
+      lanes.forEach(
+          bundle.route().segments(),
+          (_, segment) -> leg.forEach(ferry -> ferry.carry(segment, slots)));
+      // Each worker starts elsewhere, so that they do not all send to the same one at once.
+      int first = (int) ((long) leg.size() * worker / placement.workers());
+      lanes.forEach(
+          leg.size(),
+          (lane, item) -> send(bundle, leg.get((first + item) % leg.size()), slots, lane));
+    }
+  }
+
+  private void send(Bundle bundle, Ferry ferry, long[] slots, Lane lane) {
+    totals[lane.index()][0] = ferry.fetch(slots);
+    for (Strip strip : ferry.strips()) {
+      send(bundle, strip, slots, lane);
+    }
+  }
+
+  private void send(Bundle bundle, Strip strip, long[] slots, Lane lane) {
     long[] combined = totals[lane.index()];
-    combiner.combine(strip, item.values(), combined);
+    combiner.combine(strip, slots, combined);
     ByteBuffer parcel =
         begin(
-            lane, strip.partition(), item.bundle(), KeyBlock.ROUTE, strip.firstKey(), strip.keys());
+            lane,
+            strip.partition(),
+            bundle.identity(),
+            KeyBlock.ROUTE,
+            strip.firstKey(),
+            strip.keys());
     parcel.asLongBuffer().put(combined, 0, strip.keys());
     parcel.position(parcel.position() + strip.keys() * Long.BYTES);
     lane.send();
   }
 
-  private void sendFans(Bundle bundle, long[] slots, Lane lane) {
-    for (Fan fan : bundle.fans()) {
-      for (int partition : fan.partitions()) {
-        begin(lane, partition, bundle.identity(), fan.channel(), 0, 1).putLong(slots[fan.slot()]);
-        lane.send();
-      }
+  private void send(Bundle bundle, Fan fan, long[] slots, Lane lane) {
+    for (int partition : fan.partitions()) {
+      begin(lane, partition, bundle.identity(), fan.channel(), 0, 1).putLong(slots[fan.slot()]);
+      lane.send();
     }
   }
 

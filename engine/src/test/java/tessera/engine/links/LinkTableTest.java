@@ -82,6 +82,18 @@ class LinkTableTest {
   }
 
   @Test
+  void farValuesAreFerriedInSeveralLegs() throws IOException {
+    for (int i = 0; i < 1_600_000; i++) {
+      source.add(i % 4 == 0 ? random.nextInt(100) : random.nextInt(250_000), random.nextInt(5000));
+    }
+    FakeSteps steps = new FakeSteps(workers(1), evenly(3, 1), random);
+    table().load(steps, Optional.empty());
+    assertThat(steps.workers.getFirst().holdings().bundles().getFirst().route().legs())
+        .hasSizeGreaterThan(1);
+    new Probe(source, input).check(steps);
+  }
+
+  @Test
   void sortedInputIsHardlyShuffledAndADeathRereadsLittle() throws IOException {
     for (int i = 0; i < 200_000; i++) {
       source.add(i / 10, i / 1000 * 100 + random.nextInt(100));

@@ -1,0 +1,99 @@
+package tessera.engine.links;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import tessera.engine.step.Lanes;
+
+/**
+ * A bundle's links in the order in which a round goes through them: leg by leg, and in each leg
+ * first all that its ferries carry and then their strips. All legs use the same slots for their
+ * landings.
+ *
+ * @param segments how many the pages' slots make, or none if nothing is ferried
+ * @param slots how many there are, landings included
+ */
+record Route(int segments, int slots, List<List<Ferry>> legs) {
+  /** Up to this many slots stay in the cache as they are. */
+  private static final int CACHED_SLOTS = 1 << 17;
+
+  private static final int LINKS_A_FERRY = 100_000;
+
+  /** Every leg reads all segments once, so its landings should outweigh them. */
+  private static final int LANDED_A_SOURCE = 2;
+
+  static Route of(List<Strip> strips, int sourceSlots, Lanes lanes) throws IOException {
+    List<List<Strip>> groups = scattered(grouped(strips));
+    if (sourceSlots <= CACHED_SLOTS) {
+      return new Route(0, sourceSlots, List.of(groups.stream().map(Ferry::empty).toList()));
+    }
+    List<Ferry.Planner> planners =
+        IntStream.range(0, lanes.count()).mapToObj(_ -> new Ferry.Planner(sourceSlots)).toList();
+    Legs legs = new Legs(sourceSlots);
+    lanes.forEach(
+        groups.size(), (lane, item) -> legs.add(groups.get(item), planners.get(lane.index())));
+    return new Route(Ferry.segments(sourceSlots), legs.slots, List.copyOf(legs.all));
+  }
+
+  long bytes() {
+    return legs.stream().flatMap(List::stream).mapToLong(Ferry::bytes).sum();
+  }
+
+  private static List<List<Strip>> grouped(List<Strip> strips) {
+    List<List<Strip>> groups = new ArrayList<>();
+    int links = LINKS_A_FERRY;
+    for (Strip strip : strips) {
+      if (links >= LINKS_A_FERRY) {
+        groups.add(new ArrayList<>());
+        links = 0;
+      }
+      groups.getLast().add(strip);
+      links += strip.to() - strip.from();
+    }
+    return groups;
+  }
+
+  /** Out of the order of their targets, so that a round keeps all connections evenly busy. */
+  private static <T> List<T> scattered(List<T> groups) {
+    return IntStream.range(0, groups.size())
+        .boxed()
+        .sorted(Comparator.comparingLong(group -> group * Bits.GOLDEN))
+        .map(groups::get)
+        .toList();
+  }
+
+  /** Fills one leg after another, from any lanes. */
+  private static final class Legs {
+    private final List<List<Ferry>> all = new ArrayList<>();
+    private final int sourceSlots;
+    private int nextLanding;
+    private int slots;
+
+    Legs(int sourceSlots) {
+      this.sourceSlots = sourceSlots;
+      slots = sourceSlots;
+    }
+
+    void add(List<Strip> strips, Ferry.Planner planner) {
+      int[] starts = planner.survey(strips);
+      List<Ferry> leg;
+      int landing;
+      synchronized (this) {
+        if (all.isEmpty() || nextLanding - sourceSlots > (long) LANDED_A_SOURCE * sourceSlots) {
+          all.add(new ArrayList<>());
+          nextLanding = sourceSlots;
+        }
+        leg = all.getLast();
+        landing = nextLanding;
+        nextLanding = Math.addExact(landing, starts[starts.length - 1]);
+        slots = Math.max(slots, nextLanding);
+      }
+      Ferry ferry = planner.divert(strips, starts, landing);
+      synchronized (this) {
+        leg.add(ferry);
+      }
+    }
+  }
+}
