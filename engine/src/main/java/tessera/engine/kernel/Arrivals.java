@@ -1,6 +1,5 @@
 package tessera.engine.kernel;
 
-import java.nio.ByteBuffer;
 import tessera.engine.links.Wave;
 import tessera.engine.table.DensePartition;
 import tessera.engine.table.Fold;
@@ -9,16 +8,15 @@ import tessera.engine.table.NumberTable;
 /** Merges values that came along links into a table's pending version. */
 record Arrivals(NumberTable table) implements Wave.Destination {
   @Override
-  public void mergeEach(int partition, int[] pages, int first, ByteBuffer values) {
+  public void mergeEach(int partition, int[] pages, int first, long[] values, int count) {
     DensePartition dense = table.dense(partition);
     Fold fold = table.fold();
-    int start = values.position();
-    int count = values.remaining() / Long.BYTES;
+
     synchronized (dense) {
       long[] pending = dense.pendingForAll();
       for (int i = 0; i < count; i++) {
         int page = pages[first + i];
-        pending[page] = fold.apply(pending[page], values.getLong(start + i * Long.BYTES));
+        pending[page] = fold.apply(pending[page], values[i]);
       }
     }
   }

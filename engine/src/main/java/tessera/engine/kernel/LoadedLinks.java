@@ -58,7 +58,8 @@ final class LoadedLinks {
       boolean weighs = weighs(table);
       long silence = weighs && !fold.isExact() ? UNSENT : fold.identity();
       Wave.Combiner combiner = weighs ? weighing(fold) : combining(fold);
-      ofTable.add(new Wave(links, placement, worker, silence, header(table), combiner));
+      Arrivals local = new Arrivals(tables.numbers(table));
+      ofTable.add(new Wave(links, placement, worker, silence, header(table), combiner, local));
     }
     return ofTable.get(earlier);
   }

@@ -17,6 +17,7 @@ public final class Member {
   private final @Nullable Adjacency adjacency;
   private @Nullable Sources sources;
   private @Nullable Settled settled;
+  private long[] unpacked = new long[0];
 
   /**
    * A partition with its pages.
@@ -69,6 +70,14 @@ public final class Member {
       throw new IllegalStateException("following links needs LinkInput.Use.FOLLOW or BOTH");
     }
     adjacency.forEachLink(slots()[page], visitor);
+  }
+
+  /** Room for values that have arrived. Hold this member's monitor while using it. */
+  long[] unpacked(int count) {
+    if (unpacked.length < count) {
+      unpacked = new long[count];
+    }
+    return unpacked;
   }
 
   boolean isBare() {

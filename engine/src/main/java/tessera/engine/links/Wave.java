@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import tessera.engine.step.Lane;
 import tessera.engine.step.Lanes;
 import tessera.engine.step.Placement;
@@ -14,8 +15,9 @@ import tessera.engine.step.Placement;
  * partitions' slots, and then all lanes scan the routes. It is used again in every round of one
  * epoch.
  *
- * <p>After the caller's header, a parcel holds a partition, a bundle, a channel and the place of
- * the first key, and then bare values: one for each key of a strip, or the one value of a fan.
+ * <p>After the caller's header, a parcel holds a partition, a bundle, a channel, the place of the
+ * first key and a count, and then bare values in {@link Octets}: one for each key of a strip, or
+ * the one value of a fan.
  */
 public final class Wave {
   /** Merges a strip's values by target. */
@@ -25,16 +27,18 @@ public final class Wave {
 
   /** Where a parcel's values are to go. */
   public interface Destination {
-    /** Merges value i into page {@code pages[first + i]}, for all values left in the buffer. */
-    void mergeEach(int partition, int[] pages, int first, ByteBuffer values);
+    /** Merges value i into page {@code pages[first + i]}. */
+    void mergeEach(int partition, int[] pages, int first, long[] values, int count);
 
     /** Merges the value into each of the pages. */
     void mergeAll(int partition, int[] pages, long value);
   }
 
-  private static final int ADDRESS_BYTES = 3 * Integer.BYTES + Long.BYTES;
+  private static final int ADDRESS_BYTES = 4 * Integer.BYTES + Long.BYTES;
 
+  private final LinkTable table;
   private final Placement placement;
+  private final Destination local;
   private final List<Bundle> bundles;
   private final List<long[]> values = new ArrayList<>();
 
@@ -50,6 +54,7 @@ public final class Wave {
    *
    * @param silence the value that the combiner takes as nothing sent
    * @param header what each parcel begins with
+   * @param local takes what is for this worker, which needs no parcel
    */
   public Wave(
       LinkTable table,
@@ -57,7 +62,10 @@ public final class Wave {
       int worker,
       long silence,
       byte[] header,
-      Combiner combiner) {
+      Combiner combiner,
+      Destination local) {
+    this.table = table;
+    this.local = local;
     this.placement = placement;
     this.worker = worker;
     this.silence = silence;
@@ -107,15 +115,15 @@ public final class Wave {
 
   /** Takes a parcel from just after its header. */
   public static void receive(LinkTable table, ByteBuffer parcel, Destination destination) {
-    int partition = parcel.getInt();
+    Member member = table.member(parcel.getInt());
     long bundle = parcel.getLong();
     int channel = parcel.getInt();
     int firstKey = parcel.getInt();
-    int[] pages = table.member(partition).settled().inflow().pages(bundle, channel);
-    if (channel == KeyBlock.ROUTE) {
-      destination.mergeEach(partition, pages, firstKey, parcel);
-    } else {
-      destination.mergeAll(partition, pages, parcel.getLong());
+    int count = Objects.checkIndex(parcel.getInt(), KeyBlock.MAX_KEYS + 1);
+    synchronized (member) {
+      long[] values = member.unpacked(Octets.padded(count));
+      Octets.unpack(parcel.array(), parcel.arrayOffset() + parcel.position(), values, count);
+      deliver(member, bundle, channel, firstKey, values, count, destination);
     }
   }
 
@@ -146,36 +154,48 @@ public final class Wave {
   }
 
   private void send(Bundle bundle, Strip strip, long[] slots, Lane lane) {
-    long[] combined = totals[lane.index()];
-    combiner.combine(strip, slots, combined);
-    ByteBuffer parcel =
-        begin(
-            lane,
-            strip.partition(),
-            bundle.identity(),
-            KeyBlock.ROUTE,
-            strip.firstKey(),
-            strip.keys());
-    parcel.asLongBuffer().put(combined, 0, strip.keys());
-    parcel.position(parcel.position() + strip.keys() * Long.BYTES);
-    lane.send();
+    combiner.combine(strip, slots, totals[lane.index()]);
+    send(bundle, strip.partition(), KeyBlock.ROUTE, strip.firstKey(), strip.keys(), lane);
   }
 
   private void send(Bundle bundle, Fan fan, long[] slots, Lane lane) {
     for (int partition : fan.partitions()) {
-      begin(lane, partition, bundle.identity(), fan.channel(), 0, 1).putLong(slots[fan.slot()]);
-      lane.send();
+      totals[lane.index()][0] = slots[fan.slot()];
+      send(bundle, partition, fan.channel(), 0, 1, lane);
     }
   }
 
-  private ByteBuffer begin(
-      Lane lane, int partition, long bundle, int channel, int firstKey, int count) {
-    int bytes = header.length + ADDRESS_BYTES + count * Long.BYTES;
-    return lane.parcel(placement.ownerOf(partition), bytes)
-        .put(header)
-        .putInt(partition)
-        .putLong(bundle)
-        .putInt(channel)
-        .putInt(firstKey);
+  /** Sends the first of the lane's totals. */
+  private void send(Bundle bundle, int partition, int channel, int firstKey, int count, Lane lane) {
+    long[] combined = totals[lane.index()];
+    int owner = placement.ownerOf(partition);
+    if (owner == worker) {
+      deliver(
+          table.member(partition), bundle.identity(), channel, firstKey, combined, count, local);
+      return;
+    }
+    ByteBuffer parcel = lane.parcel(owner, header.length + ADDRESS_BYTES + Octets.maxBytes(count));
+    parcel.put(header).putInt(partition).putLong(bundle.identity());
+    parcel.putInt(channel).putInt(firstKey).putInt(count);
+    int end =
+        Octets.pack(combined, count, parcel.array(), parcel.arrayOffset() + parcel.position());
+    parcel.position(end - parcel.arrayOffset());
+    lane.send();
+  }
+
+  private static void deliver(
+      Member member,
+      long bundle,
+      int channel,
+      int firstKey,
+      long[] values,
+      int count,
+      Destination destination) {
+    int[] pages = member.settled().inflow().pages(bundle, channel);
+    if (channel == KeyBlock.ROUTE) {
+      destination.mergeEach(member.partition(), pages, firstKey, values, count);
+    } else {
+      destination.mergeAll(member.partition(), pages, values[0]);
+    }
   }
 }

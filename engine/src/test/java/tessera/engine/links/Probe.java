@@ -109,7 +109,7 @@ final class Probe {
                       (sum, value, weight) -> value == 0 ? sum : sum + mark(value, weight),
                       totals)
               : Strip::sum;
-      Wave wave = new Wave(table, placement, worker, 0, new byte[0], combiner);
+      Wave wave = new Wave(table, placement, worker, 0, new byte[0], combiner, this);
       for (int partition : placement.partitionsOf(worker)) {
         Member member = table.member(partition);
         long[] values = wave.fill(member);
@@ -126,9 +126,9 @@ final class Probe {
     }
 
     @Override
-    public void mergeEach(int partition, int[] pages, int first, ByteBuffer values) {
-      for (int key = first; values.hasRemaining(); key++) {
-        received.merge(table.pages(partition).id(pages[key]), values.getLong(), Long::sum);
+    public void mergeEach(int partition, int[] pages, int first, long[] values, int count) {
+      for (int i = 0; i < count; i++) {
+        received.merge(table.pages(partition).id(pages[first + i]), values[i], Long::sum);
       }
     }
 
