@@ -24,6 +24,7 @@ public final class Stragglers {
 
   private final BitSet heavy = new BitSet();
   private final Map<String, Evidence> evidence = new HashMap<>();
+  private final Map<String, Double> paces = new HashMap<>();
   private long judgedEpoch;
   private long judgedStep;
   private int evenRounds;
@@ -69,6 +70,11 @@ public final class Stragglers {
     return judge(plan, micros, owned, Math.max(LEAST_LOST_MICROS, moveMicros));
   }
 
+  /** How long a worker has lately taken over a partition, where 1 is the median. */
+  public double pace(Member worker) {
+    return paces.getOrDefault(worker.name(), 1.0);
+  }
+
   private Optional<Member> judge(Plan plan, long[] micros, int[] owned, long worthMicros) {
     long[] sorted = micros.clone();
     Arrays.sort(sorted);
@@ -77,6 +83,9 @@ public final class Stragglers {
     evenRounds++;
     for (int worker = 0; worker < micros.length; worker++) {
       Member member = plan.members().get(worker);
+      if (median * owned[worker] >= LEAST_LAG_MICROS) {
+        paces.put(member.name(), 0.7 * pace(member) + 0.3 * micros[worker] / median);
+      }
       long lag = (micros[worker] - median) * owned[worker];
       if (micros[worker] < SLOW_FACTOR * median || lag < LEAST_LAG_MICROS) {
         evidence.remove(member.name());

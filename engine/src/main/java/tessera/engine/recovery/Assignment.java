@@ -5,7 +5,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import tessera.engine.record.JobRecord.Owners;
 import tessera.engine.wire.Member;
@@ -16,6 +18,9 @@ final class Assignment {
   private static final int PARTITIONS_PER_WORKER = 8;
 
   private static final int LARGE_CLUSTER = 256;
+
+  /** From this size even an idle spare takes only one at a time, so that they load side by side. */
+  private static final int SPREADING_CLUSTER = 32;
 
   private Assignment() {}
 
@@ -30,11 +35,13 @@ final class Assignment {
   }
 
   /**
-   * Leaves survivors their partitions, and gives the rest to whoever has fewest.
+   * Leaves survivors their partitions, and gives the rest to whoever would be done soonest.
    *
    * @param even whether survivors also give up what they have beyond an even share
+   * @param pace how long a worker takes over a partition, where 1 is usual
    */
-  static Owners next(Owners before, List<Member> members, boolean even) {
+  static Owners next(
+      Owners before, List<Member> members, boolean even, ToDoubleFunction<Member> pace) {
     Map<Member, Integer> numbers = new HashMap<>();
     members.forEach(member -> numbers.put(member, numbers.size()));
     int[] owners =
@@ -44,7 +51,9 @@ final class Assignment {
     int[] loads = new int[members.size()];
     Arrays.stream(owners).filter(owner -> owner >= 0).forEach(owner -> loads[owner]++);
     int[] quotas =
-        quotas(loads, (int) Arrays.stream(owners).filter(owner -> owner < 0).count(), even);
+        even
+            ? evenQuotas(loads, owners.length)
+            : quotas(loads, owners.length, members.stream().mapToDouble(pace).toArray());
     int taker = 0;
     for (int partition = owners.length - 1; partition >= 0; partition--) {
       int owner = owners[partition];
@@ -62,25 +71,37 @@ final class Assignment {
     return new Owners(members, owners, Math.max(before.mostWorkers(), members.size()));
   }
 
-  /** How many partitions each should end with. Ties go to the leaves of the tree. */
-  private static int[] quotas(int[] loads, int orphans, boolean even) {
+  /** An even share for each. Those who have most now keep the odd ones, so that fewest move. */
+  private static int[] evenQuotas(int[] loads, int partitions) {
+    int[] quotas = new int[loads.length];
+    Arrays.fill(quotas, partitions / loads.length);
+    IntStream.range(0, loads.length)
+        .boxed()
+        .sorted(Comparator.comparingInt(worker -> -loads[worker]))
+        .limit(partitions % loads.length)
+        .forEach(worker -> quotas[worker]++);
+    return quotas;
+  }
+
+  /**
+   * Adds the partitions that have no owner. The slowest machine sets a round's time, so a fast one
+   * often takes another for free; but none goes past an even share, for its memory's sake.
+   */
+  private static int[] quotas(int[] loads, int partitions, double[] paces) {
     int[] quotas = loads.clone();
-    TreeSet<Integer> byQuota =
-        new TreeSet<>(
-            Comparator.<Integer>comparingInt(worker -> quotas[worker])
+    int share = Math.ceilDiv(partitions, loads.length);
+    boolean spread = loads.length >= SPREADING_CLUSTER;
+    Queue<Integer> takers =
+        new PriorityQueue<>(
+            Comparator.<Integer, Boolean>comparing(worker -> quotas[worker] >= share)
+                .thenComparingInt(worker -> spread ? quotas[worker] - loads[worker] : 0)
+                .thenComparingDouble(worker -> (quotas[worker] + 1) * paces[worker])
                 .thenComparing(Comparator.reverseOrder()));
-    IntStream.range(0, quotas.length).forEach(byQuota::add);
-    for (int left = orphans;
-        left > 0 || (even && quotas[byQuota.last()] > quotas[byQuota.first()] + 1);
-        left--) {
-      if (left <= 0) {
-        int fullest = byQuota.removeLast();
-        quotas[fullest]--;
-        byQuota.add(fullest);
-      }
-      int emptiest = byQuota.removeFirst();
-      quotas[emptiest]++;
-      byQuota.add(emptiest);
+    IntStream.range(0, quotas.length).forEach(takers::add);
+    for (int left = partitions - Arrays.stream(loads).sum(); left > 0; left--) {
+      int taker = takers.remove();
+      quotas[taker]++;
+      takers.add(taker);
     }
     return quotas;
   }

@@ -237,7 +237,7 @@ public final class JobRun {
             .inputs
             .get()
             .flatMap(_ -> record.owners.get())
-            .map(before -> Assignment.next(before, members, even))
+            .map(before -> Assignment.next(before, members, even, stragglers::pace))
             .orElseGet(() -> Assignment.first(members, record.spec().partitions()));
     Term.Changes changes = new Term.Changes();
     record.owners.set(owners, changes);

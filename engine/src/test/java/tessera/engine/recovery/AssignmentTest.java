@@ -1,0 +1,63 @@
+package tessera.engine.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tessera.engine.record.JobRecord.Owners;
+import tessera.engine.wire.Member;
+
+class AssignmentTest {
+  @Test
+  void aDeathMovesOnlyTheDeadWorkersPartitionsAndTheFastestTakeThem() {
+    Owners before = Assignment.first(workers(0, 64), 0);
+    Owners after =
+        Assignment.next(before, workers(1, 64), false, w -> w.incarnation() <= 8 ? 0.6 : 1);
+
+    assertThat(moved(before, after)).isEqualTo(8);
+    assertThat(Arrays.copyOf(loads(after), 8)).containsOnly(9);
+  }
+
+  @Test
+  void noWorkerIsGivenMoreThanAnEvenShareHoweverFastItIs() {
+    Owners before = Assignment.first(workers(0, 4), 0);
+    Owners after =
+        Assignment.next(before, workers(1, 4), false, w -> w.incarnation() == 1 ? 0.1 : 1);
+
+    assertThat(loads(after)).containsExactlyInAnyOrder(11, 11, 10);
+  }
+
+  @Test
+  void aNewcomerGetsAnEvenShareAndNothingElseMoves() {
+    Owners before = Assignment.first(workers(0, 4), 0);
+    Owners after = Assignment.next(before, workers(0, 5), true, _ -> 1);
+
+    assertThat(loads(after)).containsExactly(7, 7, 6, 6, 6);
+    assertThat(moved(before, after)).isEqualTo(6);
+  }
+
+  private static List<Member> workers(int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj(i -> new Member("w" + i, i, "h" + i + ":1", "", 1, 1 << 30))
+        .toList();
+  }
+
+  private static int[] loads(Owners owners) {
+    int[] loads = new int[owners.members().size()];
+    Arrays.stream(owners.owners()).forEach(owner -> loads[owner]++);
+    return loads;
+  }
+
+  private static long moved(Owners before, Owners after) {
+    return IntStream.range(0, before.owners().length)
+        .filter(
+            p ->
+                !before
+                    .members()
+                    .get(before.owners()[p])
+                    .equals(after.members().get(after.owners()[p])))
+        .count();
+  }
+}
