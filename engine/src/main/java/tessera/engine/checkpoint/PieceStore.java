@@ -59,15 +59,16 @@ public final class PieceStore {
     return new PieceDirectory(files, root + "/" + Long.toHexString(job));
   }
 
-  /** From any thread: asks the worker at an address for part of a piece. */
+  /** From any thread: asks for part of a piece, at the end of a route of one or two addresses. */
   CompletableFuture<Fetched> fetch(
-      String address, long job, PieceName piece, long offset, int length) {
+      List<String> route, long job, PieceName piece, long offset, int length) {
     CompletableFuture<Fetched> fetched = new CompletableFuture<>();
     scheduler.post(
         () -> {
           long id = ++nextFetch;
           fetches.put(id, fetched);
-          peers.send(address, new Message.Fetch(id, job, piece, offset, length));
+          String from = route.size() > 1 ? route.getLast() : "";
+          peers.send(route.getFirst(), new Message.Fetch(id, from, job, piece, offset, length));
           scheduler.schedule(FETCH_TIMEOUT, () -> settle(id, new Fetched(false, Optional.empty())));
         });
     return fetched;
@@ -79,16 +80,22 @@ public final class PieceStore {
   }
 
   public void received(Connection from, Message.Fetch fetch) {
-    reads.add(
-        _ -> {
-          Optional<Payload> bytes = read(fetch);
-          scope.post(
-              () -> {
-                Payload payload = bytes.orElse(Payload.NONE);
-                Peers.reply(from, new Message.Fetched(fetch.id(), bytes.isPresent()), payload);
-                payload.recycle();
-              });
-        });
+    if (fetch.from().isEmpty()) {
+      reads.add(
+          _ -> {
+            Optional<Payload> bytes = read(fetch);
+            scope.post(() -> answer(from, fetch, bytes));
+          });
+    } else {
+      var _ =
+          fetch(List.of(fetch.from()), fetch.job(), fetch.piece(), fetch.offset(), fetch.length())
+              .thenAccept(
+                  fetched -> {
+                    if (fetched.answered) {
+                      answer(from, fetch, fetched.bytes);
+                    }
+                  });
+    }
   }
 
   /** Removes, in the background, what the directive leaves no use for. */
@@ -110,6 +117,12 @@ public final class PieceStore {
             scope.post(() -> sweeping = false);
           }
         });
+  }
+
+  private static void answer(Connection asker, Message.Fetch fetch, Optional<Payload> bytes) {
+    Payload payload = bytes.orElse(Payload.NONE);
+    Peers.reply(asker, new Message.Fetched(fetch.id(), bytes.isPresent()), payload);
+    payload.recycle();
   }
 
   private void settle(long id, Fetched result) {

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import tessera.engine.checkpoint.Restoration.BadCopy;
@@ -42,15 +43,19 @@ import tessera.engine.wire.Wire;
 public final class RestoreStep implements Step {
   private static final int FETCHES_AHEAD = 16;
 
+  /** Two, since one of them may be the holder itself. */
+  private static final int DETOURS = 2;
+
   private final Scope scope;
   private final PieceStore store;
   private final long job;
   private final String self;
   private final Optional<PieceDirectory> shared;
   private final Share share;
+  private final List<String> detours;
   private final Restoration.Order order;
   private final Map<PieceName, List<String>> holders = new HashMap<>();
-  private final Set<String> silent = ConcurrentHashMap.newKeySet();
+  private final Set<List<String>> silent = ConcurrentHashMap.newKeySet();
   private final Queue<BadCopy> bad = new ConcurrentLinkedQueue<>();
   private final Queue<PieceName> lost = new ConcurrentLinkedQueue<>();
   private final Queue<PieceName> unavailable = new ConcurrentLinkedQueue<>();
@@ -73,6 +78,11 @@ public final class RestoreStep implements Step {
             ? new Restoration.Order(List.of(), List.of(), Map.of())
             : Wire.decode(Restoration.Order.class, order);
     job = plan.job();
+    int workers = plan.members().size();
+    detours =
+        IntStream.range(1, Math.min(workers, 1 + DETOURS))
+            .mapToObj(next -> plan.addressOf((self + next) % workers))
+            .toList();
     shared = PieceDirectory.shared(files, plan.spec());
     for (Manifest.Piece piece : this.order.pieces()) {
       List<String> nearestFirst =
@@ -129,13 +139,29 @@ public final class RestoreStep implements Step {
   }
 
   private boolean restore(Manifest.Chain chain, Manifest.Segment segment) throws IOException {
-    boolean allBad = true;
-    for (String holder : holders.getOrDefault(segment.piece(), List.of())) {
+    List<String> untried = new ArrayList<>(holders.getOrDefault(segment.piece(), List.of()));
+    // The only good copy may lie beyond a broken path, and then another worker fetches it.
+    if (restoreBy(List.of(), untried, chain, segment)) {
+      return true;
+    }
+    for (String detour : detours) {
+      if (restoreBy(List.of(detour), untried, chain, segment)) {
+        return true;
+      }
+    }
+    (untried.isEmpty() ? lost : unavailable).add(segment.piece());
+    return false;
+  }
+
+  /** Tries each holder by way of these addresses, and strikes off those whose copies are bad. */
+  private boolean restoreBy(
+      List<String> via, List<String> untried, Manifest.Chain chain, Manifest.Segment segment)
+      throws IOException {
+    for (String holder : List.copyOf(untried)) {
       List<Payload> chunks = new ArrayList<>();
       if (holder.isEmpty() || holder.equals(self)) {
         read(segment, chunks);
-      } else if (!fetch(holder, segment, chunks)) {
-        allBad = false;
+      } else if (!fetch(via, holder, segment, chunks)) {
         continue;
       }
       if (isIntact(segment, chunks)) {
@@ -150,8 +176,8 @@ public final class RestoreStep implements Step {
         return true;
       }
       bad.add(new BadCopy(segment.piece(), holder));
+      untried.remove(holder);
     }
-    (allBad ? lost : unavailable).add(segment.piece());
     return false;
   }
 
@@ -172,9 +198,14 @@ public final class RestoreStep implements Step {
   }
 
   /** Fetches as much of the segment as the holder has, and returns whether it answered. */
-  private boolean fetch(String holder, Manifest.Segment segment, List<Payload> chunks) {
+  private boolean fetch(
+      List<String> via, String holder, Manifest.Segment segment, List<Payload> chunks) {
     String address = order.addresses().get(holder);
-    if (address == null || silent.contains(holder)) {
+    if (address == null || via.contains(address)) {
+      return false;
+    }
+    List<String> route = Stream.concat(via.stream(), Stream.of(address)).toList();
+    if (silent.contains(route)) {
       return false;
     }
     Queue<CompletableFuture<PieceStore.Fetched>> asked = new ArrayDeque<>();
@@ -182,11 +213,11 @@ public final class RestoreStep implements Step {
       for (; at < segment.bytes() && asked.size() < FETCHES_AHEAD; at += Payload.CAPACITY) {
         asked.add(
             store.fetch(
-                address, job, segment.piece(), segment.offset() + at, chunkBytes(segment, at)));
+                route, job, segment.piece(), segment.offset() + at, chunkBytes(segment, at)));
       }
       PieceStore.Fetched fetched = scope.await(asked.remove());
       if (!fetched.answered()) {
-        silent.add(holder);
+        silent.add(route);
         return false;
       }
       fetched.bytes().ifPresent(chunks::add);

@@ -45,8 +45,13 @@ public sealed interface Message {
   /** A controller's sign of life: to the others, and from a standby in answer to a heartbeat. */
   record Presence(Status.Controller controller) implements Message {}
 
-  /** Asks any worker for part of a piece on its disk. */
-  record Fetch(long id, long job, PieceName piece, long offset, int length) implements Message {}
+  /**
+   * Asks any worker for part of a piece.
+   *
+   * @param from the address of the worker that it is to ask in turn; empty for its own disk
+   */
+  record Fetch(long id, String from, long job, PieceName piece, long offset, int length)
+      implements Message {}
 
   /** The bytes asked for are the payload. */
   record Fetched(long id, boolean found) implements Message {}
