@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Plan;
@@ -29,7 +30,13 @@ public final class Stragglers {
   private long judgedStep;
   private int evenRounds;
 
-  private record Evidence(int rounds, long lostMicros) {}
+  /** The worst round is left out of what was lost: a pause of everyone can explain one round. */
+  private record Evidence(int rounds, long lostMicros, long worstMicros) {
+    Evidence plus(long lag) {
+      return new Evidence(
+          rounds + 1, lostMicros + Math.min(lag, worstMicros), Math.max(lag, worstMicros));
+    }
+  }
 
   /**
    * Judges the latest round that every worker has reported.
@@ -76,8 +83,13 @@ public final class Stragglers {
   }
 
   private Optional<Member> judge(Plan plan, long[] micros, int[] owned, long worthMicros) {
-    long[] sorted = micros.clone();
-    Arrays.sort(sorted);
+    // Workers with no partitions would make any that has one look slow.
+    long[] sorted =
+        IntStream.range(0, micros.length)
+            .filter(worker -> owned[worker] > 0)
+            .mapToLong(worker -> micros[worker])
+            .sorted()
+            .toArray();
     long median = sorted[(sorted.length - 1) / 2];
     Optional<Member> straggler = Optional.empty();
     evenRounds++;
@@ -93,10 +105,7 @@ public final class Stragglers {
       }
       evenRounds = 0;
       Evidence against =
-          evidence.merge(
-              member.name(),
-              new Evidence(1, lag),
-              (a, _) -> new Evidence(a.rounds + 1, a.lostMicros + lag));
+          evidence.merge(member.name(), new Evidence(1, 0, lag), (before, _) -> before.plus(lag));
       int[] partitions = plan.placement().partitionsOf(worker);
       if (straggler.isEmpty()
           && against.rounds >= ROUNDS_OF_EVIDENCE
