@@ -102,8 +102,8 @@ public final class Simulation {
     for (int jobs = chance.oneIn(3) ? chance.between(2, 3) : 1; jobs > 0; jobs--) {
       workloads.add(anyWorkload("job" + jobs));
     }
-    Nemesis nemesis =
-        new Nemesis(cluster, harmless ? Fault.harmless() : someFaults(), chance.between(1, 8));
+    int strikes = chance.oneIn(5) ? chance.between(9, 30) : chance.between(1, 8);
+    Nemesis nemesis = new Nemesis(cluster, harmless ? Fault.harmless() : someFaults(), strikes);
     Referee referee = new Referee(cluster, workloads, nemesis.damage());
     for (Workload workload : workloads) {
       world.log(workload.getClass().getSimpleName() + " " + workload.submission().spec());

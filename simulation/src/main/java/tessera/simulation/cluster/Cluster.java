@@ -99,8 +99,15 @@ public final class Cluster {
   public int workersAwaited() {
     // A serving job that has had enough workers for all its copies will not go on with one.
     int fewest = Math.min(2, workers.size());
-    return submissions.stream()
-        .filter(submission -> submission.state() == JobState.WAITING)
+    List<Submission> open =
+        submissions.stream()
+            .filter(each -> each.state() != JobState.DONE && each.state() != JobState.CANCELLED)
+            .toList();
+    // A start that was never recorded happens again under the next leader.
+    long started =
+        ensemble.record().keySet().stream().filter(key -> key.startsWith("owners-")).count();
+    return open.stream()
+        .filter(submission -> started != open.size() || submission.state() == JobState.WAITING)
         .mapToInt(submission -> submission.spec().minWorkers())
         .reduce(fewest, Math::max);
   }
