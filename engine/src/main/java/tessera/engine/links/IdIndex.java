@@ -1,5 +1,7 @@
 package tessera.engine.links;
 
+import java.util.Arrays;
+
 /**
  * Finds an id among ids in unsigned order: a directory on the leading bits, then a binary search of
  * the few ids that share them. Clustered ids only make the search longer.
@@ -42,10 +44,7 @@ final class IdIndex {
 
   /** The index of the last id that is not above this one, or -1 if all are. */
   int floor(long id) {
-    // Clamped, not tested: a test would be mispredicted for ids in the first and last ranges.
-    long above = Math.max(id ^ Long.MIN_VALUE, first ^ Long.MIN_VALUE) - (first ^ Long.MIN_VALUE);
-    long offset = Math.min(above ^ Long.MIN_VALUE, span ^ Long.MIN_VALUE) ^ Long.MIN_VALUE;
-    int slot = (int) (offset >>> shift);
+    int slot = slotOf(id);
     int low = directory[slot];
     int high = directory[slot + 1];
     while (low < high) {
@@ -57,6 +56,34 @@ final class IdIndex {
       }
     }
     return low - 1;
+  }
+
+  private int slotOf(long id) {
+    // Clamped, not tested: a test would be mispredicted for ids in the first and last ranges.
+    long above = Math.max(id ^ Long.MIN_VALUE, first ^ Long.MIN_VALUE) - (first ^ Long.MIN_VALUE);
+    long offset = Math.min(above ^ Long.MIN_VALUE, span ^ Long.MIN_VALUE) ^ Long.MIN_VALUE;
+    return (int) (offset >>> shift);
+  }
+
+  /** Guesses in loops without branches, whose cache misses overlap, and then checks the guesses. */
+  void indexesOf(long[] wanted, int count, int[] indexes) {
+    int last = ids.length - 1;
+    if (last < 0) {
+      Arrays.fill(indexes, 0, count, -1);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      indexes[i] = directory[slotOf(wanted[i])];
+    }
+    for (int i = 0; i < count; i++) {
+      int guess = Math.min(indexes[i], last);
+      indexes[i] = Math.min(guess + (int) ((ids[guess] - wanted[i]) >>> 63), last);
+    }
+    for (int i = 0; i < count; i++) {
+      if (ids[indexes[i]] != wanted[i]) {
+        indexes[i] = indexOf(wanted[i]);
+      }
+    }
   }
 
   void floors(long[] wanted, int count, int[] floors) {

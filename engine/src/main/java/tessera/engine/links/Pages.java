@@ -29,12 +29,21 @@ public final class Pages {
 
   /** The page's number, or -1 if the id is not one of these pages. */
   public int indexOf(long id) {
+    return index().indexOf(id);
+  }
+
+  /** The same for many ids, and faster. */
+  public void indexesOf(long[] wanted, int count, int[] pages) {
+    index().indexesOf(wanted, count, pages);
+  }
+
+  private IdIndex index() {
     IdIndex known = index;
     if (known == null) {
       known = newIndex();
       index = known;
     }
-    return known.indexOf(id);
+    return known;
   }
 
   public long outDegree(int page) {

@@ -21,6 +21,7 @@ public final class DensePartition implements NumberPartition {
   private final int width;
   private final Lifetime lifetime;
   private final DenseChain chain;
+  private final long[] wanted = new long[BATCH];
   private final int[] found = new int[BATCH];
   private long[] frozen;
   private long[] pending;
@@ -127,23 +128,24 @@ public final class DensePartition implements NumberPartition {
       int batch = Math.min(BATCH, count - done);
       int start = at + done * stride;
       for (int i = 0; i < batch; i++) {
-        found[i] = pageOf(Bytes.getLong(entries, start + i * stride)) * width;
+        wanted[i] = Bytes.getLong(entries, start + i * stride);
       }
+      pages.indexesOf(wanted, batch, found);
       for (int element = 0; element < width; element++) {
         int first = start + (1 + element) * Long.BYTES;
         for (int i = 0; i < batch; i++) {
-          mergeAt(found[i] + element, Bytes.getLong(entries, first + i * stride));
+          mergeAt(pageFound(i) * width + element, Bytes.getLong(entries, first + i * stride));
         }
       }
     }
   }
 
-  private int pageOf(long key) {
-    int page = pages.indexOf(key);
+  private int pageFound(int place) {
+    int page = found[place];
     if (page < 0) {
       throw new IllegalArgumentException(
           "table \"%s\" holds only pages, and %s is not one"
-              .formatted(table, Long.toUnsignedString(key)));
+              .formatted(table, Long.toUnsignedString(wanted[place])));
     }
     return page;
   }

@@ -1,8 +1,9 @@
 package tessera.engine.table;
 
 /**
- * Combines one lane's updates to a table. They gather in a small batch, merge into a map that grows
- * to a limit, and leave when that is full or the round's kernels have all run.
+ * Combines one lane's updates to a table. They gather in a small batch, then merge into {@link
+ * KeyBlocks} or, failing that, a map that grows to a limit. They leave when room runs out or the
+ * round's kernels have all run.
  */
 public final class NumberUpdates implements TableAccess {
   private static final int BATCH_BYTES = 8 << 10;
@@ -14,6 +15,9 @@ public final class NumberUpdates implements TableAccess {
   private final int maxEntries;
   private final LongMap updates;
   private final LongMap removals = new LongMap(LongMap.Use.COMBINING, 0);
+  private final KeyBlocks blocks;
+  private final Departures leavingUpdates;
+  private final Departures leavingRemovals;
   private final byte[] batch;
   private int batched;
 
@@ -24,6 +28,9 @@ public final class NumberUpdates implements TableAccess {
     entryBytes = (1 + table.width()) * Long.BYTES;
     maxEntries = LongMap.entriesWithin(maxBytes, table.width());
     updates = new LongMap(LongMap.Use.COMBINING, table.width());
+    leavingUpdates = new Departures(table, outbox, Parcels.Kind.UPDATES);
+    leavingRemovals = new Departures(table, outbox, Parcels.Kind.REMOVALS);
+    blocks = new KeyBlocks(fold, maxBytes, leavingUpdates::add);
     batch = new byte[Math.clamp(BATCH_BYTES / entryBytes, 1, maxEntries / 4) * entryBytes];
   }
 
@@ -52,7 +59,7 @@ public final class NumberUpdates implements TableAccess {
 
   public void remove(long key) {
     if (removals.size() >= maxEntries) {
-      send(removals, 0, Parcels.Kind.REMOVALS);
+      leavingRemovals.drain(removals);
     }
     removals.add(key);
   }
@@ -64,8 +71,11 @@ public final class NumberUpdates implements TableAccess {
       table.addMagnitude(magnitudeOfBatch());
     }
     batched = 0;
+    if (table.width() == 1 && count > 0) {
+      count = blocks.absorb(batch, count);
+    }
     if (updates.size() + count > maxEntries) {
-      send(updates, table.width(), Parcels.Kind.UPDATES);
+      leavingUpdates.drain(updates);
     }
     updates.mergeAll(batch, 0, count, fold);
   }
@@ -83,24 +93,24 @@ public final class NumberUpdates implements TableAccess {
     return total;
   }
 
-  private void send(LongMap map, int width, Parcels.Kind kind) {
-    if (map.size() > 0) {
-      outbox.sorter().send(map, width, table, kind);
-      map.clear();
-    }
-  }
-
   @Override
   public void endRound() {
     combine();
-    send(updates, table.width(), Parcels.Kind.UPDATES);
-    send(removals, 0, Parcels.Kind.REMOVALS);
+    blocks.endRound(outbox.senderHash());
+    leavingUpdates.drain(updates);
+    leavingUpdates.send();
     updates.endRound();
+    leavingRemovals.drain(removals);
+    leavingRemovals.send();
     removals.endRound();
   }
 
   @Override
   public long bytes() {
-    return updates.bytes() + removals.bytes() + batch.length;
+    return blocks.bytes()
+        + updates.bytes()
+        + leavingUpdates.bytes()
+        + removals.bytes()
+        + leavingRemovals.bytes();
   }
 }

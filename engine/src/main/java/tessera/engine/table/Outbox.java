@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Partitioner;
 import tessera.engine.step.Lane;
 import tessera.engine.step.Placement;
 
@@ -38,10 +39,15 @@ public final class Outbox {
     return placement;
   }
 
+  /** A scrambled number that differs from one lane of the cluster to the next. */
+  long senderHash() {
+    return Partitioner.mix((long) worker << Integer.SIZE | slot);
+  }
+
   /** Scratch space that all of the lane's tables share. */
   Sorter sorter() {
     if (sorter == null) {
-      sorter = new Sorter(this, worker * 31 + slot);
+      sorter = new Sorter(this, Math.floorMod(senderHash(), placement.workers()));
     }
     return sorter;
   }

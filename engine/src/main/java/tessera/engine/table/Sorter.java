@@ -8,11 +8,10 @@ import tessera.engine.step.Lane;
 import tessera.engine.step.Placement;
 
 /**
- * Sends a map's entries to their owners, a chunk at a time, so that its memory does not grow with
- * the number of workers. A parcel holds runs: a partition, a count, and that many entries.
+ * Sends entries to their owners by sorting them, so that its memory does not grow with the number
+ * of workers. A parcel holds runs: a partition, a count, and that many entries.
  */
 final class Sorter {
-  private static final int CHUNK_BYTES = 1 << 20;
   private static final int RUN_HEADER_BYTES = 2 * Integer.BYTES;
   private static final int ROOM = Lane.MAX_PARCEL_BYTES - Parcels.HEADER_BYTES;
 
@@ -26,7 +25,6 @@ final class Sorter {
   private final int[] starts;
   private final int[] ends;
 
-  private int[] places = {};
   private int[] partitions = {};
   private byte[] sorted = {};
 
@@ -44,38 +42,30 @@ final class Sorter {
     ends = new int[order.length];
   }
 
-  /** Sends every entry, each of a key and this many longs. */
-  void send(LongMap map, int width, NumberTable table, Parcels.Kind kind) {
-    int entryBytes = (1 + width) * Long.BYTES;
-    int chunk = Math.min(map.size(), Math.max(1, CHUNK_BYTES / entryBytes));
-    if (places.length < chunk) {
-      places = new int[2 * Integer.highestOneBit(chunk)];
-      partitions = new int[places.length];
+  /** Sends entries that are each this many longs, the first of which is the key. */
+  void send(long[] entries, int count, int stride, NumberTable table, Parcels.Kind kind) {
+    outbox.lane().checkAborted();
+    int entryBytes = stride * Long.BYTES;
+    if (partitions.length < count) {
+      partitions = new int[2 * Integer.highestOneBit(count)];
     }
-    if (sorted.length < chunk * entryBytes) {
-      sorted = new byte[2 * Integer.highestOneBit(chunk * entryBytes)];
+    if (sorted.length < count * entryBytes) {
+      sorted = new byte[2 * Integer.highestOneBit(count * entryBytes)];
     }
-    for (int at = map.firstFrom(0); at >= 0; ) {
-      outbox.lane().checkAborted();
-      int count = 0;
-      for (; at >= 0 && count < chunk; at = map.after(at)) {
-        places[count++] = at;
-      }
-      sort(map.slots(), count, width, table);
-      for (int next = 0; next < order.length; ) {
-        next = sendParcel(next, entryBytes, table.index(), kind);
-      }
+    sort(entries, count, stride, table);
+    for (int next = 0; next < order.length; ) {
+      next = sendParcel(next, entryBytes, table.index(), kind);
     }
   }
 
-  private void sort(long[] slots, int count, int width, NumberTable table) {
+  private void sort(long[] entries, int count, int stride, NumberTable table) {
     Arrays.fill(ends, 0);
     for (int i = 0; i < count; i++) {
-      int partition = table.partitionOf(slots[places[i]]);
+      int partition = table.partitionOf(entries[i * stride]);
       partitions[i] = partition;
       ends[partition]++;
     }
-    int entryBytes = (1 + width) * Long.BYTES;
+    int entryBytes = stride * Long.BYTES;
     int offset = 0;
     for (int partition : order) {
       starts[partition] = offset;
@@ -85,8 +75,8 @@ final class Sorter {
     for (int i = 0; i < count; i++) {
       int to = ends[partitions[i]];
       ends[partitions[i]] = to + entryBytes;
-      for (int element = 0; element <= width; element++) {
-        Bytes.putLong(sorted, to + element * Long.BYTES, slots[places[i] + element]);
+      for (int element = 0; element < stride; element++) {
+        Bytes.putLong(sorted, to + element * Long.BYTES, entries[i * stride + element]);
       }
     }
   }
