@@ -6,6 +6,10 @@ package tessera.api;
  * <p>Reads see the table exactly as the previous round left it, never this round's updates, not
  * even the kernel's own. Any key can be read: one on another machine costs a round trip the first
  * time in a round. Any key can be updated.
+ *
+ * <p>Where entries are visited in no particular order, the order can differ between runs and after
+ * a recovery. Results stay identical only if they do not depend on it: sum doubles in an exact sum
+ * and not a local variable, and sort before taking the first few.
  */
 public interface LongKeyed {
   boolean contains(long key);

@@ -17,7 +17,10 @@ import tessera.engine.table.TableAccess;
 
 /** What one lane keeps for the kernels that it runs: updates being combined, and cached reads. */
 final class Workbench {
-  /** All lanes' combining takes at most this fraction of the heap, and so do their caches. */
+  /**
+   * The blocks of all lanes and tables take at most this fraction of the heap; so do their maps,
+   * and their caches.
+   */
   private static final int HEAP_FRACTION = 12;
 
   private static final long MAX_NUMBER_BYTES = 256 << 20;

@@ -51,29 +51,35 @@ final class KeyBlocks {
   }
 
   private int merge(byte[] batch, int count) {
-    long[] cells = values;
-    long[] blocks = tags;
-    long identity = fold.identity();
     int left = 0;
     for (int at = 0; at < count * ENTRY_BYTES; at += ENTRY_BYTES) {
       long key = Bytes.getLong(batch, at);
       long bits = Bytes.getLong(batch, at + Long.BYTES);
-      int cell = (int) key & (cells.length - 1);
-      if (blocks[cell >>> BLOCK_BITS] == key >>> BLOCK_BITS) {
-        bits = fold.apply(cells[cell], bits);
-        cells[cell] = bits;
-        // A sweep takes the identity for no update, but it still makes its key present.
-        if (bits != identity) {
-          continue;
-        }
-      } else {
-        missed(cell >>> BLOCK_BITS, key);
+      if (!take(key, bits)) {
+        missed((int) (key >>> BLOCK_BITS) & (tags.length - 1), key);
+        Bytes.putLong(batch, left, key);
+        Bytes.putLong(batch, left + Long.BYTES, bits);
+        left += ENTRY_BYTES;
       }
-      Bytes.putLong(batch, left, key);
-      Bytes.putLong(batch, left + Long.BYTES, bits);
-      left += ENTRY_BYTES;
     }
     return left / ENTRY_BYTES;
+  }
+
+  /**
+   * Merges an update if its block is here. It refuses one that would leave the identity, which a
+   * sweep takes for no update although it must make its key present.
+   */
+  boolean take(long key, long bits) {
+    if (tags[(int) (key >>> BLOCK_BITS) & (tags.length - 1)] != key >>> BLOCK_BITS) {
+      return false;
+    }
+    int cell = (int) key & (values.length - 1);
+    long merged = fold.apply(values[cell], bits);
+    if (merged == fold.identity()) {
+      return false;
+    }
+    values[cell] = merged;
+    return true;
   }
 
   private void missed(int place, long key) {

@@ -19,6 +19,7 @@ public final class NumberUpdates implements TableAccess {
   private final Departures leavingUpdates;
   private final Departures leavingRemovals;
   private final byte[] batch;
+  private final Handover handover = new Handover();
   private int batched;
 
   public NumberUpdates(NumberTable table, Outbox outbox, long maxBytes) {
@@ -59,13 +60,16 @@ public final class NumberUpdates implements TableAccess {
 
   public void remove(long key) {
     if (removals.size() >= maxEntries) {
+      handover.begin();
       leavingRemovals.drain(removals);
+      handover.end();
     }
     removals.add(key);
   }
 
   private void combine() {
     outbox.lane().checkAborted();
+    handover.begin();
     int count = batched / entryBytes;
     if (fold.isExact()) {
       table.addMagnitude(magnitudeOfBatch());
@@ -78,6 +82,7 @@ public final class NumberUpdates implements TableAccess {
       leavingUpdates.drain(updates);
     }
     updates.mergeAll(batch, 0, count, fold);
+    handover.end();
   }
 
   /** A vector counts as its largest element. */
@@ -96,13 +101,27 @@ public final class NumberUpdates implements TableAccess {
   @Override
   public void endRound() {
     combine();
-    blocks.endRound(outbox.senderHash());
-    leavingUpdates.drain(updates);
+    if (table.width() == 1) {
+      drainThroughBlocks();
+    } else {
+      leavingUpdates.drain(updates);
+    }
     leavingUpdates.send();
     updates.endRound();
     leavingRemovals.drain(removals);
     leavingRemovals.send();
     removals.endRound();
+  }
+
+  /** A key's first updates may be in the map and its later ones in a block. It leaves once. */
+  private void drainThroughBlocks() {
+    long[] slots = updates.slots();
+    for (int at = updates.firstFrom(0); at >= 0; at = updates.after(at)) {
+      if (!blocks.take(slots[at], slots[at + 1])) {
+        leavingUpdates.add(slots[at], slots[at + 1]);
+      }
+    }
+    blocks.endRound(outbox.senderHash());
   }
 
   @Override

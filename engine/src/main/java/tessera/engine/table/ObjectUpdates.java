@@ -41,6 +41,7 @@ public final class ObjectUpdates<K, V> implements TableAccess {
   private final Outbox outbox;
   private final Codec<V> codec;
   private final long maxBytes;
+  private final Handover handover = new Handover();
   private Map<EncodedKey, Entry> updates = new LinkedHashMap<>();
   private Map<EncodedKey, Entry> removals = new LinkedHashMap<>();
   private long bytes;
@@ -82,6 +83,7 @@ public final class ObjectUpdates<K, V> implements TableAccess {
 
   @Override
   public void endRound() {
+    handover.begin();
     if (!updates.isEmpty()) {
       send(new ArrayList<>(updates.values()), Parcels.Kind.UPDATES);
       updates = new LinkedHashMap<>();
@@ -91,6 +93,7 @@ public final class ObjectUpdates<K, V> implements TableAccess {
       removals = new LinkedHashMap<>();
     }
     bytes = 0;
+    handover.end();
   }
 
   private void send(List<Entry> entries, Parcels.Kind kind) {

@@ -228,6 +228,22 @@ class RoundTest {
   }
 
   @Test
+  void aKernelCannotHideThatItsMergeThrew() {
+    Merge.OfLongs overflowing = Merge.ofLongs(0, Math::addExact);
+    workers =
+        new FakeWorkers(
+            1, tables -> counts = tables.longs("counts", Partitioner.hash(), overflowing));
+    Consumer<Partition> hiding =
+        partition -> {
+          for (int i = 0; i < 1000; i++) {
+            long value = i < 2 && partition.index() == 0 ? Long.MAX_VALUE : 0;
+            catchThrowable(() -> partition.of(counts).update(1, value));
+          }
+        };
+    assertThat(failureOf(hiding).message()).contains("went on");
+  }
+
+  @Test
   void aViewThatOutlivesItsKernelIsRefused() {
     List<LongTable.View> views = new ArrayList<>();
     workers.round(partition -> views.add(partition.of(counts)));
