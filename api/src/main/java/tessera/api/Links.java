@@ -29,7 +29,21 @@ public record Links(int index, String name, LinkInput input) {
     void forEachPage(Consumer<Page> visitor);
 
     /** Whether the id is one of this partition's pages. */
-    boolean hasPage(long id);
+    default boolean hasPage(long id) {
+      return placeOf(id) >= 0;
+    }
+
+    /** How many pages this partition has. */
+    int size();
+
+    /**
+     * A page's place among this partition's, from 0 in the order of their ids, or -1 if it is not
+     * one of them. With places, a {@link Derived} value can be plain arrays.
+     */
+    int placeOf(long id);
+
+    /** The id of the page at a place. */
+    long idAt(int place);
 
     /**
      * Computes a value for each page and sends it as an update to the target of each of the page's

@@ -51,8 +51,18 @@ final class LinksView implements Links.View {
   }
 
   @Override
-  public boolean hasPage(long id) {
-    return pages.indexOf(id) >= 0;
+  public int size() {
+    return pages.count();
+  }
+
+  @Override
+  public int placeOf(long id) {
+    return pages.indexOf(id);
+  }
+
+  @Override
+  public long idAt(int place) {
+    return pages.id(place);
   }
 
   @Override

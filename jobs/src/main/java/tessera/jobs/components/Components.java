@@ -1,6 +1,7 @@
 package tessera.jobs.components;
 
 import tessera.api.Codec;
+import tessera.api.Derived;
 import tessera.api.Job;
 import tessera.api.Kernel;
 import tessera.api.LinkInput;
@@ -14,18 +15,20 @@ import tessera.api.Program;
 import tessera.api.Tables;
 
 /**
- * Labels every page with the smallest id in its weak component. A page whose label fell passes it
- * to its neighbours, until none falls.
+ * Labels every page with the smallest id in its weak component.
  *
- * <p>Only pages with no smaller neighbour start with a label. Each component's smallest page is one
- * of them, and where ids follow the layout, as on a road map, few others are: most pages then
- * change once, and not in every round.
+ * <p>Each partition first joins its own pages into {@link Islands}, whose roots hold their labels.
+ * Then, until no label falls, a root whose label fell offers it to the pages across its shore, and
+ * such a page passes it to its own root. Only islands with no smaller neighbour start with a label,
+ * which the one with a component's smallest page always does.
  */
 public final class Components implements Job {
   @Override
   public Program declare(Tables tables, Options options) {
     Links links = tables.links("links", LinkInput.from(options, LinkInput.Use.FOLLOW).bothWays());
     LongTable labels = tables.longs("labels", links.pages(), Merge.min());
+    Derived<Islands> local =
+        tables.derived("islands", partition -> new Islands(partition.of(links)));
     LongAggregate changed = tables.longAggregate("changed", Merge.sum());
     Output output = tables.output();
 
@@ -33,43 +36,38 @@ public final class Components implements Job {
         tables.kernel(
             "seed",
             partition -> {
-              Least least = new Least();
-              partition
-                  .of(links)
-                  .forEachPage(
-                      page -> {
-                        if (least.among(page) == flip(page.id())) {
-                          page.update(labels, flip(page.id()));
-                        }
-                      });
+              Links.View own = partition.of(links);
+              Islands islands = partition.get(local);
+              for (int place = 0; place < own.size(); place++) {
+                if (islands.isLocalMinimum(place)) {
+                  partition.of(labels).update(own.idAt(place), flip(own.idAt(place)));
+                }
+              }
             });
     Kernel<Codec.Nothing> spread =
         tables.kernel(
             "spread",
             partition -> {
               Links.View own = partition.of(links);
+              Islands islands = partition.get(local);
               LongTable.View table = partition.of(labels);
               table.forEachChanged(
                   (page, label) -> {
                     partition.update(changed, 1);
-                    own.forEachLink(
-                        page,
-                        (neighbour, _) -> {
-                          if (label < flip(neighbour)) {
-                            table.update(neighbour, label);
-                          }
-                        });
+                    offer(own, islands, table, own.placeOf(page), label);
                   });
             });
     Kernel<Codec.Nothing> write =
         tables.kernel(
             "write",
             partition -> {
+              Links.View own = partition.of(links);
+              Islands islands = partition.get(local);
               Output.Lines lines = partition.of(output);
-              partition
-                  .of(labels)
-                  .forEach(
-                      (page, label) -> lines.addUnsigned(page).addUnsigned(flip(label)).endLine());
+              for (int place = 0; place < own.size(); place++) {
+                long label = partition.of(labels).get(own.idAt(islands.rootOf(place)));
+                lines.addUnsigned(own.idAt(place)).addUnsigned(flip(label)).endLine();
+              }
             });
 
     return controller -> {
@@ -86,24 +84,25 @@ public final class Components implements Job {
     };
   }
 
+  private static void offer(
+      Links.View own, Islands islands, LongTable.View labels, int place, long label) {
+    int root = islands.rootOf(place);
+    if (root != place) {
+      labels.update(own.idAt(root), label);
+      return;
+    }
+    islands.forEachShoreLink(
+        own,
+        root,
+        (neighbour, _) -> {
+          if (label < flip(neighbour) && !islands.isInside(neighbour)) {
+            labels.update(neighbour, label);
+          }
+        });
+  }
+
   /** Turns the unsigned order of ids into the signed order of {@link Merge#min}, and back. */
   private static long flip(long id) {
     return id ^ Long.MIN_VALUE;
-  }
-
-  /** Finds the least flipped id among a page and its neighbours. */
-  private static final class Least implements Links.Visitor {
-    private long least;
-
-    long among(Links.Page page) {
-      least = flip(page.id());
-      page.forEachLink(this);
-      return least;
-    }
-
-    @Override
-    public void visit(long target, double weight) {
-      least = Math.min(least, flip(target));
-    }
   }
 }
