@@ -67,8 +67,8 @@ final class PartitionReader {
         for (int start = 0; start < wanted && flaw.isEmpty(); start += recordBytes, at++) {
           flaw = take(fileFirst + at, start, length - start);
           if (flaw.isPresent()) {
-            String place = "%s: vector %d at byte %d: ";
-            flaw = Optional.of(place.formatted(file.location(), at, at * recordBytes) + flaw.get());
+            String place = file.location() + ": vector " + at + " at byte " + at * recordBytes;
+            flaw = Optional.of(place + ": " + flaw.get());
           }
         }
       }

@@ -11,6 +11,11 @@ final class Centroids {
   static final Codec<Centroids> CODEC =
       Codec.listOf(Codec.DOUBLES).as(Centroids::new, centroids -> List.of(centroids.rows));
 
+  /** Half the size, for centroids that are points of the input. */
+  static final Codec<Centroids> FLOAT_CODEC =
+      Codec.listOf(Codec.FLOATS.as(Centroids::widen, Centroids::narrow))
+          .as(Centroids::new, centroids -> List.of(centroids.rows));
+
   private final double[][] rows;
   private @Nullable Screen screen;
 

@@ -37,10 +37,10 @@ final class SampledStart implements Start {
     this.points = points;
     this.clusters = clusters;
     this.seed = seed;
-    candidates = tables.shared("candidates", Centroids.CODEC);
+    candidates = tables.shared("candidates", Centroids.FLOAT_CODEC);
     drawn = tables.aggregate("drawn", Sample.CODEC, Sample::merge);
     weights = tables.aggregate("weights", Codec.LONGS, ClusterSums::merge);
-    picked = tables.aggregate("picked", Centroids.CODEC, (only, _) -> only);
+    picked = tables.aggregate("picked", Centroids.FLOAT_CODEC, (only, _) -> only);
     draw = tables.kernel("draw", Codec.INT, this::draw);
     weigh = tables.kernel("weigh", this::weigh);
     pick = tables.kernel("pick", Codec.LONGS, this::pick);
@@ -57,6 +57,8 @@ final class SampledStart implements Start {
     }
     controller.pass(weigh);
     controller.pass(pick, controller.get(weights).orElseThrow());
+    // Every checkpoint would otherwise hold all the candidates.
+    controller.set(candidates, new Centroids(found.subList(0, 1)));
     return controller.get(picked).orElseThrow();
   }
 
