@@ -3,6 +3,7 @@ package tessera.cli;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
@@ -13,6 +14,7 @@ import tessera.cli.command.CommandFailure;
 import tessera.cli.command.Exit;
 import tessera.client.RequestException;
 import tessera.node.Warmup;
+import tessera.node.cluster.Credentials;
 
 /** The entry point of every command. It turns each failure into one message and an exit status. */
 public final class Main {
@@ -26,6 +28,9 @@ public final class Main {
       System.exit(Exit.BAD_INPUT);
     }
     String command = arguments[0];
+    if (command.equals("run") && !List.of(arguments).contains("--cluster")) {
+      Thread.ofPlatform().daemon().name("warm-keys").start(Credentials::warm);
+    }
     if (!command.startsWith("-") && !OFFLINE.contains(command)) {
       Warmup.begin();
     }

@@ -17,6 +17,7 @@ import tessera.cli.operate.TableCommand;
 import tessera.cli.run.DemoCommand;
 import tessera.cli.run.ResumeCommand;
 import tessera.cli.run.RunCommand;
+import tessera.cli.run.TrainCommand;
 import tessera.engine.wire.Frames;
 
 /** The root command, and the list of those beneath it. */
@@ -60,6 +61,7 @@ final class TesseraCommand {
     commands.put("resume", ResumeCommand::new);
     commands.put("drain", DrainCommand::new);
     commands.put("table", TableCommand::new);
+    commands.put("train", TrainCommand::new);
     commands.put("completion", CompletionCommand::new);
     return commands;
   }

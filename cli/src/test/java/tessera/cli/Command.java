@@ -19,6 +19,16 @@ record Command(Process process, Path outFile, Path errFile) {
   /** Only a hang takes this long. */
   static final Duration HANG = Duration.ofMinutes(1);
 
+  static {
+    // The tests then run what users do, start-up caches and all.
+    try {
+      start(Files.createTempDirectory(Path.of("target").toAbsolutePath(), "training"), "train")
+          .succeeds();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Starts a command in the directory, which also takes its temporary files. */
   static Command start(Path directory, Object... words) {
     List<String> line = new ArrayList<>();

@@ -33,7 +33,7 @@ record LocalCluster(Path directory, int controllers, ClusterSize size, boolean t
     return directory.resolve(name);
   }
 
-  Process start(String name) throws IOException {
+  Process start(String name, boolean vectorApi) throws IOException {
     Files.createDirectories(console(name).getParent());
     ProcessBuilder builder =
         new ProcessBuilder(command(name))
@@ -43,6 +43,7 @@ record LocalCluster(Path directory, int controllers, ClusterSize size, boolean t
             .redirectInput(tied ? Redirect.PIPE : Redirect.from(Path.of("/dev/null").toFile()));
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     if (!name.startsWith(CONTROLLER)) {
+      builder.environment().put("TESSERA_VECTOR_API", vectorApi ? "on" : "off");
       // The workers share the machine. The user's own options come later, and so win.
       double percent = WORKERS_PERCENT_OF_MEMORY / size.workers();
       builder

@@ -1,14 +1,18 @@
 package tessera.cli.cluster;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import tessera.client.Client;
 import tessera.client.RequestException;
 import tessera.engine.wire.Status;
@@ -28,13 +32,20 @@ public final class ThrowawayCluster implements AutoCloseable {
   private final Path home;
   private final ClusterDirectory directory;
   private final LocalCluster local;
+  private final Predicate<String> vectorApi;
   private final Map<String, Process> processes = new LinkedHashMap<>();
   private final Map<String, Integer> lives = new HashMap<>();
   private Optional<String> collapse = Optional.empty();
   private boolean closed;
 
-  /** Makes the directory and starts nothing. A size of 0 is chosen to fit the machine. */
-  public ThrowawayCluster(int workers, int threads, int fewestWorkers) throws IOException {
+  /**
+   * Makes the directory and starts nothing. A size of 0 is chosen to fit the machine.
+   *
+   * @param vectorApi which workers, by name, get the Vector API, at the price of a slower start
+   */
+  public ThrowawayCluster(int workers, int threads, int fewestWorkers, Predicate<String> vectorApi)
+      throws IOException {
+    this.vectorApi = vectorApi;
     String temporary = System.getenv().getOrDefault("TMPDIR", "");
     Path parent = Path.of(temporary.isEmpty() ? System.getProperty("java.io.tmpdir") : temporary);
     home = Files.createTempDirectory(parent, "tessera-").toRealPath();
@@ -59,7 +70,7 @@ public final class ThrowawayCluster implements AutoCloseable {
 
   private synchronized void start(String name) throws IOException {
     if (!closed) {
-      Process process = local.start(name);
+      Process process = local.start(name, vectorApi.test(name));
       processes.put(name, process);
       lives.merge(name, 1, Integer::sum);
       var _ = process.onExit().thenRun(() -> ended(name, process));
@@ -94,6 +105,14 @@ public final class ThrowawayCluster implements AutoCloseable {
     }
   }
 
+  /** Lets every process's JVM exit in good order, which takes longer than killing it. */
+  public synchronized void retire() throws IOException {
+    List<Process> retiring = List.copyOf(processes.values());
+    processes.clear();
+    retiring.forEach(process -> process.toHandle().destroy());
+    awaitExit(retiring);
+  }
+
   /** Stops the jobs, which makes the controller remove their unfinished output. */
   public static void cancelJobs(Client client) {
     try {
@@ -126,14 +145,18 @@ public final class ThrowawayCluster implements AutoCloseable {
     }
     closed = true;
     processes.values().forEach(process -> process.toHandle().destroyForcibly());
-    for (Process process : processes.values()) {
-      try {
-        process.waitFor();
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-      }
-    }
+    awaitExit(processes.values());
     new Roll(home).killAll();
     Storage.files().delete(home.toString());
+  }
+
+  private static void awaitExit(Collection<Process> processes) throws IOException {
+    try {
+      for (Process process : processes) {
+        process.waitFor();
+      }
+    } catch (InterruptedException _) {
+      throw new InterruptedIOException("interrupted while the local processes were ending");
+    }
   }
 }

@@ -42,7 +42,7 @@ public final class DemoCommand implements Action {
     progress.lasting(
         "PageRank over a made-up web of %s links, on a controller and %d workers."
             .formatted(Numbers.grouped(links), WORKERS));
-    ThrowawayCluster cluster = new ThrowawayCluster(WORKERS, 0, WORKERS);
+    ThrowawayCluster cluster = new ThrowawayCluster(WORKERS, 0, WORKERS, _ -> false);
     Path ranks = cluster.directory().path().resolve("ranks");
     List<String> arguments =
         List.of("--input", "generated:web?seed=1&links=" + links, "--output", ranks.toString());

@@ -30,15 +30,21 @@ final class LocalRun {
     try (Interruption _ = new Interruption(this::interrupt);
         cluster) {
       cluster.start();
-      Client client = Client.connect(cluster.directory());
-      try {
-        submit(client.withTimeout(SUBMIT_POLL), spec);
-        new Attachment(client, spec.name(), progress, cluster::collapse).follow(listener);
-        afterwards.perform();
-      } catch (RuntimeException e) {
-        ThrowawayCluster.cancelJobs(client);
-        throw e;
+      // Closed, because the JVM's exit waits 300 ms for a thread that is still polling sockets.
+      try (Client client = Client.connect(cluster.directory())) {
+        follow(client, spec, listener);
       }
+      afterwards.perform();
+    }
+  }
+
+  private void follow(Client client, JobSpec spec, Consumer<Event> listener) {
+    try {
+      submit(client.withTimeout(SUBMIT_POLL), spec);
+      new Attachment(client, spec.name(), progress, cluster::collapse).follow(listener);
+    } catch (RuntimeException e) {
+      ThrowawayCluster.cancelJobs(client);
+      throw e;
     }
   }
 

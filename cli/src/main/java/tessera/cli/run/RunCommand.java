@@ -63,7 +63,11 @@ public final class RunCommand implements Action {
 
   /** Whatever {@code run} does not know is passed on to the job. */
   public static CommandLine parser() {
-    CommandLine parser = new CommandLine(new RunCommand());
+    return parser(new RunCommand());
+  }
+
+  static CommandLine parser(RunCommand command) {
+    CommandLine parser = new CommandLine(command);
     List<String> footer = new ArrayList<>(List.of("%nJobs:"));
     for (BundledJobs.Entry entry : BundledJobs.ALL) {
       footer.add("  " + entry.name() + " " + entry.synopsis());
@@ -102,7 +106,9 @@ public final class RunCommand implements Action {
       FrontierPort.checkUsable(submission.endpoint());
     }
     events.open();
-    ThrowawayCluster cluster = new ThrowawayCluster(workers, threads, job.minWorkers);
+    boolean vectorApi = submission.usesVectorApi();
+    ThrowawayCluster cluster =
+        new ThrowawayCluster(workers, threads, job.minWorkers, _ -> vectorApi);
     int joined = job.minWorkers > 0 ? job.minWorkers : cluster.size().workers();
     new LocalRun(cluster, Progress.onStandardError())
         .run(

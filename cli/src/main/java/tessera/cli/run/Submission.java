@@ -1,8 +1,12 @@
 package tessera.cli.run;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.zip.ZipInputStream;
 import tessera.engine.job.Arguments;
 import tessera.engine.wire.JobSpec;
 import tessera.jobs.frontier.Endpoint;
@@ -29,6 +33,19 @@ record Submission(
   /** Where a frontier is to listen. */
   Endpoint endpoint() {
     return Endpoint.from(new Arguments(arguments, directory));
+  }
+
+  /** Whether the job's kernels may need the incubating Vector API. */
+  boolean usesVectorApi() throws IOException {
+    try (ZipInputStream entries = new ZipInputStream(new ByteArrayInputStream(jar))) {
+      while (entries.getNextEntry() != null) {
+        String bytes = new String(entries.readAllBytes(), StandardCharsets.ISO_8859_1);
+        if (bytes.contains("jdk/incubator/vector") || bytes.contains("jdk.incubator.vector")) {
+          return true;
+        }
+      }
+    }
+    return code.equals("kmeans");
   }
 
   JobSpec as(String name, int minWorkers) {

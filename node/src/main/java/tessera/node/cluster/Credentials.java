@@ -31,9 +31,7 @@ public record Credentials(PrivateKey key, X509Certificate certificate) {
     Files.createDirectories(directory);
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
     try {
-      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-      generator.initialize(new ECGenParameterSpec("secp256r1"));
-      KeyPair keys = generator.generateKeyPair();
+      KeyPair keys = newKeys();
       writePem(directory.resolve(KEY_FILE), "PRIVATE KEY", keys.getPrivate().getEncoded());
       writePem(
           directory.resolve(CERTIFICATE_FILE),
@@ -42,6 +40,21 @@ public record Credentials(PrivateKey key, X509Certificate certificate) {
     } catch (GeneralSecurityException e) {
       throw new IOException("this JDK cannot make a P-256 key", e);
     }
+  }
+
+  /** Has the JDK compute its tables for the curve, which is most of the cost of a first key. */
+  public static void warm() {
+    try {
+      newKeys();
+    } catch (GeneralSecurityException _) {
+      // Reported if a key is really needed.
+    }
+  }
+
+  private static KeyPair newKeys() throws GeneralSecurityException {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(new ECGenParameterSpec("secp256r1"));
+    return generator.generateKeyPair();
   }
 
   static Credentials read(Path directory) throws IOException {

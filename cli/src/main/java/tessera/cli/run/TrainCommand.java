@@ -1,0 +1,36 @@
+package tessera.cli.run;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import tessera.cli.cluster.ThrowawayCluster;
+import tessera.cli.command.Action;
+import tessera.storage.Storage;
+import tessera.storage.generate.GraphFiles;
+import tessera.storage.generate.GraphRecipe;
+
+/**
+ * {@code tessera train}: a small job from files to files, during which each kind of process records
+ * the classes that it needs. The launcher turns those records into the JVM's start-up caches.
+ */
+@Command(
+    name = "train",
+    description = "Makes the caches that let Tessera start quickly. Repeat it after changing JDK.")
+public final class TrainCommand implements Action {
+  private static final int WORKERS = 2;
+
+  @Override
+  public void perform() throws IOException {
+    ThrowawayCluster cluster = new ThrowawayCluster(WORKERS, 2, WORKERS, "worker-0"::equals);
+    Path home = cluster.directory().path();
+    String links = home.resolve("links").toString();
+    new GraphFiles(Storage.files(), GraphRecipe.of("web", 2_000_000, 1))
+        .write(links, GraphFiles.Layout.WHOLE, false);
+    RunCommand run = new RunCommand();
+    RunCommand.parser(run)
+        .parseArgs(
+            "pagerank", "--input", links, "--output", home + "/ranks", "--checkpoint-every=5");
+    new LocalRun(cluster, Progress.onStandardError())
+        .run(run.job.check().as("training", WORKERS), _ -> {}, cluster::retire);
+  }
+}
