@@ -1,22 +1,23 @@
 package tessera.api;
 
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.DataOutput;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 
 /** The byte-level work behind {@link Codec}'s constants. */
 final class Encoding {
   private Encoding() {}
 
   static <T> byte[] encode(Codec<T> codec, T value) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    Sink bytes = new Sink();
     try {
       codec.write(value, new DataOutputStream(bytes));
     } catch (IOException e) {
@@ -26,7 +27,7 @@ final class Encoding {
   }
 
   static <T> T decode(Codec<T> codec, byte[] bytes, int offset, int length) {
-    ByteArrayInputStream in = new ByteArrayInputStream(bytes, offset, length);
+    Source in = new Source(bytes, offset, length);
     try {
       T value = codec.read(new DataInputStream(in));
       if (in.available() > 0) {
@@ -125,5 +126,65 @@ final class Encoding {
     float[] values = new float[bytes.length / Float.BYTES];
     ByteBuffer.wrap(bytes).asFloatBuffer().get(values);
     return values;
+  }
+
+  /** A {@link java.io.ByteArrayOutputStream} that takes no lock for each byte. */
+  private static final class Sink extends OutputStream {
+    private byte[] bytes = new byte[64];
+    private int length;
+
+    @Override
+    public void write(int value) {
+      makeRoom(1);
+      bytes[length++] = (byte) value;
+    }
+
+    @Override
+    public void write(byte[] more, int offset, int count) {
+      makeRoom(count);
+      System.arraycopy(more, offset, bytes, length, count);
+      length += count;
+    }
+
+    byte[] toByteArray() {
+      return length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
+    }
+
+    private void makeRoom(int count) {
+      if (count > bytes.length - length) {
+        bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(length, count), 2 * bytes.length));
+      }
+    }
+  }
+
+  /** The same for {@link java.io.ByteArrayInputStream}. */
+  private static final class Source extends InputStream {
+    private final byte[] bytes;
+    private final int end;
+    private int at;
+
+    Source(byte[] bytes, int offset, int length) {
+      this.bytes = bytes;
+      at = Objects.checkFromIndexSize(offset, length, bytes.length);
+      end = offset + length;
+    }
+
+    @Override
+    public int read() {
+      return at < end ? bytes[at++] & 0xff : -1;
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int most) {
+      int count = Math.min(most, available());
+      System.arraycopy(bytes, at, into, offset, count);
+      at += count;
+      return count == 0 && most > 0 ? -1 : count;
+    }
+
+    @Override
+    public int available() {
+      return end - at;
+    }
   }
 }
