@@ -27,11 +27,12 @@ import java.util.function.IntConsumer;
 public final class Load {
   private static final int STREAMS = 4;
   private static final int CRAWLERS = 2;
+  private static final int WARM_UP_SECONDS = 5;
   private static final int WINDOW = 100_000;
 
   private final int port;
   private final Web web;
-  private final long stored;
+  private long stored;
 
   private Load(int port, long seed) {
     this.port = port;
@@ -49,7 +50,11 @@ public final class Load {
     long number = Long.parseLong(words[3]);
     switch (words[2]) {
       case "fill" -> load.fill(number);
-      case "steady" -> load.steady(number, Integer.parseInt(words[4]));
+      case "steady" -> {
+        // This JVM is cold, and would otherwise report its own compiling as the frontier's latency.
+        load.steady(number / 4, WARM_UP_SECONDS);
+        System.out.println(load.steady(number, Integer.parseInt(words[4])));
+      }
       case "rounds" -> load.rounds(number);
       default -> throw new IllegalArgumentException("expected fill, steady or rounds");
     }
@@ -71,7 +76,7 @@ public final class Load {
   }
 
   /** Latency runs from when a URL was due to be sent, so a stall cannot hide the URLs behind it. */
-  private void steady(long rate, int seconds) throws InterruptedException {
+  private String steady(long rate, int seconds) throws InterruptedException {
     long count = rate * seconds;
     double gapNanos = 1e9 / rate;
     long start = System.nanoTime();
@@ -98,8 +103,8 @@ public final class Load {
           }
         });
     double took = since(start);
-    System.out.printf(
-        "%,.0f new URLs/s and %,.0f leased and completed/s; %s; %s%n",
+    return String.format(
+        "%,.0f new URLs/s and %,.0f leased and completed/s; %s; %s",
         count / took, completed.get() / took, latencies.summary(count), checked(count));
   }
 
@@ -139,6 +144,7 @@ public final class Load {
     if (count != stored + added) {
       throw new AssertionError(count + " URLs are stored, not " + (stored + added));
     }
+    stored = count;
     return "%,d stored".formatted(count);
   }
 
