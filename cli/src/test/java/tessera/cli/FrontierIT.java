@@ -1,0 +1,174 @@
+package tessera.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tessera.cli.Command.eventually;
+
+import crawlercommons.urlfrontier.URLFrontierGrpc;
+import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
+import crawlercommons.urlfrontier.Urlfrontier.DiscoveredURLItem;
+import crawlercommons.urlfrontier.Urlfrontier.GetParams;
+import crawlercommons.urlfrontier.Urlfrontier.KnownURLItem;
+import crawlercommons.urlfrontier.Urlfrontier.QueueDelayParams;
+import crawlercommons.urlfrontier.Urlfrontier.QueueWithinCrawlParams;
+import crawlercommons.urlfrontier.Urlfrontier.Stats;
+import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
+import crawlercommons.urlfrontier.Urlfrontier.URLItem;
+import io.grpc.ChannelCredentials;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import io.grpc.TlsChannelCredentials;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.engine.wire.Status;
+import tessera.node.cluster.FreePorts;
+
+/** The URLFrontier API's own stubs against real processes. */
+class FrontierIT {
+  private final int port = FreePorts.take(1).getFirst();
+  private final List<ManagedChannel> channels = new ArrayList<>();
+  @TempDir Path work;
+
+  FrontierIT() throws IOException {}
+
+  @AfterEach
+  void disconnect() {
+    channels.forEach(ManagedChannel::shutdownNow);
+  }
+
+  @Test
+  void urlsLeasesAndCompletionsOutliveAnyProcessAndThenAllOfThem() throws Exception {
+    try (TestCluster cluster = new TestCluster(work, 3, 3)) {
+      cluster.start("run", "frontier", "--port", port, "--detach").succeeds();
+      ManagedChannel channel = connect(InsecureChannelCredentials.create());
+      URLFrontierGrpc.newBlockingStub(channel).setDelay(QueueDelayParams.getDefaultInstance());
+      List<String> urls =
+          IntStream.range(0, 3000).mapToObj(i -> "http://host" + i % 50 + "/" + i).toList();
+      put(channel, urls.stream().map(FrontierIT::discovered).toList());
+      List<String> completed = lease(channel, 10);
+      put(channel, completed.stream().map(FrontierIT::finished).toList());
+
+      TestCluster.kill(cluster.worker("worker-1").pid());
+      List<String> held = lease(channel, 10);
+      for (Status.Controller controller : cluster.client().status().controllers()) {
+        // Whichever has the port is killed in its turn, and the port must come back without it.
+        TestCluster.kill(controller.pid());
+        assertThat(stats(channel).getInProcess()).isEqualTo(500);
+        cluster.up();
+      }
+      cluster.killEverything();
+      cluster.up();
+
+      assertThat(stats(channel).getSize()).isEqualTo(2500);
+      List<String> all = new ArrayList<>(lease(channel, 0));
+      all.addAll(completed);
+      all.addAll(held);
+      assertThat(all.stream().sorted().toList()).isEqualTo(urls.stream().sorted().toList());
+    }
+  }
+
+  @Test
+  void aTakenPortIsRefusedAndTlsAdmitsOnlyKnownClients() throws Exception {
+    try (TestCluster cluster = new TestCluster(work, 1, 1)) {
+      try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        assertThat(cluster.start("run", "frontier", "--port", port).exitsWith(2).err())
+            .contains("cannot listen on port " + port);
+      }
+      Path certificate = work.resolve("certificate.pem");
+      Path key = work.resolve("key.pem");
+      selfSign(certificate, key);
+      List<Object> tls =
+          List.of("--tls-certificate", certificate, "--tls-key", key, "--tls-clients", certificate);
+      cluster.start("run", "frontier", "--port", port, tls, "--detach").succeeds();
+
+      var credentials = TlsChannelCredentials.newBuilder().trustManager(certificate.toFile());
+      var stranger = URLFrontierGrpc.newBlockingStub(connect(credentials.build()));
+      stats(connect(credentials.keyManager(certificate.toFile(), key.toFile()).build()));
+      assertThatThrownBy(() -> stranger.getStats(QueueWithinCrawlParams.getDefaultInstance()))
+          .isInstanceOf(StatusRuntimeException.class);
+
+      cluster.start("cancel", "frontier").succeeds();
+      cluster.start("run", "frontier", "--port", port, "--detach").succeeds();
+      stats(connect(InsecureChannelCredentials.create()));
+    }
+  }
+
+  private ManagedChannel connect(ChannelCredentials credentials) {
+    channels.add(Grpc.newChannelBuilderForAddress("localhost", port, credentials).build());
+    return channels.getLast();
+  }
+
+  private static Stats stats(ManagedChannel channel) {
+    return eventually()
+        .ignoreException(StatusRuntimeException.class)
+        .until(
+            () -> {
+              channel.resetConnectBackoff();
+              return URLFrontierGrpc.newBlockingStub(channel)
+                  .getStats(QueueWithinCrawlParams.getDefaultInstance());
+            },
+            _ -> true);
+  }
+
+  private static List<String> lease(ManagedChannel channel, int perQueue) {
+    GetParams wanted =
+        GetParams.newBuilder().setMaxUrlsPerQueue(perQueue).setDelayRequestable(3600).build();
+    List<String> urls = new ArrayList<>();
+    URLFrontierGrpc.newBlockingStub(channel)
+        .getURLs(wanted)
+        .forEachRemaining(info -> urls.add(info.getUrl()));
+    return urls;
+  }
+
+  private static void put(ManagedChannel channel, List<URLItem> items) throws Exception {
+    var call = URLFrontierGrpc.newBlockingV2Stub(channel).putURLs();
+    for (URLItem item : items) {
+      call.write(item);
+    }
+    call.halfClose();
+    for (int left = items.size(); left > 0; left--) {
+      assertThat(call.read().getStatus()).isEqualTo(AckMessage.Status.OK);
+    }
+  }
+
+  private static URLItem discovered(String url) {
+    var item = DiscoveredURLItem.newBuilder().setInfo(URLInfo.newBuilder().setUrl(url));
+    return URLItem.newBuilder().setDiscovered(item).build();
+  }
+
+  private static URLItem finished(String url) {
+    var item = KnownURLItem.newBuilder().setInfo(URLInfo.newBuilder().setUrl(url));
+    return URLItem.newBuilder().setKnown(item).build();
+  }
+
+  private void selfSign(Path certificate, Path key) throws Exception {
+    String options =
+        "-genkeypair -alias it -keyalg EC -dname CN=localhost -ext san=dns:localhost"
+            + " -keystore keys.p12 -storepass secret";
+    List<String> keytool = new ArrayList<>(List.of(options.split(" ")));
+    keytool.addFirst(System.getProperty("java.home") + "/bin/keytool");
+    assertThat(new ProcessBuilder(keytool).directory(work.toFile()).start().waitFor()).isZero();
+    char[] password = "secret".toCharArray();
+    KeyStore store = KeyStore.getInstance(work.resolve("keys.p12").toFile(), password);
+    Files.writeString(certificate, pem("CERTIFICATE", store.getCertificate("it").getEncoded()));
+    Files.writeString(key, pem("PRIVATE KEY", store.getKey("it", password).getEncoded()));
+  }
+
+  private static String pem(String kind, byte[] bytes) {
+    return "-----BEGIN %s-----\n%s\n-----END %1$s-----\n"
+        .formatted(kind, Base64.getMimeEncoder().encodeToString(bytes));
+  }
+}
