@@ -14,16 +14,17 @@
     </dependency>
     <dependency>
       <groupId>dev.tessera</groupId>
-      <artifactId>tessera-gateway</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.tessera</groupId>
       <artifactId>tessera-jobs</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
       <version>4.7.7</version>
+    </dependency>
+    <!-- Last, so that no search of the class path opens the jars of gRPC on its way. -->
+    <dependency>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-gateway</artifactId>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>

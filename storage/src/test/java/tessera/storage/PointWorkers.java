@@ -96,6 +96,11 @@ final class PointWorkers implements Steps, Lanes, Lane {
   }
 
   @Override
+  public long nowNanos() {
+    return 0;
+  }
+
+  @Override
   public void checkAborted() {}
 
   @Override

@@ -33,9 +33,7 @@ public interface Lane {
   byte[] await(CompletableFuture<byte[]> answer);
 
   /** The worker's monotonic time. */
-  default long nowNanos() {
-    throw new UnsupportedOperationException("this lane has no clock");
-  }
+  long nowNanos();
 
   /** Long loops call this every few milliseconds: a recovery waits for them to stop. */
   void checkAborted();

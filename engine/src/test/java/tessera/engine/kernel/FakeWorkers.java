@@ -193,6 +193,11 @@ final class FakeWorkers {
     }
 
     @Override
+    public long nowNanos() {
+      return 0;
+    }
+
+    @Override
     public void checkAborted() {}
   }
 

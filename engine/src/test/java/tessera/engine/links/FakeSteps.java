@@ -130,6 +130,11 @@ final class FakeSteps implements Steps {
     }
 
     @Override
+    public long nowNanos() {
+      return 0;
+    }
+
+    @Override
     public void checkAborted() {}
   }
 }
