@@ -7,6 +7,7 @@ import java.util.Set;
 import org.apache.hadoop.hdfs.DFSInputStream;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.slf4j.LoggerFactory;
 import tessera.storage.remote.Call;
 import tessera.storage.remote.ReadAhead;
 
@@ -68,7 +69,9 @@ final class HdfsReader extends ReadAhead {
       Call.Watch watch = attempt < ATTEMPTS ? () -> checkHolders(position, length) : () -> {};
       try {
         return Call.await(() -> current.read(position, length, into), watch);
-      } catch (Suspects.Silence _) {
+      } catch (Suspects.Silence e) {
+        LoggerFactory.getLogger(HdfsReader.class)
+            .warn("{}; opening {} again", e.getMessage(), path);
         close();
         opened = Call.await(() -> Opened.open(hdfs, path));
         if (opened.bytes() != current.bytes()) {

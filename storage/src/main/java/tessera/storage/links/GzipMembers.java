@@ -73,14 +73,15 @@ final class GzipMembers extends InputStream {
   }
 
   private boolean beginMember() throws IOException {
-    // Tapes and some archivers pad with zeros.
+    // Tapes and some archivers pad the end with zeros. Tools disagree about a member after those.
+    boolean padded = hasInput() && buffer[position] == 0;
     while (hasInput() && buffer[position] == 0) {
       position++;
     }
     if (!hasInput()) {
       return false;
     }
-    if (littleEndian(3) != 0x088b1f) {
+    if (padded || littleEndian(3) != 0x088b1f) {
       throw new ZipException("bytes that are not gzip follow a member");
     }
     long flags = littleEndian(1);
