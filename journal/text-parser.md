@@ -46,5 +46,5 @@ about 0.25 s. It would be worth trying again for long-lived workers.
 - The JDK's `GZIPInputStream` takes a failed read in a later member's header for the end of the
   file. So we read the headers and trailers ourselves, around the JDK's `Inflater`.
 - Jazzer compares the parser with a regular-expression one, at two split sizes: 222,105 inputs, no
-  difference. For gzip it found one: we read a member that follows zero padding, and the JDK does
-  not. That is now an error.
+  difference. For gzip it found two damaged files that we read to the end while the JDK stops early: a
+  member after zero padding, and a wrong header checksum. Both are now errors.

@@ -9,7 +9,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Output;
 import tessera.engine.port.ColumnFormat;
-import tessera.engine.port.ColumnFormat.Type;
+import tessera.engine.port.ColumnFormat.ColumnType;
 import tessera.engine.port.FileStore;
 import tessera.engine.step.Lane;
 
@@ -21,7 +21,7 @@ final class PartRows implements Part {
   private final String location;
   private final Lane lane;
   private final ColumnFormat format;
-  private final List<Type> columns = new ArrayList<>();
+  private final List<ColumnType> columns = new ArrayList<>();
   private long[] numbers = {};
   private String[] texts = {};
   private int fields;
@@ -39,25 +39,25 @@ final class PartRows implements Part {
 
   @Override
   public Output.Lines add(long value) {
-    return add(Type.SIGNED, value, "");
+    return add(ColumnType.SIGNED, value, "");
   }
 
   @Override
   public Output.Lines addUnsigned(long value) {
-    return add(Type.UNSIGNED, value, "");
+    return add(ColumnType.UNSIGNED, value, "");
   }
 
   @Override
   public Output.Lines add(double value) {
-    return add(Type.DOUBLE, Double.doubleToLongBits(value), "");
+    return add(ColumnType.DOUBLE, Double.doubleToLongBits(value), "");
   }
 
   @Override
   public Output.Lines add(String text) {
-    return add(Type.TEXT, 0, text);
+    return add(ColumnType.TEXT, 0, text);
   }
 
-  private Output.Lines add(Type type, long number, String text) {
+  private Output.Lines add(ColumnType type, long number, String text) {
     if (rows == 0) {
       columns.add(type);
       numbers = Arrays.copyOf(numbers, columns.size());

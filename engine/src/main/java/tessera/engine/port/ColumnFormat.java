@@ -7,9 +7,9 @@ import java.util.List;
 /** Writes results as typed columns, as Parquet does. Methods block. */
 public interface ColumnFormat {
   /** Begins a file with these columns. The stream is never closed. */
-  Encoder begin(OutputStream file, List<Type> columns) throws IOException;
+  Encoder begin(OutputStream file, List<ColumnType> columns) throws IOException;
 
-  enum Type {
+  enum ColumnType {
     SIGNED,
     UNSIGNED,
     DOUBLE,

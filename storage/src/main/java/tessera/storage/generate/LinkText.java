@@ -69,9 +69,9 @@ final class LinkText {
   /** The eight digits of a number, the first in the lowest byte, by dividing all lanes at once. */
   private static long digits(long number) {
     long fours = number / 10_000 | number % 10_000 << 32;
-    long hundreds = (fours * 10_486 >>> 20) & 0x0000007f0000007fL;
+    long hundreds = ((fours * 10_486) >>> 20) & 0x0000007f0000007fL;
     long pairs = hundreds | (fours - 100 * hundreds) << 16;
-    long tens = (pairs * 103 >>> 10) & 0x000f000f000f000fL;
+    long tens = ((pairs * 103) >>> 10) & 0x000f000f000f000fL;
     return tens | (pairs - 10 * tens) << 8;
   }
 }

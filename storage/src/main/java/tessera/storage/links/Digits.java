@@ -68,8 +68,8 @@ final class Digits {
    */
   static long value(long word, int count) {
     long digits = word << (-8 * count);
-    long pairs = (digits * (1 + (10 << 8)) >>> 8) & 0x00ff00ff00ff00ffL;
-    long fours = (pairs * (1 + (100 << 16)) >>> 16) & 0x0000ffff0000ffffL;
-    return fours * (1 + (10_000L << 32)) >>> 32;
+    long pairs = ((digits * (1 + (10 << 8))) >>> 8) & 0x00ff00ff00ff00ffL;
+    long fours = ((pairs * (1 + (100 << 16))) >>> 16) & 0x0000ffff0000ffffL;
+    return (fours * (1 + (10_000L << 32))) >>> 32;
   }
 }

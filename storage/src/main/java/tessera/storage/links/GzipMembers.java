@@ -81,6 +81,7 @@ final class GzipMembers extends InputStream {
     if (!hasInput()) {
       return false;
     }
+    checksum.reset();
     if (padded || littleEndian(3) != 0x088b1f) {
       throw new ZipException("bytes that are not gzip follow a member");
     }
@@ -92,7 +93,10 @@ final class GzipMembers extends InputStream {
     for (int texts = Long.bitCount(flags & (HAS_NAME | HAS_COMMENT)); texts > 0; ) {
       texts -= littleEndian(1) == 0 ? 1 : 0;
     }
-    littleEndian((flags & HAS_HEADER_CHECKSUM) == 0 ? 0 : 2);
+    long headerChecksum = checksum.getValue() & 0xffff;
+    if ((flags & HAS_HEADER_CHECKSUM) != 0 && littleEndian(2) != headerChecksum) {
+      throw new ZipException("a header's checksum does not match");
+    }
     inflater.reset();
     checksum.reset();
     inMember = true;
@@ -100,7 +104,7 @@ final class GzipMembers extends InputStream {
   }
 
   private void endMember() throws IOException {
-    if (littleEndian(4) != checksum.getValue()
+    if (checksum.getValue() != littleEndian(4)
         || (int) littleEndian(4) != (int) inflater.getBytesWritten()) {
       throw new ZipException("its checksum does not match");
     }
@@ -113,6 +117,7 @@ final class GzipMembers extends InputStream {
       if (!hasInput()) {
         throw new EOFException();
       }
+      checksum.update(buffer[position]);
       value |= (buffer[position++] & 0xffL) << (8 * i);
     }
     return value;

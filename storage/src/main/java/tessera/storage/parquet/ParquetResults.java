@@ -29,7 +29,7 @@ public final class ParquetResults implements ColumnFormat {
   private record Row(long[] numbers, String[] texts) {}
 
   @Override
-  public Encoder begin(OutputStream file, List<Type> columns) throws IOException {
+  public Encoder begin(OutputStream file, List<ColumnType> columns) throws IOException {
     PartFile part = new PartFile(file);
     ParquetWriter<Row> writer =
         new Builder(part, new RowWriter(columns))
@@ -51,7 +51,7 @@ public final class ParquetResults implements ColumnFormat {
     };
   }
 
-  private static MessageType schema(List<Type> columns) {
+  private static MessageType schema(List<ColumnType> columns) {
     Types.MessageTypeBuilder schema = Types.buildMessage();
     for (int column = 0; column < columns.size(); column++) {
       var field =
@@ -70,11 +70,11 @@ public final class ParquetResults implements ColumnFormat {
   }
 
   private static final class RowWriter extends WriteSupport<Row> {
-    private final List<Type> columns;
+    private final List<ColumnType> columns;
     private final MessageType schema;
     private @Nullable RecordConsumer consumer;
 
-    RowWriter(List<Type> columns) {
+    RowWriter(List<ColumnType> columns) {
       this.columns = columns;
       schema = schema(columns);
     }
