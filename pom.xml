@@ -198,7 +198,7 @@
               <compilerArgs combine.children="append">
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -Xep:ArrayRecordComponent:OFF -Xep:ByteBufferBackingArray:OFF -XepOpt:NullAway:AnnotatedPackages=tessera -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters -XepExcludedPaths:.*/(src/test|generated-sources)/.*</arg>
+                <arg>-Xplugin:ErrorProne -Xep:NullAway:ERROR -Xep:ArrayRecordComponent:OFF -Xep:ByteBufferBackingArray:OFF -Xep:SystemConsoleNull:OFF -XepOpt:NullAway:AnnotatedPackages=tessera -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters -XepExcludedPaths:.*/(src/test|generated-sources)/.*</arg>
               </compilerArgs>
               <annotationProcessorPaths combine.children="append">
                 <path>

@@ -1,5 +1,6 @@
 package tessera.simulation.invariant;
 
+import org.jspecify.annotations.Nullable;
 import tessera.simulation.world.World;
 
 /** Something that must always hold. Its class is its name. */
@@ -27,7 +28,7 @@ public abstract class Invariant {
   }
 
   /** Thrown from the timeline rather than from here, where the engine might catch it. */
-  final void broken(String how, Object... details) {
+  final void broken(String how, @Nullable Object... details) {
     Broken broken = new Broken(getClass().getSimpleName(), how.formatted(details));
     world.log("BROKEN " + broken.getMessage());
     world
