@@ -18,6 +18,7 @@
     <module>testkit</module>
     <module>cli</module>
     <module>interop</module>
+    <module>examples/personalised</module>
   </modules>
 
   <properties>

@@ -1,0 +1,138 @@
+package tessera.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.jgrapht.Graph;
+import org.jgrapht.Graphs;
+import org.jgrapht.graph.DefaultEdge;
+import org.jgrapht.graph.DirectedPseudograph;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import tessera.jobs.pagerank.PageRank;
+import tessera.testkit.JobResult;
+import tessera.testkit.JobTester;
+import tessera.testkit.TesseraExtension;
+
+/** PageRank against a plain loop of doubles and JGraphT. The tester repeats runs with crashes. */
+@ExtendWith(TesseraExtension.class)
+class PageRankTest {
+  private final Graph<Long, DefaultEdge> graph = new DirectedPseudograph<>(DefaultEdge.class);
+
+  @Test
+  void ranksAreThoseOfAPlainLoopAndOfJGraphT(JobTester tester) {
+    tester.file("links", skewedLinks(false)).crashRuns(4);
+    JobResult result = tester.run(PageRank::new, "--input", "links");
+
+    assertThat(result.rounds()).isEqualTo(30);
+    assertClose(result, plainLoop(0.85, 30), 1e-12);
+    assertClose(
+        result,
+        new org.jgrapht.alg.scoring.PageRank<>(graph, 0.85, 30, Double.MIN_VALUE).getScores(),
+        1e-12);
+  }
+
+  @Test
+  void theBitsAreTheSameForAnyNumberOfWorkersAndPartitions(JobTester tester) {
+    tester.file("links", skewedLinks(false)).crashRuns(0);
+    String[] options = {"--input", "links", "--iterations", "8"};
+    List<String> alone = tester.workers(1).partitions(1).run(PageRank::new, options).lines();
+    for (int workers : new int[] {2, 5, 11}) {
+      assertThat(
+              tester
+                  .workers(workers)
+                  .partitions(3 * workers + 1)
+                  .run(PageRank::new, options)
+                  .lines())
+          .isEqualTo(alone);
+    }
+  }
+
+  @Test
+  void listedPagesAndUndirectedLinksCount(JobTester tester) {
+    tester.file("links", skewedLinks(true)).file("pages", "77\n78\n0\n").crashRuns(2);
+    Graphs.addAllVertices(graph, List.of(77L, 78L, 0L));
+    JobResult result =
+        tester.run(
+            PageRank::new,
+            "--input links --vertices pages --undirected --damping 0.5 --iterations 5".split(" "));
+    assertClose(result, plainLoop(0.5, 5), 1e-12);
+  }
+
+  @Test
+  void aToleranceEndsTheJobOnceRanksHaveSettled(JobTester tester) {
+    tester.file("links", skewedLinks(false)).crashRuns(2);
+    JobResult result = tester.run(PageRank::new, "--input", "links", "--tolerance", "1e-8");
+
+    int rounds = result.rounds();
+    assertClose(result, plainLoop(0.85, rounds), 1e-12);
+    assertThat(changeIn(rounds - 1)).isLessThan(1e-8);
+    assertThat(changeIn(rounds - 2)).isGreaterThanOrEqualTo(1e-8);
+  }
+
+  @Test
+  void noIterationsLeaveEqualRanks(JobTester tester) {
+    tester.file("links", "1 2\n").crashRuns(0);
+    assertThat(tester.run(PageRank::new, "--input", "links", "--iterations", "0").lines())
+        .containsExactly("1 0.5", "2 0.5");
+  }
+
+  /** With repeats, self-links, pages without links, and ids of all 64 bits. */
+  private String skewedLinks(boolean bothWays) {
+    Random random = new Random(1);
+    StringBuilder text = new StringBuilder();
+    for (int link = 0; link < 3000; link++) {
+      long source = random.nextInt(1 + random.nextInt(400)) * 0x9e3779b97f4a7c15L;
+      long target = random.nextInt(1 + random.nextInt(600)) * 0x9e3779b97f4a7c15L;
+      Graphs.addEdgeWithVertices(graph, source, target);
+      if (bothWays) {
+        graph.addEdge(target, source);
+      }
+      text.append(Long.toUnsignedString(source) + " " + Long.toUnsignedString(target) + "\n");
+    }
+    return text.toString();
+  }
+
+  private double changeIn(int iteration) {
+    Map<Long, Double> before = plainLoop(0.85, iteration - 1);
+    return plainLoop(0.85, iteration).entrySet().stream()
+        .mapToDouble(page -> Math.abs(page.getValue() - before.get(page.getKey())))
+        .sum();
+  }
+
+  private Map<Long, Double> plainLoop(double damping, int iterations) {
+    int pages = graph.vertexSet().size();
+    Map<Long, Double> ranks = new HashMap<>();
+    graph.vertexSet().forEach(page -> ranks.put(page, 1.0 / pages));
+    for (int done = 0; done < iterations; done++) {
+      Map<Long, Double> before = new HashMap<>(ranks);
+      double stranded =
+          graph.vertexSet().stream()
+              .filter(page -> graph.outDegreeOf(page) == 0)
+              .mapToDouble(before::get)
+              .sum();
+      ranks.replaceAll((_, _) -> (1 - damping + damping * stranded) / pages);
+      for (DefaultEdge link : graph.edgeSet()) {
+        long source = graph.getEdgeSource(link);
+        ranks.merge(
+            graph.getEdgeTarget(link),
+            damping * before.get(source) / graph.outDegreeOf(source),
+            Double::sum);
+      }
+    }
+    return ranks;
+  }
+
+  private static void assertClose(JobResult result, Map<Long, Double> expected, double relative) {
+    Map<String, String> ranks = result.byKey();
+    assertThat(ranks).hasSameSizeAs(expected);
+    expected.forEach(
+        (page, rank) ->
+            assertThat(Double.parseDouble(ranks.get(Long.toUnsignedString(page))))
+                .isCloseTo(rank, withinPercentage(100 * relative)));
+  }
+}

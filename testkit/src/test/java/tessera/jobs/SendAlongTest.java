@@ -1,0 +1,180 @@
+package tessera.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Random;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Codec;
+import tessera.api.DoubleTable;
+import tessera.api.Job;
+import tessera.api.Kernel;
+import tessera.api.LinkInput;
+import tessera.api.Links;
+import tessera.api.LongTable;
+import tessera.api.Merge;
+import tessera.api.Options;
+import tessera.api.Output;
+import tessera.api.Partition;
+import tessera.api.Program;
+import tessera.api.Tables;
+import tessera.testkit.JobTester;
+import tessera.testkit.TesseraExtension;
+
+/** Sending along links does what a loop of updates would, for every merge. */
+@ExtendWith(TesseraExtension.class)
+class SendAlongTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "--weighted"})
+  void everyMergeEndsAsALoopOfUpdatesLeavesIt(String weighted, JobTester tester) {
+    Random random = new Random(1);
+    // Weights and values are small multiples of a quarter, so that plain sums are exact too.
+    tester.file(
+        "links",
+        Stream.generate(
+                () ->
+                    random.nextInt(150) + " " + random.nextInt(200) + " " + random.nextInt(9) / 4.0)
+            .limit(1500)
+            .collect(Collectors.joining("\n")));
+    List<String> looped =
+        tester
+            .crashRuns(0)
+            .run(EveryMerge::new, ("--input links --loop " + weighted).split(" "))
+            .lines();
+    assertThat(
+            tester
+                .crashRuns(3)
+                .run(EveryMerge::new, ("--input links " + weighted).split(" "))
+                .lines())
+        .hasSizeGreaterThan(190)
+        .isEqualTo(looped);
+  }
+
+  @Test
+  void everyLinkCountsTowardsTheBoundOfAnExactSum(JobTester tester) {
+    tester.file("links", "1 2\n".repeat(5)).crashRuns(0);
+    Job job =
+        (tables, options) -> {
+          Links links = tables.links("links", LinkInput.from(options, LinkInput.Use.SEND_ALONG));
+          DoubleTable sums = tables.doubles("sums", links.pages(), Merge.exactSum(1));
+          Kernel<Codec.Nothing> send =
+              tables.kernel("send", partition -> partition.of(links).sendAlong(sums, _ -> -0.5));
+          tables.output();
+          return controller -> controller.round(send);
+        };
+    assertThatThrownBy(() -> tester.run(() -> job, "--input", "links"))
+        .hasMessageContaining("exact sum with the bound 1.0");
+  }
+
+  /** Over three rounds each partition sends never, once and twice, but not in the same order. */
+  private static final class EveryMerge implements Job {
+    @Override
+    public Program declare(Tables tables, Options options) {
+      LinkInput input = LinkInput.from(options, LinkInput.Use.BOTH);
+      Links links = tables.links("links", options.flag("--weighted") ? input.withWeights() : input);
+      boolean loop = options.flag("--loop");
+      List<Merge.OfLongs> ofLongs =
+          List.of(Merge.sum(), Merge.min(), Merge.max(), Merge.ofLongs(-1, (a, b) -> a & b));
+      List<Merge.OfDoubles> ofDoubles =
+          List.of(
+              Merge.sum(),
+              Merge.min(),
+              Merge.max(),
+              Merge.exactSum(1e7),
+              Merge.ofDoubles(1e9, Math::min));
+      List<LongTable> longs =
+          ofLongs.stream()
+              .map(merge -> tables.longs("long" + ofLongs.indexOf(merge), links.pages(), merge))
+              .toList();
+      List<DoubleTable> doubles =
+          ofDoubles.stream()
+              .map(
+                  merge ->
+                      tables.doubles("double" + ofDoubles.indexOf(merge), links.pages(), merge))
+              .toList();
+      Output output = tables.output();
+
+      Kernel<Long> send =
+          tables.kernel(
+              "send",
+              Codec.LONG,
+              (partition, round) -> {
+                for (long times = (partition.index() + round) % 3; times > 0; times--) {
+                  long salt = times + 2;
+                  longs.forEach(
+                      table ->
+                          send(partition, links, table, loop, page -> ~(page.id() << 3 * salt)));
+                  doubles.forEach(
+                      table ->
+                          send(
+                              partition, links, table, loop, page -> (page.id() - 9 * salt) / 4.0));
+                }
+              });
+      Kernel<Codec.Nothing> write =
+          tables.kernel(
+              "write",
+              partition ->
+                  partition
+                      .of(links)
+                      .forEachPage(
+                          page -> {
+                            Output.Lines line = partition.of(output).add(page.id());
+                            longs.forEach(table -> line.add(page.get(table)));
+                            doubles.forEach(table -> line.add(page.get(table)));
+                            line.endLine();
+                          }));
+      return controller -> {
+        controller.round(send, 0L);
+        controller.round(send, 1L);
+        controller.round(send, 2L);
+        controller.pass(write);
+      };
+    }
+
+    private static void send(
+        Partition partition,
+        Links links,
+        LongTable table,
+        boolean loop,
+        ToLongFunction<Links.Page> value) {
+      if (loop) {
+        LongTable.View view = partition.of(table);
+        partition
+            .of(links)
+            .forEachPage(
+                page ->
+                    page.forEachLink((target, _) -> view.update(target, value.applyAsLong(page))));
+      } else {
+        partition.of(links).sendAlong(table, value);
+      }
+    }
+
+    private static void send(
+        Partition partition,
+        Links links,
+        DoubleTable table,
+        boolean loop,
+        ToDoubleFunction<Links.Page> value) {
+      if (loop) {
+        DoubleTable.View view = partition.of(table);
+        partition
+            .of(links)
+            .forEachPage(
+                page ->
+                    page.forEachLink(
+                        (target, weight) ->
+                            view.update(target, value.applyAsDouble(page) * weight)));
+      } else {
+        partition.of(links).sendAlong(table, value);
+      }
+    }
+  }
+}
