@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.spi.ToolProvider;
+import java.util.stream.Stream;
 import org.example.Labelled;
 import org.example.Trapped;
 import org.example.Trapped.Trap;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.engine.wire.JobState;
+import tessera.engine.wire.Status;
 
 /** Many jobs, some of them broken, on one cluster that outlasts them all. */
 class SharedClusterIT {
@@ -138,7 +141,7 @@ class SharedClusterIT {
   }
 
   @Test
-  void anUpdateCountsOnceAndSurvivesARestartOfTheCluster() {
+  void anUpdateCountsOnceThroughARestartAndAnUnknownOutcome() throws Exception {
     assertThat(cluster.start("run", "counters", "--detach").succeeds().out())
         .isEqualTo("counters\n");
     assertThat(table("get", "7").succeeds().out()).isEqualTo("absent\n");
@@ -151,8 +154,52 @@ class SharedClusterIT {
 
     table("update", "7", "40", "--id", "first").succeeds();
     assertThat(table("get", "7").succeeds().out()).isEqualTo("37\n");
+
+    List<Status.Worker> workers = cluster.client().status().workers();
+    for (Status.Worker worker : workers) {
+      Command.signal("STOP", worker.pid());
+    }
+    Command unsure = table("update", "7", "5", "--id", "second", "--timeout", "3");
+    unsure.status();
+    for (Status.Worker worker : workers) {
+      Command.signal("CONT", worker.pid());
+    }
+    assertThat(unsure.exitsWith(3).err()).contains("unknown");
+    table("update", "7", "5", "--id", "second").succeeds();
+    assertThat(table("get", "7").succeeds().out()).isEqualTo("42\n");
     cluster.start("table", "get", "counters", "nothing", "7").exitsWith(2);
     cluster.start("cancel", "counters").succeeds();
+  }
+
+  @Test
+  void theReadmesJobCompilesAndRuns() throws IOException {
+    String job = Files.readString(Path.of("../README.md")).split("```java|```\\n", -1)[2];
+    Path classes = Files.createDirectory(work.resolve("readme"));
+    Path source =
+        Files.writeString(
+            work.resolve("InDegrees.java"), "package org.example; import tessera.api.*;" + job);
+    tool("javac", "-cp", System.getProperty("java.class.path"), "-d", classes, source);
+    tool("jar", "cf", work.resolve("degrees.jar"), "-C", classes, ".");
+    Files.writeString(work.resolve("links"), "1 2\n3 2\n2 1\n");
+
+    cluster
+        .start(
+            "run",
+            "--jar",
+            "degrees.jar",
+            "org.example.InDegrees",
+            "--input",
+            "links",
+            "--output",
+            output)
+        .succeeds();
+    assertThat(Results.lines(output)).containsExactly("1 1", "2 2", "3 0");
+  }
+
+  private static void tool(String name, Object... arguments) {
+    String[] words = Stream.of(arguments).map(Object::toString).toArray(String[]::new);
+    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, words))
+        .isZero();
   }
 
   private static Command table(String verb, String... rest) {

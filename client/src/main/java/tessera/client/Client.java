@@ -151,7 +151,7 @@ public final class Client implements AutoCloseable {
     }
   }
 
-  /** Fails whatever is still unanswered. */
+  /** Fails whatever is still unanswered. Closing again does nothing. */
   @Override
   public void close() {
     leader.close().join();

@@ -33,15 +33,18 @@ final class Muster {
     roll = new Roll(local.directory());
   }
 
-  /** If the cluster does not come up, whatever this started is stopped again. */
+  /** A cluster that was down and does not come up is stopped again. */
   Status complete() throws IOException {
+    boolean wasDown = roll.call().isEmpty();
     try {
       startMissing();
       try (Client client = Client.connect(cluster)) {
         return awaitAll(client.withTimeout(Duration.ofSeconds(2)));
       }
     } catch (IOException | RuntimeException e) {
-      started.values().forEach(lives -> lives.getLast().destroyForcibly());
+      if (wasDown) {
+        started.values().forEach(lives -> lives.getLast().destroyForcibly());
+      }
       throw e;
     }
   }

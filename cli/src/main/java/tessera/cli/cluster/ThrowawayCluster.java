@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import tessera.client.Client;
 import tessera.client.RequestException;
-import tessera.engine.wire.Status;
+import tessera.engine.wire.JobState;
 import tessera.node.cluster.ClusterDirectory;
 import tessera.storage.Storage;
 
@@ -113,26 +113,26 @@ public final class ThrowawayCluster implements AutoCloseable {
     awaitExit(retiring);
   }
 
-  /** Stops the jobs, which makes the controller remove their unfinished output. */
-  public static void cancelJobs(Client client) {
-    try {
-      Client hasty = client.withTimeout(CANCEL_PATIENCE);
-      for (Status.Job job : hasty.status().jobs()) {
-        if (!job.state().stopped()) {
-          hasty.cancel(job.name());
-        }
-      }
+  /** Stops a job, which makes the controller remove its unfinished output. Says how it ended. */
+  public JobState cancel(String job) throws IOException {
+    try (Client client = Client.connect(directory).withTimeout(CANCEL_PATIENCE)) {
+      client.cancel(job);
+      return client.watch(job, Long.MAX_VALUE).state();
     } catch (RequestException _) {
-      // It has stopped by itself, or the controller is gone. The processes must end regardless.
+      // It was never accepted, or the controller is gone. The processes must end regardless.
+      return JobState.CANCELLED;
     }
   }
 
   /** What the controller does when the owner has died. */
   static void clearAfterOwner(ClusterDirectory cluster) {
-    try (Client client = Client.connect(cluster)) {
+    try (Client client = Client.connect(cluster).withTimeout(CANCEL_PATIENCE)) {
       new Roll(cluster.path()).killAll();
-      cancelJobs(client);
-      Storage.files().delete(cluster.path().toString());
+      try {
+        client.status().jobs().forEach(job -> client.cancel(job.name()));
+      } finally {
+        Storage.files().delete(cluster.path().toString());
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

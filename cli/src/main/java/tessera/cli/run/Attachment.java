@@ -4,6 +4,8 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import tessera.cli.command.CommandFailure;
 import tessera.cli.command.Exit;
@@ -12,6 +14,7 @@ import tessera.client.Client;
 import tessera.client.RequestException;
 import tessera.engine.wire.Event;
 import tessera.engine.wire.Failure;
+import tessera.engine.wire.JobSpec;
 import tessera.engine.wire.Reply;
 import tessera.node.cluster.ClusterDirectory;
 
@@ -34,20 +37,28 @@ final class Attachment {
   }
 
   /** Follows a job that outlives this command: Ctrl-C only lets go of it. */
-  static void followNamed(ClusterDirectory cluster, Client client, String job, EventsFile events) {
+  static void followNamed(ClusterDirectory cluster, Client client, JobSpec job, EventsFile events) {
     Progress progress = Progress.onStandardError();
-    String options = job + " --cluster " + cluster.path();
-    Runnable detach =
-        () ->
-            progress.lasting(
-                "Detached; the job goes on. To follow it: tessera resume %s%nTo stop it: tessera cancel %s"
-                    .formatted(options, options));
+    String options = job.name() + " --cluster " + cluster.path();
+    IntSupplier detach =
+        () -> {
+          progress.lasting("Detached; the job goes on. To follow it: tessera resume " + options);
+          progress.lasting("To stop it: tessera cancel " + options);
+          return Exit.FAILURE;
+        };
     Supplier<Optional<String>> collapse =
         () ->
             Optional.of(cluster.path() + " was removed")
                 .filter(_ -> Files.notExists(cluster.path()));
     try (Interruption _ = new Interruption(detach)) {
-      new Attachment(client, job, progress, collapse).follow(events::append);
+      Attachment attachment = new Attachment(client, job.name(), progress, collapse);
+      attachment.follow(events::append);
+      // A stopped job's name can be used again, perhaps while this command was suspended.
+      if (attachment.patiently(each -> each.specification(job.name())).submission()
+          != job.submission()) {
+        throw new CommandFailure(
+            "a later job took the name " + job.name() + "; how this one ended is not known");
+      }
     }
   }
 
@@ -56,7 +67,8 @@ final class Attachment {
     long serial = 0;
     long newsNanos = System.nanoTime();
     while (true) {
-      Reply.Progress news = watch(serial);
+      long after = serial;
+      Reply.Progress news = patiently(each -> each.watch(job, after));
       for (Event event : news.events()) {
         listener.accept(event);
         progress.show(event);
@@ -74,7 +86,7 @@ final class Attachment {
     }
   }
 
-  private Reply.Progress watch(long serial) {
+  private <T> T patiently(Function<Client, T> request) {
     while (true) {
       Optional<String> why = collapse.get();
       if (why.isPresent()) {
@@ -82,7 +94,7 @@ final class Attachment {
         throw new CommandFailure("the cluster is gone: " + why.get());
       }
       try {
-        return client.watch(job, serial);
+        return request.apply(client);
       } catch (RequestException e) {
         if (e.reason().refused()) {
           throw e;

@@ -47,8 +47,8 @@ public final class DemoCommand implements Action {
     List<String> arguments =
         List.of("--input", "generated:web?seed=1&links=" + links, "--output", ranks.toString());
     Submission pageRank = new Submission("pagerank", new byte[0], arguments, "/", 5, "", 0);
-    new LocalRun(cluster, progress)
-        .run(pageRank.as("demo", WORKERS), event -> react(event, cluster), () -> showTop(ranks));
+    new LocalRun(cluster, pageRank.as("demo", WORKERS), progress)
+        .run(event -> react(event, cluster), () -> showTop(ranks));
   }
 
   private void react(Event event, ThrowawayCluster cluster) {

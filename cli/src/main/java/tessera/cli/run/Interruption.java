@@ -1,20 +1,22 @@
 package tessera.cli.run;
 
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
 import tessera.cli.command.Exit;
 
-/** While it is open, Ctrl-C or a termination signal runs an action and then fails the command. */
+/** While it is open, Ctrl-C or a termination signal runs an action that gives the exit status. */
 final class Interruption implements AutoCloseable {
   private final Thread hook;
 
-  Interruption(Runnable action) {
+  Interruption(IntSupplier action) {
     hook =
         new Thread(
             () -> {
+              int status = Exit.FAILURE;
               try {
-                action.run();
+                status = action.getAsInt();
               } finally {
-                Runtime.getRuntime().halt(Exit.FAILURE);
+                Runtime.getRuntime().halt(status);
               }
             });
     Runtime.getRuntime().addShutdownHook(hook);

@@ -3,13 +3,16 @@ package tessera.cli.run;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tessera.cli.cluster.ThrowawayCluster;
 import tessera.cli.command.Action;
 import tessera.cli.command.CommandFailure;
+import tessera.cli.command.Exit;
 import tessera.client.Client;
 import tessera.client.RequestException;
 import tessera.engine.wire.Event;
 import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.JobState;
 
 /** One job on a throw-away cluster, which is gone afterwards however the job or command ends. */
 final class LocalRun {
@@ -17,40 +20,46 @@ final class LocalRun {
   private static final int SUBMIT_POLLS = 150;
 
   private final ThrowawayCluster cluster;
+  private final JobSpec spec;
   private final Progress progress;
-  private volatile boolean submitting;
 
-  LocalRun(ThrowawayCluster cluster, Progress progress) {
+  /** Set while the job may be under way, and so may have staged output. */
+  private @Nullable Client following;
+
+  private boolean succeeded;
+
+  LocalRun(ThrowawayCluster cluster, JobSpec spec, Progress progress) {
     this.cluster = cluster;
+    this.spec = spec;
     this.progress = progress;
   }
 
   /** {@code afterwards} is performed if the job succeeds, while the cluster is still there. */
-  void run(JobSpec spec, Consumer<Event> listener, Action afterwards) throws IOException {
-    try (Interruption _ = new Interruption(this::interrupt);
-        cluster) {
-      cluster.start();
-      // Closed, because the JVM's exit waits 300 ms for a thread that is still polling sockets.
-      try (Client client = Client.connect(cluster.directory())) {
-        follow(client, spec, listener);
+  void run(Consumer<Event> listener, Action afterwards) throws IOException {
+    try (Interruption _ = new Interruption(this::interrupt)) {
+      try {
+        Client client = start();
+        submit(client.withTimeout(SUBMIT_POLL));
+        new Attachment(client, spec.name(), progress, cluster::collapse).follow(listener);
+        stopFollowing(true);
+        afterwards.perform();
+      } catch (CommandFailure | RequestException stoppedOrRefused) {
+        stopFollowing(false);
+        throw stoppedOrRefused;
+      } finally {
+        clearUp();
       }
-      afterwards.perform();
     }
   }
 
-  private void follow(Client client, JobSpec spec, Consumer<Event> listener) {
-    try {
-      submit(client.withTimeout(SUBMIT_POLL), spec);
-      new Attachment(client, spec.name(), progress, cluster::collapse).follow(listener);
-    } catch (RuntimeException e) {
-      ThrowawayCluster.cancelJobs(client);
-      throw e;
-    }
+  private synchronized Client start() throws IOException {
+    cluster.start();
+    following = Client.connect(cluster.directory());
+    return following;
   }
 
   /** Asks for a little while at a time, so that a controller that cannot start is noticed. */
-  private void submit(Client client, JobSpec spec) {
-    submitting = true;
+  private void submit(Client client) {
     for (int poll = 1; ; poll++) {
       try {
         client.submit(spec);
@@ -66,14 +75,33 @@ final class LocalRun {
     }
   }
 
-  private void interrupt() {
-    progress.lasting("Interrupted; cancelling the job.");
-    try (cluster) {
-      if (submitting) {
-        ThrowawayCluster.cancelJobs(Client.connect(cluster.directory()));
-      }
-    } catch (IOException e) {
-      progress.lasting("Cannot clear up: " + e.getMessage());
+  /** Closing also saves 300 ms: the JVM's exit waits for a thread that is polling sockets. */
+  private synchronized void stopFollowing(boolean success) {
+    if (following != null) {
+      following.close();
+      following = null;
+      succeeded = success;
     }
+  }
+
+  /** A job that was already publishing its output cannot be cancelled, and has succeeded. */
+  private synchronized void clearUp() throws IOException {
+    try (cluster) {
+      if (following != null) {
+        // First, so that the submission cannot be repeated after the cancellation.
+        stopFollowing(false);
+        succeeded = cluster.cancel(spec.name()) == JobState.DONE;
+      }
+    }
+  }
+
+  private synchronized int interrupt() {
+    try {
+      clearUp();
+      progress.lasting(succeeded ? "The job had finished already." : "Interrupted and cancelled.");
+    } catch (IOException e) {
+      progress.lasting("Interrupted, but cannot clear up: " + e.getMessage());
+    }
+    return succeeded ? Exit.SUCCESS : Exit.FAILURE;
   }
 }

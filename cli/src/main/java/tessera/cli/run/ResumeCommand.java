@@ -32,7 +32,7 @@ public final class ResumeCommand implements Action {
     try (Client client = Client.connect(directory)) {
       client.resume(job);
       if (!detach) {
-        Attachment.followNamed(directory, client, job, events);
+        Attachment.followNamed(directory, client, client.specification(job), events);
       }
     }
   }

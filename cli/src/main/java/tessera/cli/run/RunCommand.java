@@ -18,6 +18,7 @@ import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
 import tessera.client.Client;
 import tessera.client.RequestException;
+import tessera.engine.wire.JobSpec;
 import tessera.engine.wire.Status;
 import tessera.gateway.FrontierPort;
 import tessera.node.cluster.ClusterDirectory;
@@ -110,11 +111,8 @@ public final class RunCommand implements Action {
     ThrowawayCluster cluster =
         new ThrowawayCluster(workers, threads, job.minWorkers, _ -> vectorApi);
     int joined = job.minWorkers > 0 ? job.minWorkers : cluster.size().workers();
-    new LocalRun(cluster, Progress.onStandardError())
-        .run(
-            submission.as(name.isEmpty() ? submission.usualName() : name, joined),
-            events::append,
-            () -> {});
+    JobSpec spec = submission.as(name.isEmpty() ? submission.usualName() : name, joined);
+    new LocalRun(cluster, spec, Progress.onStandardError()).run(events::append, () -> {});
   }
 
   private void runOn(Path path) throws IOException {
@@ -129,25 +127,26 @@ public final class RunCommand implements Action {
     }
     events.open();
     try (Client client = Client.connect(cluster)) {
-      String accepted = submit(client, submission);
+      JobSpec accepted = submit(client, submission);
       if (detach) {
         if (frontierHere) {
           FrontierPort.awaitOpen(submission.endpoint());
         }
-        System.out.println(accepted);
+        System.out.println(accepted.name());
       } else {
         Attachment.followNamed(cluster, client, accepted, events);
       }
     }
   }
 
-  /** Returns the job's name. One of our own choosing may be taken meanwhile: then try the next. */
-  private String submit(Client client, Submission submission) {
+  /** A name of our own choosing may be taken meanwhile: then try the next. */
+  private JobSpec submit(Client client, Submission submission) {
     while (true) {
       String chosen = name.isEmpty() ? freeName(client.status(), submission.usualName()) : name;
       try {
-        client.submit(submission.as(chosen, Math.max(1, job.minWorkers)));
-        return chosen;
+        JobSpec spec = submission.as(chosen, Math.max(1, job.minWorkers));
+        client.submit(spec);
+        return spec;
       } catch (RequestException e) {
         if (!name.isEmpty() || !e.reason().refused() || !names(client.status()).contains(chosen)) {
           throw e;

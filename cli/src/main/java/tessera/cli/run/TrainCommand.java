@@ -30,7 +30,7 @@ public final class TrainCommand implements Action {
     RunCommand.parser(run)
         .parseArgs(
             "pagerank", "--input", links, "--output", home + "/ranks", "--checkpoint-every=5");
-    new LocalRun(cluster, Progress.onStandardError())
-        .run(run.job.check().as("training", WORKERS), _ -> {}, cluster::retire);
+    new LocalRun(cluster, run.job.check().as("training", WORKERS), Progress.onStandardError())
+        .run(_ -> {}, cluster::retire);
   }
 }

@@ -75,7 +75,6 @@ final class Script implements Rounds {
   private final Ports ports;
   private final Scope scope;
   private final Barrier barrier;
-  private final Plan plan;
   private final long epoch;
   private final Progress progress;
   private final Placement placement;
@@ -91,7 +90,6 @@ final class Script implements Rounds {
     this.ports = ports;
     this.scope = scope;
     this.barrier = barrier;
-    this.plan = plan;
     this.epoch = epoch;
     this.progress = progress;
     placement = plan.placement();
