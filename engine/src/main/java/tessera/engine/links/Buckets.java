@@ -19,7 +19,7 @@ final class Buckets {
   private static final int SAMPLES_EACH = 32;
 
   private final List<Bucket> buckets = new ArrayList<>();
-  private final IdIndex index;
+  private final Boundaries index;
   private final int columns;
   private final long links;
 
@@ -41,7 +41,7 @@ final class Buckets {
       long most = bucket + 1 < count ? starts[bucket + 1] - 1 : cut.most();
       buckets.add(new Bucket(starts[bucket], most, new Pile(blocks, columns)));
     }
-    index = IdIndex.ofBounds(Arrays.copyOf(starts, count));
+    index = new Boundaries(Arrays.copyOf(starts, count));
   }
 
   private static int countFor(long links) {

@@ -17,7 +17,8 @@ import java.util.List;
  * @param sources each far link's source, counted from the start of its segment
  */
 record Ferry(List<Strip> strips, int landing, int[] starts, char[] sources) {
-  static final int SEGMENT_BITS = Character.SIZE;
+  private static final int SEGMENT_BITS = Character.SIZE;
+  private static final int SLOTS_A_CACHE_LINE = 8;
 
   /** For strips whose sources all stay in the cache. */
   static Ferry empty(List<Strip> strips) {
@@ -40,15 +41,23 @@ record Ferry(List<Strip> strips, int landing, int[] starts, char[] sources) {
     }
   }
 
+  long fetchLanding(long[] values) {
+    return fetch(values, landing, landing + sources.length);
+  }
+
+  static long fetchSegment(int segment, long[] values) {
+    int from = segment << SEGMENT_BITS;
+    return fetch(values, from, from + Math.min(1 << SEGMENT_BITS, values.length - from));
+  }
+
   /**
-   * Reads the landing in order, which brings it into the cache far faster than the strips'
-   * scattered reads would. Returns a number that the caller must keep, or the compiler drops the
-   * reads.
+   * Reads slots in order, which brings them into the cache far faster than scattered reads would.
+   * Returns a number that the caller must store, or the compiler drops the reads.
    */
-  long fetch(long[] values) {
+  private static long fetch(long[] values, int from, int to) {
     long sum = 0;
-    for (int far = 0; far < sources.length; far += 8) {
-      sum += values[landing + far];
+    for (int slot = from; slot < to; slot += SLOTS_A_CACHE_LINE) {
+      sum += values[slot];
     }
     return sum;
   }

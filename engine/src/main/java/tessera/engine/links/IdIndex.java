@@ -13,37 +13,22 @@ final class IdIndex {
   private final int shift;
   private final int[] directory;
 
-  /** Indexes ascending ids. Those before {@code from} are left out of the directory. */
-  private IdIndex(long[] ids, int from, int directoryBits) {
+  IdIndex(long[] ids) {
     this.ids = ids;
-    first = from < ids.length ? ids[from] : 0;
-    span = from < ids.length ? ids[ids.length - 1] - first : 0;
-    shift = Math.max(0, Bits.toHold(span) - Math.max(1, directoryBits));
+    first = ids.length == 0 ? 0 : ids[0];
+    span = ids.length == 0 ? 0 : ids[ids.length - 1] - first;
+    shift = Math.max(0, Bits.toHold(span) - Bits.toHold(ids.length));
     directory = new int[(int) (span >>> shift) + 2];
-    directory[0] = from;
-    for (int i = from; i < ids.length; i++) {
-      directory[(int) ((ids[i] - first) >>> shift) + 1]++;
+    for (long id : ids) {
+      directory[(int) ((id - first) >>> shift) + 1]++;
     }
     for (int slot = 1; slot < directory.length; slot++) {
       directory[slot] += directory[slot - 1];
     }
   }
 
-  /** For many ids, with about one to a slot of the directory. */
-  static IdIndex ofPages(long[] ids) {
-    return new IdIndex(ids, 0, Bits.toHold(ids.length));
-  }
-
-  /**
-   * For a few bounds, the first of which is below every id asked for and may be far below the rest.
-   * Most slots hold no bound, so most searches end at the directory.
-   */
-  static IdIndex ofBounds(long[] bounds) {
-    return new IdIndex(bounds, 1, Math.min(16, Bits.toHold(bounds.length) + 6));
-  }
-
   /** The index of the last id that is not above this one, or -1 if all are. */
-  int floor(long id) {
+  private int floor(long id) {
     int slot = slotOf(id);
     int low = directory[slot];
     int high = directory[slot + 1];
@@ -59,7 +44,7 @@ final class IdIndex {
   }
 
   private int slotOf(long id) {
-    // Clamped, not tested: a test would be mispredicted for ids in the first and last ranges.
+    // Clamped, not tested, so that the loops that guess have no branches.
     long above = Math.max(id ^ Long.MIN_VALUE, first ^ Long.MIN_VALUE) - (first ^ Long.MIN_VALUE);
     long offset = Math.min(above ^ Long.MIN_VALUE, span ^ Long.MIN_VALUE) ^ Long.MIN_VALUE;
     return (int) (offset >>> shift);
@@ -83,12 +68,6 @@ final class IdIndex {
       if (ids[indexes[i]] != wanted[i]) {
         indexes[i] = indexOf(wanted[i]);
       }
-    }
-  }
-
-  void floors(long[] wanted, int count, int[] floors) {
-    for (int i = 0; i < count; i++) {
-      floors[i] = floor(wanted[i]);
     }
   }
 

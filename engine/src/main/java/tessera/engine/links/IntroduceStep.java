@@ -139,6 +139,7 @@ final class IntroduceStep implements Step {
     blocks.forEach(block -> filled[block.channel()] += block.count());
     int[][] pages = Arrays.stream(filled).mapToObj(int[]::new).toArray(int[][]::new);
     Arrays.fill(filled, 0);
+    int[] found = new int[Run.MAX_LINKS];
     long[] batch = new long[Run.MAX_LINKS];
     for (KeyBlock block : blocks) {
       lane.checkAborted();
@@ -146,7 +147,8 @@ final class IntroduceStep implements Step {
       block.read(
           batch,
           (ids, count) -> {
-            find(ids, count, index, pages[channel], filled[channel]);
+            find(ids, count, index, found);
+            System.arraycopy(found, 0, pages[channel], filled[channel], count);
             filled[channel] += count;
           });
     }
@@ -155,10 +157,10 @@ final class IntroduceStep implements Step {
     return pages;
   }
 
-  private static void find(long[] ids, int count, IdIndex index, int[] pages, int from) {
+  private static void find(long[] ids, int count, IdIndex index, int[] found) {
+    index.indexesOf(ids, count, found);
     for (int i = 0; i < count; i++) {
-      pages[from + i] = index.indexOf(ids[i]);
-      if (pages[from + i] < 0) {
+      if (found[i] < 0) {
         throw new BadInputException(
             "the input changed while the job ran: page "
                 + Long.toUnsignedString(ids[i])

@@ -55,7 +55,7 @@ public final class Pages {
   }
 
   IdIndex newIndex() {
-    return IdIndex.ofPages(ids);
+    return new IdIndex(ids);
   }
 
   long bytes() {

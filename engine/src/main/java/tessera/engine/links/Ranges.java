@@ -4,13 +4,13 @@ package tessera.engine.links;
 public final class Ranges {
   private final long[] starts;
   private final int[] partitions;
-  private final IdIndex index;
+  private final Boundaries index;
 
   /** Range i starts at {@code starts[i]} and belongs to {@code partitions[i]}; the first at 0. */
   public Ranges(long[] starts, int[] partitions) {
     this.starts = starts;
     this.partitions = partitions;
-    index = IdIndex.ofBounds(starts);
+    index = new Boundaries(starts);
   }
 
   public int partitionOf(long id) {
@@ -22,7 +22,7 @@ public final class Ranges {
   }
 
   int rangeOf(long id) {
-    return Math.max(0, index.floor(id));
+    return index.floor(id);
   }
 
   void rangesOf(long[] ids, int count, int[] ranges) {

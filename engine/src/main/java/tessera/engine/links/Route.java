@@ -21,8 +21,11 @@ record Route(int segments, int slots, List<List<Ferry>> legs) {
 
   private static final int LINKS_A_FERRY = 100_000;
 
-  /** Every leg reads all segments once, so its landings should outweigh them. */
-  private static final int LANDED_A_SOURCE = 2;
+  /**
+   * Every leg reads all segments and has lanes wait for each other twice, but longer ones cost
+   * memory.
+   */
+  private static final int LANDED_A_SOURCE = 4;
 
   static Route of(List<Strip> strips, int sourceSlots, Lanes lanes) throws IOException {
     List<List<Strip>> groups = scattered(grouped(strips));

@@ -137,7 +137,10 @@ public final class Wave {
     for (List<Ferry> leg : bundle.route().legs()) {
       lanes.forEach(
           bundle.route().segments(),
-          (_, segment) -> leg.forEach(ferry -> ferry.carry(segment, slots)));
+          (lane, segment) -> {
+            totals[lane.index()][0] = Ferry.fetchSegment(segment, slots);
+            leg.forEach(ferry -> ferry.carry(segment, slots));
+          });
       // Each worker starts elsewhere, so that they do not all send to the same one at once.
       int first = (int) ((long) leg.size() * worker / placement.workers());
       lanes.forEach(
@@ -147,7 +150,7 @@ public final class Wave {
   }
 
   private void send(Bundle bundle, Ferry ferry, long[] slots, Lane lane) {
-    totals[lane.index()][0] = ferry.fetch(slots);
+    totals[lane.index()][0] = ferry.fetchLanding(slots);
     for (Strip strip : ferry.strips()) {
       send(bundle, strip, slots, lane);
     }
