@@ -31,6 +31,9 @@ public interface Scheduler {
    */
   <T> T await(CompletableFuture<T> future);
 
+  /** Says that much memory has just become garbage. Returns at once. */
+  default void releaseMemory() {}
+
   /** A task that was started. */
   interface Task {
     /** Breaks the task out of blocking I/O. Does nothing once the task has ended. */

@@ -215,6 +215,10 @@ public final class WorkerEpoch {
     return switch (order.work()) {
       case LOAD -> held.inputs().get(order.input()).step(placement, self, order.common(), own);
       case RESTORE -> {
+        if (!held.inputs().isEmpty()) {
+          // Loading is over.
+          ports.scheduler().releaseMemory();
+        }
         share = new TableShare(held.job(), placement, self, held.inputs(), ports);
         yield new RestoreStep(scope, ports.files(), store, plan, self, share(), own);
       }

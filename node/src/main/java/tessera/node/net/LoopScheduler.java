@@ -93,6 +93,11 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
+  public void releaseMemory() {
+    start("release", SpareHeap::release);
+  }
+
+  @Override
   public void close() {
     tasks.shutdown();
     var _ = loop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);
