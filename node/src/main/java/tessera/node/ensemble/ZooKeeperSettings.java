@@ -34,7 +34,9 @@ public final class ZooKeeperSettings {
     // A peer is known by the cluster's certificate, which names no host.
     set("ssl.quorum.hostnameVerification", "false");
     set("preAllocSize", "1024");
-    set("snapSizeLimitInKb", "65536");
+    // A few logs of this size are kept, and a job that serves writes a manifest many times a
+    // second.
+    set("snapSizeLimitInKb", "16384");
     set("cnxTimeout", "2000");
     set("fastleader.maxNotificationInterval", "800");
     set("leaderConnectDelayDuringRetryMs", "50");
