@@ -58,6 +58,9 @@ final class Logs {
     setLevel("tessera", debug ? Level.FINE : choice.equals("info") ? Level.INFO : Level.WARNING);
     // ZooKeeper warns, with a stack trace, of every attempt to reach a member that is down.
     setLevel("org.apache.zookeeper", debug ? Level.INFO : Level.SEVERE);
+    for (String link : List.of("Learner", "LearnerHandler")) {
+      setLevel("org.apache.zookeeper.server.quorum." + link, debug ? Level.INFO : Level.OFF);
+    }
   }
 
   private static void setLevel(String name, Level level) {

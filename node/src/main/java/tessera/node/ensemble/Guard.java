@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>of three members, from the one to which it gave a {@link Pledge} in its earlier life.
  * </ul>
  *
- * {@code faults/model/} checks these rules, and what goes wrong without each of them.
+ * {@code faults/model/} checks the rules for three members, and what goes wrong without each.
  */
 final class Guard {
   private final int self;
@@ -70,6 +70,11 @@ final class Guard {
 
   synchronized boolean caughtUp() {
     return caughtUp;
+  }
+
+  /** Returns when all the others have answered, or the time is up. */
+  synchronized void awaitEveryone(Duration patience) throws InterruptedException {
+    await(patience, () -> heard.size() == members - 1);
   }
 
   synchronized boolean awaitWitnesses(Duration patience) throws InterruptedException {

@@ -33,11 +33,16 @@ final class QuorumMember extends QuorumPeer implements Member {
   private static final Duration FIRST_REPORT = Duration.ofSeconds(3);
   private static final Duration REPORT_PERIOD = Duration.ofSeconds(30);
 
+  /** A would-be leader gives up if the promises that it asked for take longer than this. */
+  private static final Duration LONGEST_CANDIDACY =
+      Duration.ofMillis(ZooKeeperSettings.TICK_MILLIS * ZooKeeperSettings.CATCH_UP_TICKS)
+          .plusSeconds(1);
+
   /** After a long cut TCP retries only every minute or two, so a stuck election dials afresh. */
   private static final Duration REDIAL_PERIOD = Duration.ofSeconds(3);
 
   private final Guard guard;
-  private Position settled = Position.START;
+  private volatile Position settled = Position.START;
   private volatile Ensemble.Seat seat = Ensemble.Seat.UNKNOWN;
   private volatile long lookingSinceNanos = System.nanoTime();
 
@@ -74,6 +79,10 @@ final class QuorumMember extends QuorumPeer implements Member {
     setZKDatabase(new Database(getTxnFactory()));
     settle();
     data.syncSnapshots();
+    if (getQuorumSize() > 3) {
+      // A member that does not answer may still be counting a promise from this one's last life.
+      guard.awaitEveryone(LONGEST_CANDIDACY);
+    }
     for (Duration wait = FIRST_REPORT; !guard.awaitWitnesses(wait); wait = REPORT_PERIOD) {
       LOG.warn(
           "waiting for the other controllers, which may hold writes that this disk has lost; if one"
@@ -129,6 +138,13 @@ final class QuorumMember extends QuorumPeer implements Member {
       setAcceptedEpoch(promise);
     }
     return vote;
+  }
+
+  /** A would-be leader sets this before it asks for promises, which their givers may forget. */
+  @Override
+  public void setAcceptedEpoch(long epoch) throws IOException {
+    super.setAcceptedEpoch(epoch);
+    guard.stand(Standing.atRest(epoch, settled));
   }
 
   /** ZooKeeper's own thread calls this before the history starts to grow, and as it serves. */
