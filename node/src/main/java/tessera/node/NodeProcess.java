@@ -28,7 +28,7 @@ public abstract sealed class NodeProcess permits ControllerProcess, WorkerProces
   NodeProcess(StateDirectory state, Credentials credentials, int networkThreads)
       throws IOException {
     this.state = state;
-    scheduler = new LoopScheduler(NodeProcess::halt);
+    scheduler = LoopScheduler.sheltered(NodeProcess::halt);
     network = new NettyNetwork(scheduler, new Tls(credentials), networkThreads);
   }
 
@@ -47,9 +47,12 @@ public abstract sealed class NodeProcess permits ControllerProcess, WorkerProces
 
   /** Keeps the process, and its lock on the state directory, until it is killed. */
   public final void awaitEnd() {
-    while (true) {
-      LockSupport.park();
-      Thread.interrupted();
+    try {
+      while (true) {
+        LockSupport.park();
+        Thread.interrupted();
+      }
+    } finally {
       Reference.reachabilityFence(state);
     }
   }

@@ -2,6 +2,7 @@ package tessera.node.cluster;
 
 import java.io.IOException;
 import java.net.BindException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ public final class FreePorts {
 
   private static boolean isFree(int port) throws IOException {
     try (ServerSocketChannel probe = ServerSocketChannel.open()) {
-      probe.bind(new InetSocketAddress(Address.LOOPBACK, port));
+      probe.bind(new InetSocketAddress(InetAddress.ofLiteral(Address.LOOPBACK), port));
       return true;
     } catch (BindException e) {
       return false;

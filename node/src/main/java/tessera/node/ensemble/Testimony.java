@@ -1,11 +1,13 @@
 package tessera.node.ensemble;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 
 /** What the members' witnesses send each other. */
 final class Testimony {
   private static final int MOST_BYTES = 96;
+  private static final List<Wish> WISHES = List.of(Wish.NOTHING, Wish.HOLD, Wish.RELEASE);
 
   private Testimony() {}
 
@@ -23,13 +25,14 @@ final class Testimony {
    */
   record Question(int asker, Wish wish, long token, Position from) {
     ByteBuffer encode() {
-      ByteBuffer frame = ByteBuffer.allocate(MOST_BYTES).putInt(asker).put((byte) wish.ordinal());
+      ByteBuffer frame =
+          ByteBuffer.allocate(MOST_BYTES).putInt(asker).put((byte) WISHES.indexOf(wish));
       return put(frame.putLong(token), from).flip();
     }
 
     static Question decode(ByteBuffer frame) {
       return new Question(
-          frame.getInt(), Wish.values()[frame.get()], frame.getLong(), position(frame));
+          frame.getInt(), WISHES.get(frame.get()), frame.getLong(), position(frame));
     }
   }
 

@@ -8,27 +8,48 @@ import java.util.concurrent.locks.LockSupport;
  * Shelters the loop from a kernel that fills the heap.
  *
  * <p>An action that runs out of memory half way cannot be resumed. So an action starts only while a
- * softly held block exists: the collector gives that up before it fails any allocation, which lets
- * the action finish. Without the block the loop waits for the kernel to fail and drop what it held.
+ * softly held block exists; without it, the loop waits for the kernel to fail and drop what it
+ * held. The collector gives the block up before it fails any allocation, which gives an action that
+ * is under way a head start on the kernel. If it loses even so, the process halts.
  */
 final class HeapReserve {
-  private static final int BYTES = (int) Math.min(8 << 20, Runtime.getRuntime().maxMemory() / 32);
-  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final int ATTEMPTS = 100;
+  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int ATTEMPTS = 50;
 
-  private SoftReference<byte[]> block = new SoftReference<>(null);
+  /** A heap that stays full holds a large job, not a runaway one, and the loop has to go on. */
+  private static final long RESPITE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-  /** Returns once the block exists, or throws if the heap stays full. */
+  private final int bytes;
+  private SoftReference<byte[]> block;
+  private long respiteEndNanos = System.nanoTime();
+
+  HeapReserve(int bytes) {
+    this.bytes = bytes;
+    block = new SoftReference<>(new byte[bytes]);
+    // Linking a call needs memory too.
+    LockSupport.parkNanos(0);
+  }
+
   void restore() {
-    for (int attempt = 1; block.get() == null; attempt++) {
-      try {
-        block = new SoftReference<>(new byte[BYTES]);
-      } catch (OutOfMemoryError e) {
-        if (attempt >= ATTEMPTS) {
-          throw e;
-        }
-        LockSupport.parkNanos(RETRY_NANOS);
+    if (block.get() != null || System.nanoTime() - respiteEndNanos < 0) {
+      return;
+    }
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      // First, or the block would take back its own room just before the kernel claims it again.
+      LockSupport.parkNanos(PAUSE_NANOS);
+      if (allocate()) {
+        return;
       }
+    }
+    respiteEndNanos = System.nanoTime() + RESPITE_NANOS;
+  }
+
+  private boolean allocate() {
+    try {
+      block = new SoftReference<>(new byte[bytes]);
+      return true;
+    } catch (OutOfMemoryError e) {
+      return false;
     }
   }
 }

@@ -20,11 +20,12 @@ import tessera.engine.port.Scheduler;
  */
 public final class LoopScheduler implements Scheduler, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LoopScheduler.class);
+  private static final int MOST_RESERVE_BYTES = 31 << 20;
 
   private final EventLoop loop = Transport.threads("loop", 1).next();
   private final ExecutorService tasks =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("idle").factory());
-  private final HeapReserve reserve = new HeapReserve();
+  private final @Nullable HeapReserve reserve;
   private final Consumer<Throwable> broken;
 
   /**
@@ -34,7 +35,18 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
    *     cannot be trusted
    */
   public LoopScheduler(Consumer<Throwable> broken) {
+    this(broken, null);
+  }
+
+  private LoopScheduler(Consumer<Throwable> broken, @Nullable HeapReserve reserve) {
     this.broken = broken;
+    this.reserve = reserve;
+  }
+
+  /** For a process that runs users' code: the loop pauses while a task has the heap full. */
+  public static LoopScheduler sheltered(Consumer<Throwable> broken) {
+    long bytes = Math.min(MOST_RESERVE_BYTES, Runtime.getRuntime().maxMemory() / 8);
+    return new LoopScheduler(broken, new HeapReserve((int) bytes));
   }
 
   EventLoop loop() {
@@ -66,7 +78,9 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
 
   private void run(Runnable action) {
     try {
-      reserve.restore();
+      if (reserve != null) {
+        reserve.restore();
+      }
       action.run();
     } catch (Throwable e) {
       broken.accept(e);

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
@@ -44,12 +42,12 @@ class LoopSchedulerTest {
   }
 
   @Test
-  void theLoopOutlivesTasksThatFillTheHeap() throws Exception {
+  void actionsThatFallDueWhileTheHeapIsFullWaitForRoom() throws Exception {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--enable-native-access=ALL-UNNAMED",
-                "-Xmx128m",
+                "-Xmx64m",
                 "-cp",
                 System.getProperty("java.class.path"),
                 Greedy.class.getName())
@@ -59,32 +57,60 @@ class LoopSchedulerTest {
     assertThat(process.waitFor()).as(output).isZero();
   }
 
-  /** Fills the heap again and again, beside a loop that never stops allocating. */
+  /** Again and again fills the heap to the last byte, and only then lets an action fall due. */
   static final class Greedy {
     static volatile Object garbage;
+    static volatile Object[] hoard;
+    static volatile Thread loop;
+    static volatile boolean full;
 
     public static void main(String[] arguments) {
-      LoopScheduler scheduler = new LoopScheduler(_ -> Runtime.getRuntime().halt(1));
-      churn(scheduler);
+      LoopScheduler scheduler = LoopScheduler.sheltered(_ -> Runtime.getRuntime().halt(1));
+      Thread.State waiting = Thread.State.TIMED_WAITING;
       for (int i = 0; i < 10; i++) {
-        try {
-          List<long[]> hoard = new ArrayList<>();
-          while (true) {
-            hoard.add(new long[1_000]);
-          }
-        } catch (OutOfMemoryError expected) {
-          CompletableFuture<Void> alive = new CompletableFuture<>();
-          scheduler.post(() -> alive.complete(null));
-          alive.join();
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        loop = null;
+        full = false;
+        scheduler.post(Greedy::holdLoopUntilFull);
+        scheduler.post(() -> allocate(done));
+        while (loop == null || loop.getState() == waiting) {
+          Thread.onSpinWait();
         }
+        fill(1_000);
+        fill(1);
+        full = true;
+        while (loop.getState() != waiting) {
+          Thread.onSpinWait();
+        }
+        hoard = null;
+        done.join();
       }
     }
 
-    private static void churn(LoopScheduler scheduler) {
+    private static void holdLoopUntilFull() {
+      do {
+        Thread.onSpinWait();
+        loop = Thread.currentThread();
+      } while (!full);
+    }
+
+    private static void fill(int slots) {
+      try {
+        while (true) {
+          Object[] link = new Object[slots];
+          link[0] = hoard;
+          hoard = link;
+        }
+      } catch (OutOfMemoryError expected) {
+        // The hoard is kept.
+      }
+    }
+
+    private static void allocate(CompletableFuture<Void> done) {
       for (int i = 0; i < 100; i++) {
         garbage = new byte[1_000];
       }
-      scheduler.post(() -> churn(scheduler));
+      done.complete(null);
     }
   }
 }

@@ -1,0 +1,59 @@
+# A controller that comes back with an old or empty disk
+
+**The problem.** A ZooKeeper member votes with whatever its disk holds. A and B acknowledge a write
+that C lacks; A stops; B comes back from a backup; B and C elect a leader without the write. B cannot
+know that its disk is old, so every start has to be treated as if it were.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| `zookeeper.db.autocreate=false` | Read, not tried. It sees only an empty disk, and two empty members and an intact one never form a quorum |
+| Rejoin only an ensemble that is already serving | Never recovers from a loss of power on all three |
+| Ask the others, then start ZooKeeper | The member with the latest history can die between the answer and the election. This is `NO_FLOOR` in the model |
+| Workers remember the highest record | Kept, in the engine, as a second line. Alone it misses writes that no worker has seen, such as an accepted job |
+| **Ask the others, and check the winner of each election against their answers** | Chosen: `node.ensemble.Guard` |
+
+Until it has served once, a member acts on an election only if it has heard from all the others since
+it started, and the winner's history reaches as far as any of theirs. It also renews the highest
+promise that any of them has made. An empty disk is just a very old one, so first boot needs no rule
+of its own, and an unreadable disk is moved aside once the others are seen serving. This assumes that
+a write's last copy is not lost: two old disks and a lagging third lose it whatever we do.
+
+## One member is dead and another restarts
+
+The rule above would stop the cluster until the dead member is replaced. The survivor really cannot
+tell this case from one where the other two went on without it.
+
+- *Trust a refused connection as proof that the third was dead.* Rejected on paper: a firewall can
+  refuse connections to a live process.
+- *A pledge.* Chosen. While the third is away, each of the two tells the other "from here on I join no
+  quorum without you". The partner can then vouch for all that the third could know, and hands the
+  pledge back to the restarted member. It lives in memory only, since a disk proves nothing.
+
+A pledge has a price: if the partner now dies and the third returns, the two that are up must wait for
+the partner. That is free when the third's process has ended, because it would have to hear from the
+partner anyway, so a refused connection brings a pledge at once. A member that is merely paused could
+have stepped in, so silence must last a minute. Time picks which case stays live, never what is safe.
+
+**What waits**, and says so in its log: first boot, or a restart of all three, until all three answer;
+two members lost at the same moment and only one back; a restart in the first minute of another's
+silence; the first of two dead members coming back alone. If a machine is gone for good, starting a
+controller at its address with an empty state directory ends the wait.
+
+## What went wrong
+
+- The first version reported a member's promise as of its last election. Writing the model showed that
+  a would-be leader must report the epoch that it is *proposing*, or the restarted member forgets a
+  promise that is still being counted. No process test had hit it. It is now `STALE_PROMISE_REPORT`.
+- With a guard on all three members, Spin had not finished after 12 million states. A guard only holds
+  its member back, so the model gives one to the forgetful member alone: 33.7 million states, 100 s.
+- Five members also rejoin a majority that is serving without them. A silent member might still be
+  counting a forgotten promise, so that path first waits 6 s, longer than a candidacy lasts. This one
+  corner rests on timing and is not modelled. Three members have no such corner.
+
+## Evidence
+
+`faults/model/check`, and `EmbeddedEnsembleIT` with real processes. In two four-minute runs of three
+members in separate network namespaces (kills, pauses, two-way and one-way cuts, old and wiped disks,
+all killed at once; 54 faults), none of 9,932 acknowledged writes was missing from any later term.
