@@ -1,0 +1,46 @@
+# Starting and stopping a local cluster
+
+**The problem.** `run` without `--cluster` starts six JVMs for the main job, and their start counts in its
+time. The aim was under 1.5 s for everything outside the job itself. The first demo took 7.0 s for a job of
+3.4 s.
+
+**How it was measured.** PageRank on three links, one iteration, 4 workers of 4 threads, on 16 cores; the
+variants interleaved. Other work kept the machine's load near 60 on 32 cores throughout, so the wall times are
+inflated and the CPU times are the better guide. A log of class initialisation gave each process's timeline.
+
+| Variant | Wall, s | CPU (user), s |
+|---|---|---|
+| Processes started side by side, no cache | 3.7 to 4.5 | 10.9 to 11.9 |
+| The JDK's ahead-of-time cache, one for each kind of process | 2.9 to 3.5 | 8.1 to 8.8 |
+| And the three changes below | 2.6 to 3.2 | 6.2 to 6.5 |
+
+The cache alone gave less than expected. The timelines showed why:
+
+- **picocli was not in it.** Its classes are in Java 5's format, which the JVM does not cache, and parsing is on
+  the critical path twice: in `run`, and again in each process that it starts. `ClassVersions` raises the format
+  before training. A command that only parses went from 0.42-0.47 s to 0.21-0.40 s. The alternative, a second
+  hand-written parser for the child processes, would have helped only half of the path.
+- **Workers cached no lambdas.** With `--add-modules jdk.incubator.vector` the JVM turns off class linking in the
+  cache, so each worker made about 750 lambda and method-handle classes while the job waited. A throw-away
+  cluster now adds the module only for k-means or a jar that names it. A lasting worker always has it.
+- **Exit took 330 ms.** The JVM waits about 300 ms for threads in native code, and the client's was polling its
+  sockets. Closing the client first removed the wait.
+
+Making the cluster's first key took another 100 to 160 ms, and now overlaps with parsing.
+
+**Where it stands.** On 500M links with all 32 cores allowed and the load near 80, two runs spent 0.76 s and 1.58 s
+before the job and 0.11 s and 0.13 s after it. Confined to 16 cores that others were also using, the sum was 2.0 to
+2.4 s. Training adds about 8 s to a build.
+
+**A trap.** We assumed that the JVM refuses a cache once a jar has changed. JDK 25.0.3 does not: with an older jar
+copied in, it went on loading the cached classes. The launcher therefore ignores a cache that is older than any jar.
+
+**Stopping** is `SIGKILL`. A node must survive that anyway, and it takes 60 ms with the main job's tables in memory.
+If `run` itself is killed, its processes see their standard input close; the controller then cancels the job and
+removes the directory. In 24 runs with a signal at 0.15 s to 2.2 s, none left a process or staged output. One, killed
+while it was already clearing up after a finished job, left its temporary directory.
+
+**The collector.** Two runs each on 500M links, too noisy to compare by time. The workers' pauses added up to 1.3 and
+3.2 s with G1, 1.1 and 1.8 s with G1 and a 10 GB initial heap, and 4.3 and 21.6 s with the parallel collector and
+that heap. Workers use G1. The larger initial heap was not kept: its gain was within the noise, and it would let
+garbage raise the resident size.
