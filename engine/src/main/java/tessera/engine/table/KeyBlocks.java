@@ -38,6 +38,9 @@ final class KeyBlocks {
   private long lowest = Long.MAX_VALUE;
   private long highest;
 
+  /** Written only so that the loads that warm the cache are not optimised away. */
+  long warmed;
+
   KeyBlocks(Fold fold, long maxBytes, Sink sink) {
     this.fold = fold;
     this.sink = sink;
@@ -47,7 +50,21 @@ final class KeyBlocks {
   /** Takes what it can of a batch, moves the other entries to its front, and counts those. */
   int absorb(byte[] batch, int count) {
     growFor(batch, count);
+    if (values.length > LOCAL_KEYS) {
+      warm(batch, count);
+    }
     return values.length == 0 ? count : merge(batch, count);
+  }
+
+  /** A loop this short has more cache misses in flight than the one that merges. */
+  private void warm(byte[] batch, int count) {
+    long[] cells = values;
+    long seen = 0;
+    for (int i = 0; i < count; i++) {
+      int cell = Bytes.getInt(batch, i * ENTRY_BYTES) & (cells.length - 1);
+      seen += cells[cell] + tags[cell >>> BLOCK_BITS];
+    }
+    warmed = seen;
   }
 
   private int merge(byte[] batch, int count) {
