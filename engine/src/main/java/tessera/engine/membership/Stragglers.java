@@ -2,11 +2,12 @@ package tessera.engine.membership;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.IntStream;
+import tessera.engine.step.Placement;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Plan;
@@ -19,6 +20,8 @@ import tessera.engine.wire.Plan;
  */
 public final class Stragglers {
   private static final double SLOW_FACTOR = 2.5;
+  private static final double ALSO_SLOW_FACTOR = 1.7;
+  private static final int WORKERS_PER_LEAVER = 25;
   private static final long LEAST_LAG_MICROS = 20_000;
   private static final long LEAST_LOST_MICROS = 1_000_000;
   private static final int ROUNDS_OF_EVIDENCE = 3;
@@ -39,12 +42,12 @@ public final class Stragglers {
   }
 
   /**
-   * Judges the latest round that every worker has reported.
+   * Judges the latest round that every worker has reported, and returns who should leave.
    *
    * @param firstRoundStep steps before it loaded and restored, and are not judged
    * @param moveMicros what moving partitions is likely to cost
    */
-  public Optional<Member> tick(
+  public List<Member> tick(
       Roster roster, Plan plan, long epoch, long firstRoundStep, long moveMicros) {
     if (epoch != judgedEpoch) {
       judgedEpoch = epoch;
@@ -66,7 +69,7 @@ public final class Stragglers {
             .min()
             .orElse(0);
     if (step < firstRoundStep || step <= judgedStep) {
-      return Optional.empty();
+      return List.of();
     }
     judgedStep = step;
     int[] owned = new int[timings.size()];
@@ -82,7 +85,7 @@ public final class Stragglers {
     return paces.getOrDefault(worker.name(), 1.0);
   }
 
-  private Optional<Member> judge(Plan plan, long[] micros, int[] owned, long worthMicros) {
+  private List<Member> judge(Plan plan, long[] micros, int[] owned, long worthMicros) {
     // Workers with no partitions would make any that has one look slow.
     long[] sorted =
         IntStream.range(0, micros.length)
@@ -91,12 +94,12 @@ public final class Stragglers {
             .sorted()
             .toArray();
     long median = sorted[(sorted.length - 1) / 2];
-    Optional<Member> straggler = Optional.empty();
+    boolean worthMoving = false;
     evenRounds++;
     for (int worker = 0; worker < micros.length; worker++) {
       Member member = plan.members().get(worker);
-      if (median * owned[worker] >= LEAST_LAG_MICROS) {
-        paces.put(member.name(), 0.7 * pace(member) + 0.3 * micros[worker] / median);
+      if (micros[worker] * owned[worker] >= LEAST_LAG_MICROS / 4) {
+        paces.put(member.name(), 0.7 * pace(member) + 0.3 * micros[worker] / Math.max(1, median));
       }
       long lag = (micros[worker] - median) * owned[worker];
       if (micros[worker] < SLOW_FACTOR * median || lag < LEAST_LAG_MICROS) {
@@ -106,19 +109,42 @@ public final class Stragglers {
       evenRounds = 0;
       Evidence against =
           evidence.merge(member.name(), new Evidence(1, 0, lag), (before, _) -> before.plus(lag));
-      int[] partitions = plan.placement().partitionsOf(worker);
-      if (straggler.isEmpty()
-          && against.rounds >= ROUNDS_OF_EVIDENCE
-          && against.lostMicros >= worthMicros
-          && Arrays.stream(partitions).noneMatch(heavy::get)) {
-        Arrays.stream(partitions).forEach(heavy::set);
-        straggler = Optional.of(member);
-      }
+      worthMoving |=
+          against.rounds >= ROUNDS_OF_EVIDENCE
+              && against.lostMicros >= worthMicros
+              && !ownsHeavy(plan, worker);
     }
     if (evenRounds >= ROUNDS_OF_EVIDENCE) {
       heavy.clear();
     }
-    return straggler;
+    return worthMoving ? slowest(plan) : List.of();
+  }
+
+  /** A move costs the same for one worker as for several, so the next slowest leave with it. */
+  private List<Member> slowest(Plan plan) {
+    List<Member> members = plan.members();
+    List<Integer> leaving =
+        IntStream.range(0, members.size())
+            .filter(
+                worker ->
+                    isAccused(members.get(worker)) || pace(members.get(worker)) >= ALSO_SLOW_FACTOR)
+            .filter(worker -> !ownsHeavy(plan, worker))
+            .boxed()
+            .sorted(Comparator.comparingDouble(worker -> -pace(members.get(worker))))
+            .limit(Math.max(1, members.size() / WORKERS_PER_LEAVER))
+            .toList();
+    Placement placement = plan.placement();
+    leaving.forEach(worker -> Arrays.stream(placement.partitionsOf(worker)).forEach(heavy::set));
+    return leaving.stream().map(members::get).toList();
+  }
+
+  private boolean isAccused(Member worker) {
+    Evidence against = evidence.get(worker.name());
+    return against != null && against.rounds >= ROUNDS_OF_EVIDENCE;
+  }
+
+  private boolean ownsHeavy(Plan plan, int worker) {
+    return heavy.stream().anyMatch(partition -> plan.owners()[partition] == worker);
   }
 
   /** With very short rounds a worker may have moved on; its oldest timing then stands in. */

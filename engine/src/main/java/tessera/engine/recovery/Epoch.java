@@ -291,16 +291,21 @@ final class Epoch implements Script.Progress {
     if (mayCheckpoint && eligible.size() > CopyGroups.COPIES - (record.job().serves() ? 0 : 1)) {
       stragglers
           .tick(cluster.roster(), plan, stamp, firstRoundStep, setUpNanos / 4000)
-          .ifPresent(straggler -> exclusions.suspend(straggler, "is slow"));
+          .forEach(straggler -> exclusions.suspend(straggler, "is slow"));
     }
     if (eligible.size() < Readiness.leastWorkers(record)) {
       return Optional.empty();
     }
-    for (Member member : plan.members()) {
-      Optional<String> reason = exclusions.reason(member);
-      if (reason.isPresent() && (mayCheckpoint || exclusions.isDrained(member))) {
-        return Optional.of(member.name() + " " + reason.get());
-      }
+    List<Member> leaving =
+        plan.members().stream()
+            .filter(
+                member ->
+                    exclusions.reason(member).isPresent()
+                        && (mayCheckpoint || exclusions.isDrained(member)))
+            .toList();
+    if (!leaving.isEmpty()) {
+      return Optional.of(
+          names(leaving) + " " + exclusions.reason(leaving.getFirst()).orElseThrow());
     }
     // Taking a newcomer in costs a reload, so it first shows that it is here to stay.
     boolean shortOfCopies = members.size() < CopyGroups.COPIES && record.job().serves();

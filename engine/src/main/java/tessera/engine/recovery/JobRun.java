@@ -230,7 +230,8 @@ public final class JobRun {
   }
 
   private void begin(List<Member> members) {
-    boolean even = interruption != null && !interruption.fault;
+    boolean even =
+        interruption != null && !interruption.fault && !members.stream().allMatch(this::wasMember);
     // Before anything is loaded, nothing is lost by dealing the partitions out afresh.
     JobRecord.Owners owners =
         record
