@@ -28,7 +28,8 @@ The cache alone gave less than expected. The timelines showed why:
 
 Making the cluster's first key took another 100 to 160 ms, and now overlaps with parsing.
 
-**Where it stands.** On 500M links with all 32 cores allowed and the load near 80, two runs spent 0.76 s and 1.58 s
+**Where it stands.** With all 32 cores allowed and the load near 70, the whole three-link command takes 1.2 to 1.6 s
+(five runs). On 500M links with all 32 cores allowed and the load near 80, two runs spent 0.76 s and 1.58 s
 before the job and 0.11 s and 0.13 s after it. Confined to 16 cores that others were also using, the sum was 2.0 to
 2.4 s. Training adds about 8 s to a build.
 
