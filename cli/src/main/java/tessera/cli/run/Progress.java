@@ -13,6 +13,8 @@ import tessera.engine.wire.Event;
  */
 final class Progress {
   private static final String ERASE_LINE = "\r\033[K";
+  private static final String WRAP_OFF = "\033[?7l";
+  private static final String WRAP_ON = "\033[?7h";
 
   /** What every round reports. Any other field is one of the job's aggregates. */
   private static final Pattern ROUND_FIELDS = Pattern.compile("round|at|bytes_sent|.*seconds");
@@ -81,7 +83,7 @@ final class Progress {
     long now = System.nanoTime();
     if (now - nextPassingNanos >= 0) {
       nextPassingNanos = now + Duration.ofMillis(terminal ? 30 : 1000).toNanos();
-      out.print(terminal ? ERASE_LINE + line : line + "\n");
+      out.print(terminal ? ERASE_LINE + WRAP_OFF + line + WRAP_ON : line + "\n");
       out.flush();
       lineOpen = terminal;
     }
