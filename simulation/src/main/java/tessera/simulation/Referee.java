@@ -10,6 +10,7 @@ import tessera.simulation.cluster.Submission;
 import tessera.simulation.fault.Damage;
 import tessera.simulation.invariant.JobsFinish;
 import tessera.simulation.invariant.LostCopiesAreMadeAgain;
+import tessera.simulation.invariant.NothingReportsAViolation;
 import tessera.simulation.invariant.OldPiecesAreRemoved;
 import tessera.simulation.invariant.SavedMeansDurable;
 import tessera.simulation.workload.Workload;
@@ -34,6 +35,7 @@ final class Referee {
     for (Workload workload : workloads) {
       Submission job = workload.submission();
       job.onEvent(event -> saved.checkEvent(job.spec().name(), event));
+      job.onEvent(new NothingReportsAViolation(world)::checkEvent);
       job.onStop(() -> job.failure().ifPresent(failure -> judge(workload, failure)));
     }
   }

@@ -15,8 +15,8 @@ import tessera.simulation.fault.Nemesis;
 import tessera.simulation.invariant.Invariant;
 import tessera.simulation.invariant.NobodyIsEvicted;
 import tessera.simulation.workload.CountersWorkload;
+import tessera.simulation.workload.GraphWorkload;
 import tessera.simulation.workload.LedgerWorkload;
-import tessera.simulation.workload.PageRankWorkload;
 import tessera.simulation.workload.WitnessWorkload;
 import tessera.simulation.workload.Workload;
 import tessera.simulation.world.Chance;
@@ -142,7 +142,7 @@ public final class Simulation {
   private Workload anyWorkload(String name) {
     return switch (chance.below(8)) {
       case 0 -> new LedgerWorkload(cluster, name);
-      case 1, 2 -> new PageRankWorkload(cluster, name);
+      case 1, 2 -> new GraphWorkload(cluster, name);
       case 3, 4 -> new CountersWorkload(cluster, name);
       default -> WitnessWorkload.random(cluster, name, chance.oneIn(8));
     };

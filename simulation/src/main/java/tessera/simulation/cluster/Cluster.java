@@ -112,6 +112,11 @@ public final class Cluster {
         .reduce(fewest, Math::max);
   }
 
+  /** Whether a client was last told that its job is recovering. */
+  public boolean isRecovering() {
+    return submissions.stream().anyMatch(each -> each.state() == JobState.RECOVERING);
+  }
+
   /** Makes a job loadable by this name on every node. */
   public void offer(String code, Supplier<Job> job) {
     jobs.put(code, job);

@@ -119,6 +119,11 @@ public final class Nemesis implements Observer {
     long nanos = Strike.anyLength(chance);
     world.log("FAULT " + fault.name() + " (" + victim + ", " + nanos / MILLISECOND + " ms)");
     world.reach("fault: " + fault.name());
+    world.reach("faults during a recovery", cluster.isRecovering() ? 1 : 0);
+    boolean publishing =
+        cluster.ensemble().record().keySet().stream()
+            .anyMatch(key -> key.startsWith("publication-"));
+    world.reach("faults while output was published", publishing ? 1 : 0);
     damage.answersDelayed |= NetworkFaults.ALL.contains(fault);
     fault.effect().accept(new Strike(this, cluster, victim, nanos));
     arm();

@@ -2,7 +2,6 @@ package tessera.simulation.invariant;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tessera.engine.wire.Event;
 import tessera.simulation.world.World;
 
 /**
@@ -17,13 +16,6 @@ public final class ReadsSeeTheLastBarrier extends Invariant {
   public void checkRead(String what, long key, int round, @Nullable Long seen, @Nullable Long due) {
     if (!Objects.equals(seen, due)) {
       broken("round %d read %s for key %d of %s, not %s", round, seen, key, what, due);
-    }
-  }
-
-  /** The ledger checks its own reads. */
-  public void checkEvent(Event event) {
-    if (event.kind().equals("violation")) {
-      broken("%s", event.toJson());
     }
   }
 }

@@ -8,7 +8,6 @@ import tessera.api.Job;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.Submission;
 import tessera.simulation.invariant.OutputIsWholeAndFinal;
-import tessera.simulation.invariant.ReadsSeeTheLastBarrier;
 import tessera.simulation.world.World;
 
 /** A job that ends by writing an output directory. */
@@ -32,7 +31,6 @@ abstract class Batch implements Workload {
     cluster.offer(name, job);
     outputIsFinal = new OutputIsWholeAndFinal(world, output);
     submission = Workload.submissionOf(cluster, name, arguments, partitions);
-    submission.onEvent(new ReadsSeeTheLastBarrier(world)::checkEvent);
   }
 
   /** Checks the output's files. */

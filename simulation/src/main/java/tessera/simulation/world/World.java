@@ -115,7 +115,9 @@ public final class World implements AutoCloseable {
   }
 
   public void reach(String situation, long times) {
-    reached.merge(situation, times, Long::sum);
+    if (times > 0) {
+      reached.merge(situation, times, Long::sum);
+    }
   }
 
   public Map<String, Long> reached() {

@@ -1,5 +1,6 @@
 package tessera.simulation.planted;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.net.MalformedURLException;
@@ -19,15 +20,15 @@ import javax.tools.SimpleJavaFileObject;
 import javax.tools.ToolProvider;
 
 /**
- * A change to a copy of one of the engine's source files, so that the engine itself carries no
+ * A change to a copy of one of the project's source files, so that the engine itself carries no
  * switches for its own sabotage.
  *
- * @param file under the engine's package, without {@code .java}
+ * @param file under the package {@code tessera}, without {@code .java}
  * @param right code that must occur exactly once, however it is laid out
- * @param caughtBy the invariants of which one must be the first to break
+ * @param caughtBy the invariant that some seed must break
  */
-record PlantedBug(String name, String file, String right, String wrong, List<String> caughtBy) {
-  private static final Path ENGINE = Path.of("../engine/src/main/java/tessera/engine");
+record PlantedBug(String name, String file, String right, String wrong, String caughtBy) {
+
   private static final String CLASS_PATH = System.getProperty("java.class.path");
 
   /** Loads the whole project afresh, with the changed file in place of the real one. */
@@ -42,7 +43,7 @@ record PlantedBug(String name, String file, String right, String wrong, List<Str
       throw new AssertionError("the bug \"" + name + "\" no longer compiles:\n" + errors);
     }
     List<URL> places = new ArrayList<>(List.of(urlOf(classes)));
-    for (String entry : CLASS_PATH.split(java.io.File.pathSeparator)) {
+    for (String entry : CLASS_PATH.split(File.pathSeparator)) {
       places.add(urlOf(Path.of(entry)));
     }
     return new URLClassLoader(places.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
@@ -53,7 +54,9 @@ record PlantedBug(String name, String file, String right, String wrong, List<Str
   }
 
   private String patched() throws IOException {
-    String source = Files.readString(ENGINE.resolve(file + ".java"));
+    String module = file.substring(0, file.indexOf('/'));
+    String source =
+        Files.readString(Path.of("..", module, "src/main/java/tessera", file + ".java"));
     Pattern pattern =
         Pattern.compile(
             Stream.of(right.replaceAll("\\s", "").split(""))

@@ -1,0 +1,19 @@
+package tessera.simulation.invariant;
+
+import tessera.engine.wire.Event;
+import tessera.simulation.world.World;
+
+/**
+ * The checks that stay on in production never fire: the engine's counts, and the ledger's reads.
+ */
+public final class NothingReportsAViolation extends Invariant {
+  public NothingReportsAViolation(World world) {
+    super(world);
+  }
+
+  public void checkEvent(Event event) {
+    if (event.kind().equals("violation")) {
+      broken("%s", event.toJson());
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package tessera.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import tessera.simulation.fault.Fault;
+
+class SimulationTest {
+  private static final int SEEDS = 2000;
+
+  /** If runs stop getting here, they pass for the wrong reason. */
+  private static final List<String> RARE =
+      List.of(
+          "a closed connection lost frames",
+          "a deposed leader's write was fenced",
+          "a drained worker was taken away",
+          "a failed job was resumed",
+          "a serving job stopped for want of its checkpoint",
+          "a serving job waited for disks that were gone",
+          "a task was interrupted in I/O",
+          "a write landed without its leader knowing",
+          "a write met a full disk",
+          "a write that was not durable was lost",
+          "checkpoints built on earlier ones",
+          "event: bad_copy",
+          "event: checkpoint_lost",
+          "event: moved",
+          "event: recovery",
+          "faults during a recovery",
+          "faults while output was published",
+          "outside reads answered",
+          "outside updates acknowledged",
+          "two controllers believed that they led");
+
+  @Test
+  void everyPromiseHoldsWhateverFails() {
+    Seeds seeds = Seeds.run(1, SEEDS, 5);
+
+    assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
+    assertThat(seeds.reached()).containsKeys(RARE.toArray(String[]::new));
+    assertThat(seeds.reached())
+        .containsKeys(
+            Fault.all().stream().map(each -> "fault: " + each.name()).toArray(String[]::new));
+  }
+
+  @Test
+  void aSeedReplaysExactly() {
+    LongStream.rangeClosed(1, 100)
+        .parallel()
+        .forEach(seed -> assertThat(Simulation.run(seed)).isEqualTo(Simulation.run(seed)));
+  }
+
+  @Test
+  void onALargeClusterNoWorkerTalksToAllAndARoundCostsTheControllerAFewMessages() {
+    Rehearsal rehearsal = Rehearsal.run(150);
+
+    assertThat(rehearsal.exact()).isTrue();
+    assertThat(rehearsal.recoveries()).isEqualTo(1);
+    assertThat(rehearsal.mostWorkerConnections()).isLessThan(150 * 2 / 3);
+    assertThat(rehearsal.roundMessages()).isLessThan(12);
+  }
+}

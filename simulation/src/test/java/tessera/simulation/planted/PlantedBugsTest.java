@@ -1,0 +1,126 @@
+package tessera.simulation.planted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.lang.reflect.Method;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+import tessera.simulation.Simulation;
+
+/** A check that cannot fail proves nothing: each invariant must catch a bug that breaks it. */
+class PlantedBugsTest {
+  /** No more than the ordinary test runs. */
+  private static final int MOST_SEEDS = 2000;
+
+  static final List<PlantedBug> BUGS =
+      List.of(
+          new PlantedBug(
+              "no deduplication of resent messages",
+              "engine/exchange/Streams",
+              "stream.sawResend = true;",
+              "receiver.receive(sender, envelope.body().get(), payload);",
+              "NothingReportsAViolation"),
+          new PlantedBug(
+              "no epoch check",
+              "engine/exchange/Streams",
+              "envelope.epoch() != epoch ||",
+              "",
+              "NothingReportsAViolation"),
+          new PlantedBug(
+              "a barrier that does not wait for merging",
+              "engine/exchange/Inlet",
+              "&& unhandled == 0",
+              "",
+              "MergedExactlyOnce"),
+          new PlantedBug(
+              "a read of the pending version",
+              "engine/table/HashedPartition",
+              "return frozen.find(key) != LogIndex.ABSENT;",
+              "return frozen.find(key) != LogIndex.ABSENT || updates.find(key) >= 0;",
+              "ReadsSeeTheLastBarrier"),
+          new PlantedBug(
+              "a record before the fsync",
+              "engine/checkpoint/PieceStream",
+              "awaitAllBut(0);",
+              "",
+              "SavedMeansDurable"),
+          new PlantedBug(
+              "old pieces removed before the new record is written",
+              "engine/checkpoint/Checkpoints",
+              "Stream.concat(recorded.stream(), recording.stream())",
+              "recording.or(() -> recorded).stream()",
+              "SavedMeansDurable"),
+          new PlantedBug(
+              "a restore that skips a table of pages",
+              "engine/table/DensePartition",
+              "DenseChain.read(segment, frozen, changed, lifetime);",
+              "",
+              "CrashesLeaveResultsIdentical"),
+          new PlantedBug(
+              "a reply before its round is saved",
+              "engine/program/Calls",
+              "open.get(handled++).reply = reply;",
+              "open.get(handled++).client.accept(reply);",
+              "NeverServedStale"),
+          new PlantedBug(
+              "no deduplication of a client's retries",
+              "api/ServedTable",
+              "boolean first = ids.get(id).isEmpty();",
+              "boolean first = true;",
+              "NeverServedStale"),
+          new PlantedBug(
+              "_SUCCESS before the parts",
+              "engine/output/OutputDirectory",
+              "displace(publication.displaced(), present);",
+              "files.move(Map.of(success, location + '/' + SUCCESS));",
+              "OutputIsWholeAndFinal"),
+          new PlantedBug(
+              "no resending after a reconnect",
+              "engine/exchange/Streams",
+              "broken = false;",
+              "broken = false; unacknowledged.clear();",
+              "JobsFinish"));
+
+  @ParameterizedTest(name = "{0}")
+  @FieldSource("BUGS")
+  void isCaught(PlantedBug bug, @TempDir Path classes) throws Exception {
+    try (URLClassLoader sabotaged = bug.plant(classes)) {
+      Method run = sabotaged.loadClass(Simulation.class.getName()).getMethod("run", long.class);
+
+      OptionalLong seed =
+          LongStream.rangeClosed(1, MOST_SEEDS)
+              .filter(each -> verdict(run, each).equals(bug.caughtBy()))
+              .findFirst();
+
+      assertThat(seed).as("a seed that breaks " + bug.caughtBy()).isPresent();
+      assertThat(Simulation.run(seed.getAsLong()).verdict())
+          .as("that seed without the bug")
+          .isEqualTo("passed");
+      System.out.printf("%s: %s, at seed %d%n", bug, bug.caughtBy(), seed.getAsLong());
+    }
+  }
+
+  @Test
+  void aBugThatNoLongerAppliesSaysSo(@TempDir Path classes) {
+    PlantedBug bug = new PlantedBug("stale", "engine/exchange/Streams", "long gone;", "", "none");
+
+    assertThatThrownBy(() -> bug.plant(classes)).hasMessageContaining("no longer applies");
+  }
+
+  private static String verdict(Method run, long seed) {
+    try {
+      Object result = run.invoke(null, seed);
+      return (String) result.getClass().getMethod("verdict").invoke(result);
+    } catch (ReflectiveOperationException e) {
+      throw new AssertionError(e);
+    }
+  }
+}
