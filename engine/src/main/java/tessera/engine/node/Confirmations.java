@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import tessera.engine.record.Term;
-import tessera.engine.wire.JobState;
 import tessera.engine.wire.Reply;
 import tessera.engine.wire.Request;
 
@@ -44,12 +43,14 @@ final class Confirmations {
     waiting.clear();
   }
 
-  /** A job that was recorded or done stays so, and served replies wait for a write of their own. */
+  /**
+   * Even "done" may be, of an earlier job of the name. Served replies have a write of their own.
+   */
   private static boolean mayBeStale(Request request, Reply reply) {
     return switch (reply) {
       case Reply.Refused _ -> true;
       case Reply.Accepted _ -> !(request instanceof Request.Submit);
-      case Reply.Progress progress -> progress.state() == JobState.FAILED;
+      case Reply.Progress progress -> progress.state().stopped();
       default -> false;
     };
   }

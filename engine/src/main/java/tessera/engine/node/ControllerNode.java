@@ -20,6 +20,7 @@ import tessera.engine.port.Ports;
 import tessera.engine.port.Records;
 import tessera.engine.record.Term;
 import tessera.engine.recovery.Cluster;
+import tessera.engine.recovery.Leftovers;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Payload;
 import tessera.engine.wire.Reply;
@@ -63,9 +64,17 @@ public final class ControllerNode {
   public void lead(Records records) {
     standBy();
     LOG.info("leading in term {}", records.term());
+    Term term = new Term(records);
     leader =
         new Leader(
-            new Cluster(ports, peers, roster, new Exclusions(roster), new Term(records), tuning),
+            new Cluster(
+                ports,
+                peers,
+                roster,
+                new Exclusions(roster),
+                term,
+                new Leftovers(ports, term),
+                tuning),
             this::controllers);
   }
 

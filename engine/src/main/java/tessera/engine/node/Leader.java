@@ -50,6 +50,7 @@ final class Leader {
     halted = cluster.term().incompatibility();
     if (halted.isEmpty()) {
       jobs.inherit();
+      cluster.leftovers().inherit();
     }
     cluster.roster().heartbeats().forEach(this::vet);
   }
@@ -130,6 +131,7 @@ final class Leader {
   void close() {
     cluster.term().end();
     jobs.close();
+    cluster.leftovers().close();
     watchers.close();
     confirmations.close();
   }

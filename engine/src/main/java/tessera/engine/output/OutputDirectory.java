@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.engine.port.FileStore;
 
@@ -61,7 +62,10 @@ public final class OutputDirectory {
     List<String> present = contents();
     refuseContent(overwrite, present);
     return new Publication(
-        location, all, present.stream().filter(name -> !all.containsKey(name)).toList());
+        location,
+        all,
+        present.stream().filter(name -> !all.containsKey(name)).toList(),
+        names().filter(name -> name.startsWith(STAGING)).toList());
   }
 
   /** Carries out a recorded publication, from wherever an earlier attempt stopped. */
@@ -78,21 +82,14 @@ public final class OutputDirectory {
       files.move(moves);
       files.move(Map.of(success, location + "/" + SUCCESS));
     }
-    for (FileStore.Entry entry : files.list(location)) {
-      if (entry.name().startsWith(STAGING)) {
-        files.delete(entry.location());
-      }
+    for (String name : publication.stagings()) {
+      files.delete(location + "/" + name);
     }
     if (files.describe(location + "/" + SUCCESS).isEmpty()) {
       // A deposed leader took the new mark for the old one, just before the staging went.
       requireAll(parts.keySet(), location);
       write(location + "/" + SUCCESS, new byte[0]);
     }
-  }
-
-  /** Removes all that the job staged. */
-  public void abandon() throws IOException {
-    files.delete(staging);
   }
 
   private void displace(List<String> names, Set<String> present) throws IOException {
@@ -122,10 +119,11 @@ public final class OutputDirectory {
   }
 
   private List<String> contents() throws IOException {
-    return files.list(location).stream()
-        .map(FileStore.Entry::name)
-        .filter(name -> !name.startsWith(STAGING))
-        .toList();
+    return names().filter(name -> !name.startsWith(STAGING)).toList();
+  }
+
+  private Stream<String> names() throws IOException {
+    return files.list(location).stream().map(FileStore.Entry::name);
   }
 
   private void write(String file, byte[] content) throws IOException {

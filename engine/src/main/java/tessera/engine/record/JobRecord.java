@@ -38,9 +38,6 @@ public final class JobRecord {
   /** How the job stopped. */
   public record Ending(JobState state, Optional<Failure> failure) {}
 
-  /** What a job that has stopped has yet to remove, so that a later leader can finish that. */
-  public record Leftovers(boolean staging, boolean pieces) {}
-
   public final long id;
   public final Slot<Submitted> submitted;
   public final Slot<Owners> owners;
@@ -48,7 +45,7 @@ public final class JobRecord {
   public final Slot<Manifest> checkpoint;
   public final Slot<Publication> publication;
   public final Slot<Ending> ending;
-  public final Slot<Leftovers> leftovers;
+
   public final EventLog events;
 
   /** Reads what the term inherited of a job, which is nothing if the job is new. */
@@ -61,7 +58,7 @@ public final class JobRecord {
     checkpoint = new Slot<>(initial, "checkpoint-" + id, Manifest.class);
     publication = new Slot<>(initial, "publication-" + id, Publication.class);
     ending = new Slot<>(initial, "ending-" + id, Ending.class);
-    leftovers = new Slot<>(initial, "leftovers-" + id, Leftovers.class);
+
     events = new EventLog(term, scheduler, "events-" + id + "-");
   }
 

@@ -9,4 +9,10 @@ import tessera.engine.record.Term;
 
 /** What all of a leader's jobs share. */
 public record Cluster(
-    Ports ports, Peers peers, Roster roster, Exclusions exclusions, Term term, Tuning tuning) {}
+    Ports ports,
+    Peers peers,
+    Roster roster,
+    Exclusions exclusions,
+    Term term,
+    Leftovers leftovers,
+    Tuning tuning) {}

@@ -2,6 +2,7 @@ package tessera.engine.recovery;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -86,21 +87,18 @@ final class Conclusion {
                 .get()
                 .filter(manifest -> History.decode(manifest.history()).hasParts())
                 .isPresent();
-    // A removal cannot be fenced, so one that came late could take a resumed job's checkpoint.
-    record.leftovers.set(new JobRecord.Leftovers(!stagingNeeded, !resumable), changes);
-    cluster.term().write(record.events.flush(changes), this::tidy);
-  }
-
-  /** Removes what the record lists as left over, whichever leader stopped the job. */
-  void tidy() {
-    stopping = true;
-    JobRecord.Leftovers leftovers = record.leftovers.get().orElseThrow();
-    scope.start(
-        "tidy",
-        () -> {
-          remove(leftovers);
-          scope.post(this::tidied);
-        });
+    List<String> directories = new ArrayList<>();
+    if (!stagingNeeded && !record.job().output().isEmpty()) {
+      directories.add(output().staging());
+    }
+    record.events.flush(changes);
+    if (resumable) {
+      cluster.leftovers().tryRemovingAfter(changes, directories, onStopped);
+    } else {
+      PieceDirectory.shared(cluster.ports().files(), record.spec())
+          .ifPresent(pieces -> directories.add(pieces.location()));
+      cluster.leftovers().removeAfter(changes, directories, onStopped);
+    }
   }
 
   boolean isStopping() {
@@ -124,28 +122,6 @@ final class Conclusion {
         LOG.warn("cannot publish {} yet: {}", publication.location(), e.toString());
         scope.sleep(RETRY_DELAY);
       }
-    }
-  }
-
-  private void tidied() {
-    Term.Changes changes = new Term.Changes();
-    record.leftovers.clear(changes);
-    cluster.term().write(changes, () -> {});
-    onStopped.run();
-  }
-
-  private void remove(JobRecord.Leftovers leftovers) {
-    try {
-      if (leftovers.staging() && !record.job().output().isEmpty()) {
-        output().abandon();
-      }
-      Optional<PieceDirectory> shared =
-          PieceDirectory.shared(cluster.ports().files(), record.spec());
-      if (leftovers.pieces() && shared.isPresent()) {
-        cluster.ports().files().delete(shared.get().location());
-      }
-    } catch (IOException | RuntimeException e) {
-      LOG.warn("cannot remove what {} left behind: {}", record.spec().name(), e.toString());
     }
   }
 

@@ -83,9 +83,7 @@ public final class JobRun {
             .orElse(0L);
     if (record.ending.get().isPresent()) {
       state = record.ending.get().get().state();
-      if (record.leftovers.get().isPresent()) {
-        conclude().tidy();
-      }
+
     } else if (record.owners.get().isPresent()) {
       interruption = new Interruption(cause, true, nowNanos());
     }

@@ -1,0 +1,91 @@
+package tessera.engine.recovery;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.engine.exchange.Scope;
+import tessera.engine.port.Ports;
+import tessera.engine.record.Term;
+import tessera.engine.wire.Wire;
+
+/**
+ * Removes the directories that stopped jobs leave in shared storage. They are listed in the record
+ * until they are gone, so neither a change of leader nor a store that is down leaves them there for
+ * good. Lives on the loop.
+ */
+public final class Leftovers {
+  private static final Logger LOG = LoggerFactory.getLogger(Leftovers.class);
+  private static final String KEY = "leftovers-";
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(30);
+
+  private record Listed(List<String> directories) {}
+
+  private final Ports ports;
+  private final Term term;
+  private final Scope scope;
+
+  public Leftovers(Ports ports, Term term) {
+    this.ports = ports;
+    this.term = term;
+    scope = new Scope(ports.scheduler(), failure -> LOG.warn(failure.message()));
+  }
+
+  /** Takes up what earlier leaders did not finish. */
+  public void inherit() {
+    term.initial()
+        .forEach(
+            (key, bytes) -> {
+              if (key.startsWith(KEY)) {
+                removeForGood(key, Wire.decode(Listed.class, bytes).directories, () -> {});
+              }
+            });
+  }
+
+  /**
+   * Writes the changes, and then removes directories that nothing will ever use again.
+   *
+   * @param tried runs after the first attempt, whether or not that worked
+   */
+  void removeAfter(Term.Changes changes, List<String> directories, Runnable tried) {
+    String key = KEY + term.nextStamp();
+    changes.put(key, Listed.class, new Listed(directories));
+    term.write(changes, () -> removeForGood(key, directories, tried));
+  }
+
+  /** Makes one attempt only: a removal cannot be fenced, and a resumed job would need these. */
+  void tryRemovingAfter(Term.Changes changes, List<String> directories, Runnable tried) {
+    term.write(changes, () -> remove(directories, tried, () -> {}, () -> {}));
+  }
+
+  public void close() {
+    scope.abort();
+  }
+
+  private void removeForGood(String key, List<String> directories, Runnable tried) {
+    Runnable again = () -> removeForGood(key, directories, () -> {});
+    remove(
+        directories,
+        tried,
+        () -> term.write(new Term.Changes().delete(key), () -> {}),
+        () -> ports.scheduler().schedule(RETRY_DELAY, again));
+  }
+
+  private void remove(List<String> directories, Runnable tried, Runnable gone, Runnable left) {
+    scope.start(
+        "tidy",
+        () -> {
+          try {
+            for (String directory : directories) {
+              ports.files().delete(directory);
+            }
+            scope.post(gone);
+          } catch (IOException | RuntimeException e) {
+            LOG.warn("cannot remove {}: {}", directories, e.toString());
+            scope.post(left);
+          }
+          scope.post(tried);
+        });
+  }
+}
