@@ -9,7 +9,7 @@
   <artifactId>tessera-simulation</artifactId>
   <properties>
     <!-- The export makes tasks continuations. Without it they are threads, and seeds run slower. -->
-    <test.jvm.options>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED -XX:+UseParallelGC</test.jvm.options>
+    <test.jvm.options>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED -XX:+UseParallelGC --add-modules=jdk.incubator.vector</test.jvm.options>
   </properties>
   <dependencies>
     <dependency>

@@ -43,7 +43,7 @@ final class Referee {
   private void judge(Workload workload, Failure failure) {
     Submission job = workload.submission();
     if (workload.failsOnPurpose(failure.message())
-        || (failure.kind() == Failure.Kind.STORAGE && damage.storeFilled())) {
+        || (damage.storeFailed() && isFromStore(failure))) {
       world.reach("a failed job was resumed");
       job.resume();
     } else if (isBeyondRepair(workload) && failure.message().contains("cannot be restored")) {
@@ -52,6 +52,11 @@ final class Referee {
     } else {
       jobsFinish.failed(job, failure);
     }
+  }
+
+  private static boolean isFromStore(Failure failure) {
+    return failure.message().contains("No space left")
+        || failure.message().contains("Connection refused");
   }
 
   private boolean isBeyondRepair(Workload workload) {

@@ -8,14 +8,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import tessera.engine.wire.JobState;
+import tessera.engine.wire.Request;
+import tessera.simulation.cluster.Client;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.Shape;
 import tessera.simulation.fault.Fault;
 import tessera.simulation.fault.Nemesis;
 import tessera.simulation.invariant.Invariant;
 import tessera.simulation.invariant.NobodyIsEvicted;
+import tessera.simulation.workload.ComparedWorkload;
 import tessera.simulation.workload.CountersWorkload;
-import tessera.simulation.workload.GraphWorkload;
 import tessera.simulation.workload.LedgerWorkload;
 import tessera.simulation.workload.WitnessWorkload;
 import tessera.simulation.workload.Workload;
@@ -110,6 +112,10 @@ public final class Simulation {
       timeline.after(chance.span(SECOND / 10, 2 * SECOND), workload.submission()::submit);
     }
 
+    if (chance.oneIn(4)) {
+      askForStatus(new Client(cluster, "dashboard", SECOND));
+    }
+
     timeline.runUntil(() -> nemesis.calm() || allIdle(), STORM);
     nemesis.relent(1);
     timeline.runUntil(nemesis::calm, STORM);
@@ -119,6 +125,13 @@ public final class Simulation {
     referee.awaitCleanDisks();
     checkResults();
     world.reach("simulated seconds", timeline.now() / SECOND);
+  }
+
+  /** Nothing checks the answers: a leader must merely be able to give one in any state. */
+  private void askForStatus(Client client) {
+    client.ask(
+        new Request.Describe(),
+        _ -> world.timeline().after(chance.around(SECOND / 4), () -> askForStatus(client)));
   }
 
   private boolean allIdle() {
@@ -142,7 +155,7 @@ public final class Simulation {
   private Workload anyWorkload(String name) {
     return switch (chance.below(8)) {
       case 0 -> new LedgerWorkload(cluster, name);
-      case 1, 2 -> new GraphWorkload(cluster, name);
+      case 1, 2 -> ComparedWorkload.random(cluster, name);
       case 3, 4 -> new CountersWorkload(cluster, name);
       default -> WitnessWorkload.random(cluster, name, chance.oneIn(8));
     };

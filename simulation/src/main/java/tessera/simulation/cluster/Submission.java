@@ -21,10 +21,10 @@ import tessera.simulation.world.World;
 public final class Submission {
   private final World world;
   private final Client client;
-  private final JobSpec spec;
+  private JobSpec spec;
   private final List<Event> events = new ArrayList<>();
   private final List<Consumer<Event>> listeners = new ArrayList<>();
-  private Runnable onStop = () -> {};
+  private final List<Runnable> onStop = new ArrayList<>();
   private JobState state = JobState.WAITING;
   private Optional<Failure> failure = Optional.empty();
   private boolean accepted;
@@ -72,18 +72,28 @@ public final class Submission {
   }
 
   public void onStop(Runnable action) {
-    onStop = action;
+    onStop.add(action);
   }
 
   public void submit() {
     client.ask(new Request.Submit(spec), this::handle);
   }
 
-  /** Continues a job that has failed. */
+  /** Submits another job in the place of this one, which has stopped. */
+  public void replace(JobSpec next) {
+    spec = next;
+    state = JobState.WAITING;
+    accepted = false;
+    events.clear();
+    submit();
+  }
+
+  /** Continues a job that has failed, or submits one again that was refused. */
   public void resume() {
-    state = JobState.RECOVERING;
+    state = accepted ? JobState.RECOVERING : JobState.WAITING;
     failure = Optional.empty();
-    client.ask(new Request.Resume(spec.name()), this::handle);
+    Request request = accepted ? new Request.Resume(spec.name()) : new Request.Submit(spec);
+    world.timeline().after(Timeline.SECOND, () -> client.ask(request, this::handle));
   }
 
   public void cancel() {
@@ -115,7 +125,7 @@ public final class Submission {
     }
     if (state.stopped()) {
       world.log(spec.name() + " is " + state + failure.map(why -> ": " + why.message()).orElse(""));
-      onStop.run();
+      onStop.forEach(Runnable::run);
     } else {
       long seen = events.isEmpty() ? 0 : events.getLast().serial();
       client.ask(new Request.Watch(spec.name(), seen), this::handle);

@@ -10,7 +10,7 @@ public final class Damage {
   final Set<Machine> drained = new HashSet<>();
   final Set<Machine> stopped = new HashSet<>();
   boolean answersDelayed;
-  boolean storeFilled;
+  boolean storeFailed;
   boolean pathBrokenForGood;
 
   public boolean isGoneForGood(Machine machine) {
@@ -27,11 +27,9 @@ public final class Damage {
     return answersDelayed || stopped.contains(machine);
   }
 
-  /**
-   * Whether the shared store refused writes for a time, which may fail a job until it is resumed.
-   */
-  public boolean storeFilled() {
-    return storeFilled;
+  /** Whether the shared store failed for a time, which may fail a job until it is resumed. */
+  public boolean storeFailed() {
+    return storeFailed;
   }
 
   /** Whether two workers can never reach each other, so that one of them is of no use. */

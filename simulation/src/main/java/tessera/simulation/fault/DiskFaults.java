@@ -1,6 +1,7 @@
 package tessera.simulation.fault;
 
 import java.util.List;
+import java.util.function.Function;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.world.Disk;
 import tessera.simulation.world.Machine;
@@ -10,7 +11,8 @@ final class DiskFaults {
   static final List<Fault> ALL =
       List.of(
           new Fault("full disk", strike -> strike.afterwards(strike.worker().disk().fill())),
-          new Fault("full store", DiskFaults::fillStore),
+          new Fault("full store", strike -> failStore(strike, Disk::fill)),
+          new Fault("store down", strike -> failStore(strike, Disk::takeDown)),
           new Fault("slow disk", DiskFaults::slowDown),
           new Fault("hung disk", strike -> anyDisk(strike).stall(strike.nanos())),
           new Fault("corrupt disk", DiskFaults::corrupt),
@@ -26,9 +28,9 @@ final class DiskFaults {
     return strike.chance().oneIn(3) ? strike.world().shared() : strike.worker().disk();
   }
 
-  private static void fillStore(Strike strike) {
-    strike.damage().storeFilled = true;
-    strike.afterwards(strike.world().shared().fill());
+  private static void failStore(Strike strike, Function<Disk, Runnable> failure) {
+    strike.damage().storeFailed = true;
+    strike.afterwards(failure.apply(strike.world().shared()));
   }
 
   private static void slowDown(Strike strike) {

@@ -52,10 +52,19 @@ public final class OutputIsWholeAndFinal extends Invariant implements Observer {
   /** The client has been told that the job is done. */
   public void checkDone() {
     done = true;
+    if (published.isEmpty()) {
+      broken("the job is done, but has published nothing in %s", directory);
+    }
     if (!world.shared().durable(directory + "/" + SUCCESS)) {
       broken("the job is done, but %s has no durable %s", directory, SUCCESS);
     }
     checkUnchanged();
+  }
+
+  /** A job that may overwrite the output is about to be submitted. */
+  public void release() {
+    done = false;
+    published = List.of();
   }
 
   private void checkUnchanged() {

@@ -75,7 +75,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
         }
         roundsAnnounced.put(job, round);
       }
-      case "checkpoint_lost" -> roundsAnnounced.remove(job);
+      case "checkpoint_lost", "done" -> roundsAnnounced.remove(job);
       case "recovery", "moved" -> {
         long round = Long.parseLong(event.get("from_round").orElseThrow());
         if (round < roundsAnnounced.getOrDefault(job, 0L)) {

@@ -4,18 +4,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tessera.api.Job;
+import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.JobState;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.Submission;
 import tessera.simulation.invariant.OutputIsWholeAndFinal;
 import tessera.simulation.world.World;
 
-/** A job that ends by writing an output directory. */
+/** A job that ends by writing an output directory. Some run twice, as a nightly job would. */
 abstract class Batch implements Workload {
   final World world;
   private final String output;
   private final Submission submission;
   private final OutputIsWholeAndFinal outputIsFinal;
+  private boolean runsAgain;
 
   Batch(Cluster cluster, String name, Supplier<Job> job, List<String> options, int partitions) {
     world = cluster.world();
@@ -31,6 +35,33 @@ abstract class Batch implements Workload {
     cluster.offer(name, job);
     outputIsFinal = new OutputIsWholeAndFinal(world, output);
     submission = Workload.submissionOf(cluster, name, arguments, partitions);
+    runsAgain = world.chance().oneIn(6);
+    submission.onStop(this::runAgainIfDue);
+  }
+
+  /** The same name and output give whatever is stale from the first run a second job to harm. */
+  private void runAgainIfDue() {
+    if (!runsAgain || submission.state() != JobState.DONE) {
+      return;
+    }
+    runsAgain = false;
+    checkResult();
+    outputIsFinal.release();
+    JobSpec last = submission.spec();
+    List<String> arguments =
+        Stream.concat(last.arguments().stream(), Stream.of("--overwrite")).distinct().toList();
+    submission.replace(
+        new JobSpec(
+            last.name(),
+            world.chance().bits(),
+            last.code(),
+            last.jar(),
+            arguments,
+            last.directory(),
+            1,
+            last.checkpointEvery(),
+            last.checkpoints(),
+            last.partitions()));
   }
 
   /** Checks the output's files. */

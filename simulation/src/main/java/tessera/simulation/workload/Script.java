@@ -30,11 +30,12 @@ final class Script {
 
   Script(Chance chance, int partitions) {
     this.partitions = partitions;
-    rounds = chance.between(5, 14);
-    keys = (int) chance.span(2, 300);
-    changes = (int) chance.span(1, 100);
-    // Long vectors make a round of many batches, and a piece of many appends.
-    vectorLength = chance.oneIn(12) ? chance.between(200, 1500) : 3;
+    // Long vectors fill batches and windows, and make a piece of many appends. They are costly.
+    boolean bulky = chance.oneIn(25);
+    rounds = chance.between(5, bulky ? 6 : 14);
+    keys = bulky ? 24 : (int) chance.span(2, 300);
+    changes = bulky ? 400 / partitions : (int) chance.span(1, 100);
+    vectorLength = bulky ? chance.between(4000, 7000) : 3;
     seed = chance.bits();
     states.add(TABLES.stream().map(_ -> Map.<Long, Long>of()).toList());
     for (int round = 1; round <= rounds; round++) {

@@ -26,6 +26,7 @@ public final class Disk {
   private long lastDelete;
   private long versions;
   private int fullFor;
+  private int downFor;
   private long stalledUntil;
   private int slowness = 1;
 
@@ -238,6 +239,19 @@ public final class Disk {
   public Runnable fill() {
     fullFor++;
     return () -> fullFor--;
+  }
+
+  /** Fails every operation, and returns what ends that. */
+  public Runnable takeDown() {
+    downFor++;
+    return () -> downFor--;
+  }
+
+  void requireUp(String location) throws IOException {
+    if (downFor > 0) {
+      world.reach("an operation met a store that was down");
+      throw new IOException(location + ": Connection refused");
+    }
   }
 
   void requireRoom(String location) throws IOException {

@@ -24,6 +24,7 @@ final class SimulatedFiles implements FileStore {
   private Disk reach(String location) throws IOException {
     Disk disk = location.startsWith(World.SHARED) ? world.shared() : machine.disk();
     world.running().block(disk.operationNanos());
+    disk.requireUp(location);
     return disk;
   }
 

@@ -1,0 +1,112 @@
+package tessera.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tessera.engine.checkpoint.Manifest;
+import tessera.engine.wire.Failure;
+import tessera.engine.wire.Wire;
+import tessera.jobs.pagerank.PageRank;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.world.Machine;
+
+/** Faults after which going on could give a wrong answer, so that stopping is the right one. */
+class RefusalsTest {
+  private static final String LINKS = "/shared/links";
+
+  private final SoleJob job =
+      new SoleJob(
+          PageRank::new, List.of("--input", LINKS, "--iterations", "100"), Map.of(LINKS, ring(1)));
+
+  @Test
+  void anInputThatChangedBeforeAReloadIsRefused() {
+    SoleJob.Ending ending =
+        job.run(
+            4,
+            8,
+            1,
+            stage ->
+                atRound(
+                    stage,
+                    5,
+                    cluster -> {
+                      cluster.world().shared().put(LINKS, ring(2));
+                      cluster.workers().getLast().kill();
+                    }));
+
+    assertThat(ending.failure().orElseThrow().kind()).isEqualTo(Failure.Kind.BAD_INPUT);
+    assertThat(ending.failure().orElseThrow().message()).contains("changed");
+    assertThat(ending.files()).isEmpty();
+  }
+
+  @Test
+  void aRecordThatWentBackInTimeIsRefusedAndNoPieceIsRemoved() {
+    Map<String, byte[]> backup = new HashMap<>();
+    Map<String, byte[]> latest = new HashMap<>();
+    List<Machine> workers = new ArrayList<>();
+    SoleJob.Ending ending =
+        job.run(
+            4,
+            8,
+            1,
+            stage -> {
+              atRound(stage, 5, cluster -> backup.putAll(cluster.ensemble().record()));
+              atRound(
+                  stage,
+                  60,
+                  cluster -> {
+                    Machine controller = cluster.controllers().getFirst();
+                    controller.kill();
+                    cluster.ensemble().depose(0);
+                    latest.putAll(cluster.ensemble().record());
+                    cluster.ensemble().record().clear();
+                    cluster.ensemble().record().putAll(backup);
+                    cluster.start(controller);
+                    workers.addAll(cluster.workers());
+                  });
+            });
+
+    assertThat(ending.failure().orElseThrow().message()).contains("has seen a later record");
+    latest.keySet().removeIf(key -> !key.startsWith("checkpoint-"));
+    Manifest saved = Wire.decode(Manifest.class, latest.values().iterator().next());
+    List<String> files =
+        workers.stream()
+            .flatMap(worker -> worker.disk().filesUnder(Cluster.STATE).stream())
+            .toList();
+    assertThat(saved.pieces())
+        .isNotEmpty()
+        .allSatisfy(
+            piece ->
+                assertThat(files)
+                    .filteredOn(file -> file.endsWith(piece.name().fileName()))
+                    .hasSize(3));
+  }
+
+  private static void atRound(SoleJob.Stage stage, int round, Consumer<Cluster> action) {
+    stage
+        .submission()
+        .onEvent(
+            event -> {
+              if (event.kind().equals("round")
+                  && event.get("round").orElseThrow().equals("" + round)) {
+                action.accept(stage.cluster());
+              }
+            });
+  }
+
+  private static byte[] ring(int step) {
+    return IntStream.range(0, 100)
+        .mapToObj(page -> page + " " + (page + step) % 100 + "\n")
+        .collect(Collectors.joining())
+        .getBytes(UTF_8);
+  }
+}
