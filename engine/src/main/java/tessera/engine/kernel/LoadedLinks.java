@@ -7,11 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import tessera.api.DoubleTable;
 import tessera.api.Links;
 import tessera.api.Table;
 import tessera.engine.links.LinkTable;
-import tessera.engine.links.Strip;
+import tessera.engine.links.Scan;
 import tessera.engine.links.Wave;
 import tessera.engine.step.Lanes;
 import tessera.engine.step.Placement;
@@ -57,7 +58,7 @@ final class LoadedLinks {
       Fold fold = tables.numbers(table).fold();
       boolean weighs = weighs(table);
       long silence = weighs && !fold.isExact() ? UNSENT : fold.identity();
-      Wave.Combiner combiner = weighs ? weighing(fold) : combining(fold);
+      Consumer<Scan> combiner = weighs ? weighing(fold) : combining(fold);
       Arrivals local = new Arrivals(tables.numbers(table));
       ofTable.add(new Wave(links, placement, worker, silence, header(table), combiner, local));
     }
@@ -70,24 +71,23 @@ final class LoadedLinks {
     return Parcels.Kind.LINKS.begin(header, links.links().index()).putInt(table.index()).array();
   }
 
-  private static Wave.Combiner combining(Fold fold) {
+  private static Consumer<Scan> combining(Fold fold) {
     return fold.kind() == Fold.Kind.ADD
-        ? Strip::sum
-        : (strip, values, totals) -> strip.merge(values, fold.identity(), fold::apply, totals);
+        ? Scan::sum
+        : scan -> scan.merge(fold.identity(), fold::apply);
   }
 
-  private static Wave.Combiner weighing(Fold fold) {
+  private static Consumer<Scan> weighing(Fold fold) {
     if (fold.isExact()) {
       double scale = 1 / fold.toDouble(1);
-      return (strip, values, totals) -> strip.sumWeighted(values, scale, totals);
+      return scan -> scan.sumWeighted(scale);
     }
-    Strip.Weighing weighing =
+    Scan.Weighing weighing =
         (total, value, weight) ->
             value == UNSENT
                 ? total
                 : fold.apply(total, fold.toBits(Double.longBitsToDouble(value) * weight));
-    return (strip, values, totals) ->
-        strip.mergeWeighted(values, fold.identity(), weighing, totals);
+    return scan -> scan.mergeWeighted(fold.identity(), weighing);
   }
 
   /** The second sending stage of every round, once all of this worker's kernels have returned. */

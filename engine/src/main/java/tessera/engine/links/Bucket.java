@@ -100,9 +100,7 @@ final class Bucket {
             scatterWeights(batch, run.count(), places, weights);
           }
         });
-    for (int end : ends) {
-      sorted[end - 1] |= Strip.LAST;
-    }
+
     return ends;
   }
 
@@ -129,8 +127,11 @@ final class Bucket {
       while (ends[lastKey] < to) {
         lastKey++;
       }
-      sorted[to - 1] |= Strip.LAST;
-      strips.add(new Strip(partition, key - base, lastKey - key + 1, sorted, weights, from, to));
+      char[] lasts = new char[lastKey - key + 1];
+      for (int i = 0; i < lasts.length; i++) {
+        lasts[i] = (char) (Math.min(to, ends[key + i]) - 1 - from);
+      }
+      strips.add(new Strip(partition, key - base, lasts, sorted, weights, from));
       key = ends[lastKey] == to ? lastKey + 1 : lastKey;
       from = to;
     }

@@ -122,7 +122,7 @@ record Ferry(List<Strip> strips, int landing, int[] starts, char[] sources) {
 
     private void count(int[] links, int from, int to) {
       for (int i = from; i < to; i++) {
-        chunks[(links[i] & ~Strip.LAST) >>> CHUNK_BITS]++;
+        chunks[links[i] >>> CHUNK_BITS]++;
       }
     }
 
@@ -138,7 +138,7 @@ record Ferry(List<Strip> strips, int landing, int[] starts, char[] sources) {
       int count = 0;
       for (int i = from; i < to; i++) {
         farLinks[count] = i;
-        count += chunks[(links[i] & ~Strip.LAST) >>> CHUNK_BITS];
+        count += chunks[links[i] >>> CHUNK_BITS];
       }
       return count;
     }
@@ -146,9 +146,9 @@ record Ferry(List<Strip> strips, int landing, int[] starts, char[] sources) {
     private void divert(int[] links, int count, int[] next, Ferry ferry) {
       for (int i = 0; i < count; i++) {
         int link = links[farLinks[i]];
-        int far = next[(link & ~Strip.LAST) >>> SEGMENT_BITS]++;
+        int far = next[link >>> SEGMENT_BITS]++;
         ferry.sources[far] = (char) link;
-        links[farLinks[i]] = (link & Strip.LAST) | (ferry.landing + far);
+        links[farLinks[i]] = ferry.landing + far;
       }
     }
   }

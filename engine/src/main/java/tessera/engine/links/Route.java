@@ -53,7 +53,7 @@ record Route(int segments, int slots, List<List<Ferry>> legs) {
         links = 0;
       }
       groups.getLast().add(strip);
-      links += strip.to() - strip.from();
+      links += strip.length();
     }
     return groups;
   }

@@ -25,7 +25,7 @@ final class Run {
   static final int SLACK_BYTES = Long.BYTES;
 
   private static final int COLUMN_HEAD_BYTES = 1 + Long.BYTES;
-  private static final int MAX_BYTES = 1 + 3 * (COLUMN_HEAD_BYTES + MAX_LINKS * Long.BYTES);
+
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -45,7 +45,8 @@ final class Run {
 
   /** A run with room of its own, to {@link #pack} into. */
   static Run blank(int columns) {
-    return new Run(columns, new byte[MAX_BYTES + SLACK_BYTES]);
+    int most = 1 + columns * (COLUMN_HEAD_BYTES + MAX_LINKS * Long.BYTES);
+    return new Run(columns, new byte[most + SLACK_BYTES]);
   }
 
   void moveTo(byte[] array, int offset) {

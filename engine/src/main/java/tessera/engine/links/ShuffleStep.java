@@ -32,7 +32,10 @@ final class ShuffleStep implements Step {
   private final Parsed parsed;
   private final Ranges ranges;
   private final int linkColumns;
-  private final BitSet wanted = new BitSet();
+
+  /** For each range, 1 if its partition is wanted and otherwise 0. */
+  private final int[] wanted;
+
   private final @Nullable Inbox[] inboxes;
   private final List<Inbox> owned = new ArrayList<>();
 
@@ -55,8 +58,9 @@ final class ShuffleStep implements Step {
     ranges = holdings.ranges();
     linkColumns = Reading.linkColumns(input);
     inboxes = new Inbox[placement.partitions()];
+    BitSet partitions = new BitSet();
     for (int partition : order.wanted()) {
-      wanted.set(partition);
+      partitions.set(partition);
       if (placement.ownerOf(partition) == worker) {
         Blocks blocks = parsed.blocks();
         Inbox inbox = new Inbox(partition, new Pile(blocks, linkColumns), new Pile(blocks, 1));
@@ -64,6 +68,10 @@ final class ShuffleStep implements Step {
         owned.add(inbox);
       }
     }
+    wanted =
+        IntStream.range(0, ranges.count())
+            .map(range -> partitions.get(ranges.partition(range)) ? 1 : 0)
+            .toArray();
   }
 
   @Override
@@ -101,7 +109,7 @@ final class ShuffleStep implements Step {
           Bins.Outlet outlet = outlet(lane, lone);
           unread
               .get(item)
-              .read(source, input, lane, (links, count) -> dealer.deal(links, count, outlet));
+              .read(source, input, lane, (links, count) -> dealer.dealWanted(links, count, outlet));
         });
     lanes.forEach(dealers.size(), (lane, item) -> dealers.get(item).bins.flush(outlet(lane, lone)));
   }
@@ -109,14 +117,13 @@ final class ShuffleStep implements Step {
   private Bins.Outlet outlet(Lane lane, boolean lone) {
     return (range, run) -> {
       int partition = ranges.partition(range);
-      if (wanted.get(partition)) {
-        int length = run.length();
-        lane.parcel(placement.ownerOf(partition), Integer.BYTES + 1 + length)
-            .putInt(partition)
-            .put((byte) (lone ? 1 : 0))
-            .put(run.array(), run.offset(), length);
-        lane.send();
-      }
+
+      int length = run.length();
+      lane.parcel(placement.ownerOf(partition), Integer.BYTES + 1 + length)
+          .putInt(partition)
+          .put((byte) (lone ? 1 : 0))
+          .put(run.array(), run.offset(), length);
+      lane.send();
     };
   }
 
@@ -151,13 +158,15 @@ final class ShuffleStep implements Step {
   private final class Dealer {
     private final long[][] unpacked;
     private final Bins bins;
-    private int[] rangeOf = new int[Run.MAX_LINKS];
+    private final int[] rangeOf = new int[Run.MAX_LINKS];
+    private final int[] chosen = new int[Run.MAX_LINKS];
 
     Dealer(boolean lone) {
       unpacked = new long[lone ? 1 : linkColumns][Run.MAX_LINKS];
       bins = new Bins(ranges.count(), unpacked.length, order.links() / placement.workers());
     }
 
+    /** Takes parsed links, all of which are wanted. */
     void deal(Run run, Bins.Outlet outlet) {
       // In an input that is sorted by source, nearly every run goes on as it is.
       int range = ranges.rangeOf(run.least(Run.SOURCE));
@@ -168,15 +177,34 @@ final class ShuffleStep implements Step {
       for (int column = 0; column < unpacked.length; column++) {
         run.unpack(column, unpacked[column]);
       }
-      deal(unpacked, run.count(), outlet);
+      deal(run.count(), outlet);
     }
 
-    void deal(long[][] columns, int count, Bins.Outlet outlet) {
-      if (rangeOf.length < count) {
-        rangeOf = new int[count];
+    /** Takes links that are being read again, most of which other workers still hold. */
+    void dealWanted(long[][] columns, int count, Bins.Outlet outlet) {
+      for (int from = 0; from < count; from += Run.MAX_LINKS) {
+        int kept = choose(columns[Run.SOURCE], from, Math.min(count, from + Run.MAX_LINKS));
+        for (int column = 0; column < columns.length; column++) {
+          for (int i = 0; i < kept; i++) {
+            unpacked[column][i] = columns[column][chosen[i]];
+          }
+        }
+        deal(kept, outlet);
       }
-      ranges.rangesOf(columns[Run.SOURCE], count, rangeOf);
-      bins.deal(columns, rangeOf, count, outlet);
+    }
+
+    private int choose(long[] sources, int from, int to) {
+      int kept = 0;
+      for (int i = from; i < to; i++) {
+        chosen[kept] = i;
+        kept += wanted[ranges.rangeOf(sources[i])];
+      }
+      return kept;
+    }
+
+    private void deal(int count, Bins.Outlet outlet) {
+      ranges.rangesOf(unpacked[Run.SOURCE], count, rangeOf);
+      bins.deal(unpacked, rangeOf, count, outlet);
     }
   }
 }

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tessera.engine.step.Lane;
 import tessera.engine.step.Lanes;
 import tessera.engine.step.Placement;
@@ -20,11 +22,6 @@ import tessera.engine.step.Placement;
  * the one value of a fan.
  */
 public final class Wave {
-  /** Merges a strip's values by target. */
-  public interface Combiner {
-    void combine(Strip strip, long[] values, long[] totals);
-  }
-
   /** Where a parcel's values are to go. */
   public interface Destination {
     /** Merges value i into page {@code pages[first + i]}. */
@@ -45,15 +42,16 @@ public final class Wave {
   private final boolean[] filled;
   private final long silence;
   private final byte[] header;
-  private final Combiner combiner;
+  private final Consumer<Scan> combiner;
   private final int worker;
-  private long[][] totals = new long[0][];
+  private Scan[] scans = new Scan[0];
 
   /**
    * Makes room for the values.
    *
    * @param silence the value that the combiner takes as nothing sent
    * @param header what each parcel begins with
+   * @param combiner calls the method that suits the merge
    * @param local takes what is for this worker, which needs no parcel
    */
   public Wave(
@@ -62,7 +60,7 @@ public final class Wave {
       int worker,
       long silence,
       byte[] header,
-      Combiner combiner,
+      Consumer<Scan> combiner,
       Destination local) {
     this.table = table;
     this.local = local;
@@ -105,8 +103,8 @@ public final class Wave {
         filled[member.partition()] = false;
       }
     }
-    if (totals.length != lanes.count()) {
-      totals = new long[lanes.count()][KeyBlock.MAX_KEYS];
+    if (scans.length != lanes.count()) {
+      scans = Stream.generate(Scan::new).limit(lanes.count()).toArray(Scan[]::new);
     }
     for (int i = 0; i < bundles.size(); i++) {
       send(bundles.get(i), values.get(i), lanes);
@@ -138,7 +136,7 @@ public final class Wave {
       lanes.forEach(
           bundle.route().segments(),
           (lane, segment) -> {
-            totals[lane.index()][0] = Ferry.fetchSegment(segment, slots);
+            scans[lane.index()].totals()[0] = Ferry.fetchSegment(segment, slots);
             leg.forEach(ferry -> ferry.carry(segment, slots));
           });
       // Each worker starts elsewhere, so that they do not all send to the same one at once.
@@ -150,27 +148,27 @@ public final class Wave {
   }
 
   private void send(Bundle bundle, Ferry ferry, long[] slots, Lane lane) {
-    totals[lane.index()][0] = ferry.fetchLanding(slots);
+    scans[lane.index()].totals()[0] = ferry.fetchLanding(slots);
     for (Strip strip : ferry.strips()) {
       send(bundle, strip, slots, lane);
     }
   }
 
   private void send(Bundle bundle, Strip strip, long[] slots, Lane lane) {
-    combiner.combine(strip, slots, totals[lane.index()]);
+    combiner.accept(scans[lane.index()].over(strip, slots));
     send(bundle, strip.partition(), KeyBlock.ROUTE, strip.firstKey(), strip.keys(), lane);
   }
 
   private void send(Bundle bundle, Fan fan, long[] slots, Lane lane) {
     for (int partition : fan.partitions()) {
-      totals[lane.index()][0] = slots[fan.slot()];
+      scans[lane.index()].totals()[0] = slots[fan.slot()];
       send(bundle, partition, fan.channel(), 0, 1, lane);
     }
   }
 
   /** Sends the first of the lane's totals. */
   private void send(Bundle bundle, int partition, int channel, int firstKey, int count, Lane lane) {
-    long[] combined = totals[lane.index()];
+    long[] combined = scans[lane.index()].totals();
     int owner = placement.ownerOf(partition);
     if (owner == worker) {
       deliver(

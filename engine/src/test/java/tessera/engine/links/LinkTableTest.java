@@ -62,7 +62,7 @@ class LinkTableTest {
 
   @Test
   void hubsAndFansSurviveADeath() throws IOException {
-    for (int i = 0; i < 2 * Strip.MAX_LINKS + 5; i++) {
+    for (int i = 0; i < Fan.DEGREE + 5; i++) {
       source.add(random.nextInt(30_000), 77);
       source.add(20_000, random.nextInt(30_000));
     }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import tessera.api.LinkInput;
 import tessera.engine.links.ListedLinks.Link;
 import tessera.engine.step.Lanes;
@@ -100,15 +101,12 @@ final class Probe {
       implements Step, Wave.Destination {
     @Override
     public void send(Lanes lanes) throws IOException {
-      Wave.Combiner combiner =
+      Consumer<Scan> combiner =
           table.links().input().weighted()
-              ? (strip, values, totals) ->
-                  strip.mergeWeighted(
-                      values,
-                      0,
-                      (sum, value, weight) -> value == 0 ? sum : sum + mark(value, weight),
-                      totals)
-              : Strip::sum;
+              ? scan ->
+                  scan.mergeWeighted(
+                      0, (sum, value, weight) -> value == 0 ? sum : sum + mark(value, weight))
+              : Scan::sum;
       Wave wave = new Wave(table, placement, worker, 0, new byte[0], combiner, this);
       for (int partition : placement.partitionsOf(worker)) {
         Member member = table.member(partition);
