@@ -26,8 +26,12 @@ import tessera.engine.wire.Plan;
  * owner only merges.
  */
 public final class Exchange {
-  /** The bytes of parcels that a worker sent in a step, and of batches that it took in. */
-  public record Traffic(long bytesSent, long bytesReceived) {}
+  /**
+   * The bytes of parcels that a worker sent in a step, and of batches that it took in.
+   *
+   * @param readNanos how long its own work stood waiting for remote reads
+   */
+  public record Traffic(long bytesSent, long bytesReceived, long readNanos) {}
 
   private final Scope scope;
   private final Streams streams;
@@ -108,7 +112,7 @@ public final class Exchange {
         Grid.TO_OWNER,
         Stream.concat(laneOutboxes.stream(), relayOutboxes.stream()).toList());
     received += scope.await(merged);
-    return new Traffic(lanes.bytesSent(), received);
+    return new Traffic(lanes.bytesSent(), received, lanes.waitedNanos());
   }
 
   private void finish(long number, int hop, List<Outbox> outboxes) {

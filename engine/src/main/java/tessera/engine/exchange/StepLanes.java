@@ -36,11 +36,19 @@ final class StepLanes implements Lanes {
   void begin(long nextStep, Consumer<ByteBuffer> receiver) {
     step = nextStep;
     local = receiver;
-    lanes.forEach(lane -> lane.bytesSent = 0);
+    for (StepLane lane : lanes) {
+      lane.bytesSent = 0;
+      lane.waitedNanos = 0;
+    }
   }
 
   long bytesSent() {
     return lanes.stream().mapToLong(lane -> lane.bytesSent).sum();
+  }
+
+  /** The longest that any lane has spent on answers from other workers. */
+  long waitedNanos() {
+    return lanes.stream().mapToLong(lane -> lane.waitedNanos).max().orElse(0);
   }
 
   @Override
@@ -79,6 +87,7 @@ final class StepLanes implements Lanes {
     private final ByteBuffer own = ByteBuffer.allocate(MAX_PARCEL_BYTES);
     private boolean toSelf;
     private long bytesSent;
+    private long waitedNanos;
 
     StepLane(int index, Outbox outbox) {
       this.index = index;
@@ -133,7 +142,10 @@ final class StepLanes implements Lanes {
 
     @Override
     public byte[] await(CompletableFuture<byte[]> answer) {
-      return scope.await(answer);
+      long startNanos = scope.nowNanos();
+      byte[] bytes = scope.await(answer);
+      waitedNanos += scope.nowNanos() - startNanos;
+      return bytes;
     }
 
     @Override

@@ -197,8 +197,9 @@ public final class WorkerEpoch {
     long wholeNanos = scope.nowNanos();
     activity = "finishing";
     byte[] result = work.finish(exchange.lanes());
-    long computeMicros = (sentNanos[0] - startNanos + scope.nowNanos() - wholeNanos) / 1000;
-    long exchangeMicros = (wholeNanos - sentNanos[0]) / 1000;
+    // Waiting for others' answers is not computing: it must not make this worker a straggler.
+    long exchangeMicros = (wholeNanos - sentNanos[0] + traffic.readNanos()) / 1000;
+    long computeMicros = (scope.nowNanos() - startNanos) / 1000 - exchangeMicros;
     scope.post(
         () ->
             remember(
