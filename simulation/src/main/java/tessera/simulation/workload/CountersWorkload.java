@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import tessera.api.ServedTable;
 import tessera.api.TableReply;
 import tessera.api.TableRequest;
+import tessera.engine.wire.JobState;
 import tessera.engine.wire.Reply;
 import tessera.engine.wire.Request;
 import tessera.jobs.counters.Counters;
@@ -106,7 +107,9 @@ public final class CountersWorkload implements Workload {
         });
   }
 
-  /** A refusal ends the client. The referee judges whether the job had reason to stop. */
+  /**
+   * A job that refuses has stopped, and may be resumed. The referee judges whether it had reason.
+   */
   private void call(Client client, List<Operation> operations, Runnable then) {
     List<byte[]> requests =
         operations.stream().map(each -> TableRequest.CODEC.encode(each.request)).toList();
@@ -118,8 +121,8 @@ public final class CountersWorkload implements Workload {
               operations.get(i).check.accept(TableReply.CODEC.decode(replies.get(i)));
             }
             then.run();
-          } else {
-            world.log("a call was answered with " + reply);
+          } else if (submission.state() != JobState.CANCELLED) {
+            world.timeline().after(SECOND, () -> call(client, operations, then));
           }
         });
   }
