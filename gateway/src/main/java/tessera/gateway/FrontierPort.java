@@ -7,7 +7,9 @@ import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.jobs.frontier.Endpoint;
 import tessera.node.cluster.ClusterDirectory;
@@ -29,7 +31,7 @@ public final class FrontierPort {
   public static void checkUsable(Endpoint endpoint) {
     endpoint.tls().ifPresent(Gateway::credentials);
     try {
-      retry(RELEASE, () -> checkFree(endpoint));
+      retry(RELEASE, () -> checkFree(address(endpoint)));
     } catch (IOException e) {
       throw new BadInputException(e.getMessage() + "; stop what uses it, or give another --port");
     }
@@ -47,18 +49,32 @@ public final class FrontierPort {
     }
   }
 
-  static InetSocketAddress address(Endpoint endpoint) {
+  /** Where a controller listens. Those with loopback addresses of their own are each reachable. */
+  static List<InetSocketAddress> addresses(Endpoint endpoint, String controller) {
+    return endpoint.tls().isEmpty() && controller.startsWith("127.")
+        ? Stream.of(address(endpoint), new InetSocketAddress(host(controller), endpoint.port()))
+            .distinct()
+            .toList()
+        : List.of(address(endpoint));
+  }
+
+  private static String host(String hostAndPort) {
+    return hostAndPort.substring(0, hostAndPort.lastIndexOf(':'));
+  }
+
+  private static InetSocketAddress address(Endpoint endpoint) {
     return endpoint.tls().isPresent()
         ? new InetSocketAddress(endpoint.port())
         : new InetSocketAddress(InetAddress.getLoopbackAddress(), endpoint.port());
   }
 
-  static void checkFree(Endpoint endpoint) throws IOException {
+  static void checkFree(InetSocketAddress address) throws IOException {
     try (ServerSocket socket = new ServerSocket()) {
       socket.setReuseAddress(true);
-      socket.bind(address(endpoint));
+      socket.bind(address);
     } catch (IOException e) {
-      throw new IOException("cannot listen on port " + endpoint.port() + ": " + e.getMessage(), e);
+      throw new IOException(
+          "cannot listen on port " + address.getPort() + ": " + e.getMessage(), e);
     }
   }
 
@@ -68,7 +84,7 @@ public final class FrontierPort {
 
   private static boolean isHere(String hostAndPort) {
     try {
-      InetAddress host = InetAddress.getByName(hostAndPort.replaceFirst(":\\d+$", ""));
+      InetAddress host = InetAddress.getByName(host(hostAndPort));
       return host.isLoopbackAddress() || NetworkInterface.getByInetAddress(host) != null;
     } catch (IOException _) {
       return false;

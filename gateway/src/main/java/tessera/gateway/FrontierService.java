@@ -39,6 +39,7 @@ import tessera.jobs.frontier.QueueName;
 final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
   private static final int USUAL_TERM_SECONDS = 30;
   private static final int USUAL_PAGE = 100;
+  private static final int LARGEST_PAGE = 20_000;
 
   private final SecureRandom tokens = new SecureRandom();
   private final AtomicLong unacknowledgedBytes = new AtomicLong();
@@ -76,7 +77,7 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
   @Override
   public void listQueues(Pagination asked, StreamObserver<QueueList> out) {
     String crawl = normaliseCrawlID(asked.getCrawlID());
-    int size = unsigned(asked.getSize(), USUAL_PAGE);
+    int size = Math.min(unsigned(asked.getSize(), USUAL_PAGE), LARGEST_PAGE);
     answer(
         out,
         () -> {

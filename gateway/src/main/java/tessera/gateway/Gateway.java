@@ -8,6 +8,8 @@ import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
 import java.io.File;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import tessera.api.BadInputException;
@@ -28,15 +30,17 @@ final class Gateway implements AutoCloseable {
     this.client = client;
   }
 
-  static Gateway open(ClusterDirectory cluster, String job, Endpoint endpoint) throws IOException {
+  static Gateway open(
+      ClusterDirectory cluster, String job, InetSocketAddress address, Optional<Endpoint.Tls> tls)
+      throws IOException {
     NettyServerBuilder builder =
-        NettyServerBuilder.forAddress(FrontierPort.address(endpoint))
+        NettyServerBuilder.forAddress(address)
             .executor(Thread::startVirtualThread)
             .maxInboundMessageSize(MOST_MESSAGE_BYTES)
             .keepAliveTime(1, TimeUnit.MINUTES)
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true);
-    endpoint.tls().map(Gateway::credentials).ifPresent(builder::sslContext);
+    tls.map(Gateway::credentials).ifPresent(builder::sslContext);
     // A client of its own keeps the crawlers' traffic off the controller's loop.
     Client client = Client.connect(cluster);
     try {

@@ -1,10 +1,12 @@
 package tessera.gateway;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,17 +29,22 @@ public final class Gateways {
   private static final Duration PAUSE = Duration.ofMillis(250);
 
   private final ClusterDirectory cluster;
+  private final String ownAddress;
   private final Client client;
-  private final Map<Long, Wanted> byJobId = new HashMap<>();
+  private final Map<Long, List<Wanted>> byJobId = new HashMap<>();
 
-  private Gateways(ClusterDirectory cluster, Client client) {
+  private Gateways(ClusterDirectory cluster, int controller, Client client) {
+    ownAddress = cluster.controllers().get(controller);
     this.cluster = cluster;
     this.client = client.withTimeout(Duration.ofSeconds(1));
   }
 
   /** Watches the cluster on a daemon thread, for the life of the process. */
-  public static void start(ClusterDirectory cluster, Client client) {
-    Thread.ofPlatform().name("gateways").daemon().start(new Gateways(cluster, client)::watch);
+  public static void start(ClusterDirectory cluster, int controller, Client client) {
+    Thread.ofPlatform()
+        .name("gateways")
+        .daemon()
+        .start(new Gateways(cluster, controller, client)::watch);
   }
 
   private void watch() {
@@ -49,34 +56,45 @@ public final class Gateways {
         } catch (RequestException e) {
           LOG.debug("The gateways stay as they are until a controller leads: {}", e.getMessage());
         }
-        byJobId.values().forEach(Wanted::open);
+        byJobId.values().stream().flatMap(List::stream).forEach(Wanted::open);
       }
     } catch (InterruptedException _) {
-      byJobId.values().forEach(Wanted::close);
+      byJobId.values().stream().flatMap(List::stream).forEach(Wanted::close);
     }
   }
 
   private void follow(List<Status.Job> jobs) {
-    Map<Long, Wanted> stopped = new HashMap<>(byJobId);
+    Map<Long, List<Wanted>> stopped = new HashMap<>(byJobId);
     for (Status.Job job : jobs) {
       if (job.code().equals(Frontier.CODE)
           && !job.state().stopped()
           && stopped.remove(job.id()) == null) {
-        byJobId.put(job.id(), new Wanted(client.specification(job.name())));
+        byJobId.put(job.id(), wanted(client.specification(job.name())));
       }
     }
     byJobId.keySet().removeAll(stopped.keySet());
-    stopped.values().forEach(Wanted::close);
+    stopped.values().stream().flatMap(List::stream).forEach(Wanted::close);
+  }
+
+  private List<Wanted> wanted(JobSpec spec) {
+    Endpoint endpoint = Endpoint.from(new Arguments(spec.arguments(), spec.directory()));
+    return FrontierPort.addresses(endpoint, ownAddress).stream()
+        .map(address -> new Wanted(spec.name(), address, endpoint.tls()))
+        .toList();
   }
 
   /** A gateway that should be open, and may be. */
   private final class Wanted {
-    private final JobSpec spec;
+    private final String job;
+    private final InetSocketAddress address;
+    private final Optional<Endpoint.Tls> tls;
     private @Nullable Gateway gateway;
     private String complaint = "";
 
-    Wanted(JobSpec spec) {
-      this.spec = spec;
+    Wanted(String job, InetSocketAddress address, Optional<Endpoint.Tls> tls) {
+      this.job = job;
+      this.address = address;
+      this.tls = tls;
     }
 
     void open() {
@@ -84,17 +102,16 @@ public final class Gateways {
         return;
       }
       try {
-        Endpoint endpoint = Endpoint.from(new Arguments(spec.arguments(), spec.directory()));
-        FrontierPort.checkFree(endpoint);
-        gateway = Gateway.open(cluster, spec.name(), endpoint);
-        LOG.info("Serving the frontier {} on port {}", spec.name(), endpoint.port());
+        FrontierPort.checkFree(address);
+        gateway = Gateway.open(cluster, job, address, tls);
+        LOG.info("Serving the job {} at {}", job, address);
       } catch (IOException | RuntimeException e) {
         if (!complaint.equals(e.toString())) {
           complaint = e.toString();
           LOG.warn(
-              "This controller cannot serve the frontier {} and will keep trying: {}."
+              "This controller cannot serve the job {} and will keep trying: {}."
                   + " That is expected only if another controller on this host has the port.",
-              spec.name(),
+              job,
               e.getMessage());
         }
       }

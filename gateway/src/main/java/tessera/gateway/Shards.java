@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import tessera.jobs.frontier.Answer;
 import tessera.jobs.frontier.Command;
@@ -33,20 +34,25 @@ final class Shards {
     return queue.partition(count());
   }
 
-  /** Gives each partition its command, and returns the answers in the same order. */
+  /** Gives each partition its command, and returns the answers in the order of the partitions. */
   <A extends Answer> Map<Integer, A> ask(Map<Integer, ? extends Command> commands, Class<A> kind) {
     int partitions = count();
-    List<Envelope> envelopes = new ArrayList<>();
-    commands.forEach((shard, command) -> envelopes.add(Envelope.of(shard, partitions, command)));
-    Iterator<Integer> asked = commands.keySet().iterator();
-    Map<Integer, A> answers = new LinkedHashMap<>();
-    for (Answer answer : envelopes.isEmpty() ? List.<Answer>of() : job.apply(envelopes)) {
-      if (!kind.isInstance(answer)) {
-        throw Status.UNAVAILABLE
-            .withDescription("another job has taken this frontier's name: " + answer)
-            .asRuntimeException();
+    List<Envelope> unanswered = new ArrayList<>();
+    commands.forEach((shard, command) -> unanswered.add(Envelope.of(shard, partitions, command)));
+    Map<Integer, A> answers = new TreeMap<>();
+    while (!unanswered.isEmpty()) {
+      Iterator<Envelope> asked = unanswered.iterator();
+      for (Answer answer : job.apply(List.copyOf(unanswered))) {
+        int shard = asked.next().partition();
+        if (kind.isInstance(answer)) {
+          answers.put(shard, kind.cast(answer));
+        } else if (!(answer instanceof Answer.Later)) {
+          throw Status.UNAVAILABLE
+              .withDescription("another job has taken this frontier's name: " + answer)
+              .asRuntimeException();
+        }
       }
-      answers.put(asked.next(), kind.cast(answer));
+      unanswered.removeIf(envelope -> answers.containsKey(envelope.partition()));
     }
     return answers;
   }

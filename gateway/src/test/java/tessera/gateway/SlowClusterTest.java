@@ -17,9 +17,14 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tessera.engine.wire.Frames;
 import tessera.jobs.frontier.Answer;
+import tessera.jobs.frontier.Change;
 import tessera.jobs.frontier.Command;
+import tessera.jobs.frontier.Envelope;
+import tessera.jobs.frontier.QueueName;
 import tessera.jobs.frontier.Url;
 
 class SlowClusterTest {
@@ -49,6 +54,42 @@ class SlowClusterTest {
       frontier.advance(Duration.ofSeconds(2));
       assertThat(stubs.get()).hasSize(1);
     }
+  }
+
+  @Test
+  void crawlersThatAllAskForEverythingInOneRoundAreAnsweredOverSeveral() {
+    QueueName queue = new QueueName("crawl", "host");
+    List<Command.Item> items =
+        IntStream.range(0, 300)
+            .mapToObj(
+                i ->
+                    new Command.Item(new Url(queue, "x:" + i, new byte[200_000]), Optional.empty()))
+            .toList();
+    Command noDelay = new Command.Once(0, new Change.DefaultDelay(0));
+    frontier.apply(
+        List.of(Envelope.of(0, 1, new Command.Put(items, 0)), Envelope.of(0, 1, noDelay)));
+    Command.Wanted all = new Command.Wanted(Optional.empty(), Optional.empty(), 999, 10_000);
+    List<Envelope> crowd =
+        IntStream.range(0, 9)
+            .mapToObj(token -> Envelope.of(0, 1, new Command.Lease(token, all, 1, 0, 0)))
+            .toList();
+    List<Answer> answers = frontier.apply(crowd);
+    assertThat(answers.stream().mapToLong(answer -> Answer.CODEC.encode(answer).length).sum())
+        .isBetween(1L << 20, Frames.MAX_VALUE_BYTES / 2L);
+    assertThat(answers.getLast()).isEqualTo(new Answer.Later());
+
+    // Another crawler gets in first, so this one's lease is put off and asked for again.
+    Deque<Envelope> ahead = new ArrayDeque<>();
+    Shards shards =
+        new Shards(
+            asked ->
+                ahead.isEmpty()
+                    ? frontier.apply(asked)
+                    : frontier.apply(List.of(ahead.remove(), asked.getFirst())).subList(1, 2));
+    shards.count();
+    ahead.add(crowd.getLast());
+    assertThat(shards.ask(0, new Command.Lease(9, all, 1, 0, 0), Answer.Leased.class).urls())
+        .isNotEmpty();
   }
 
   @Test

@@ -45,7 +45,7 @@ public final class ControllerCommand implements Action {
     ControllerProcess.Options options =
         new ControllerProcess.Options(cluster, node.state, id, listen, "");
     ControllerProcess process = ControllerProcess.start(options, BundledJobs.loader());
-    Gateways.start(cluster, Client.within(cluster, process.scheduler(), process.network()));
+    Gateways.start(cluster, id, Client.within(cluster, process.scheduler(), process.network()));
     process.awaitEnd();
   }
 }

@@ -1,9 +1,12 @@
 package tessera.jobs.frontier;
 
 import java.util.List;
+import tessera.api.Codec;
 
 /** What a partition says to a {@link Command}. */
 public sealed interface Answer {
+  Codec<Answer> CODEC = Codec.ofRecord(Answer.class);
+
   record Done(long count) implements Answer {}
 
   /** The URLs, how many queues they came from, and whether more queues could have given some. */
@@ -39,6 +42,9 @@ public sealed interface Answer {
 
   /** The command was not run, because its envelope had the wrong number of partitions. */
   record Resized(int partitions) implements Answer {}
+
+  /** The command was not run, because this round's answers are large enough. Send it again. */
+  record Later() implements Answer {}
 
   /** The command was not run, because it could not be decoded. */
   record Unreadable() implements Answer {}

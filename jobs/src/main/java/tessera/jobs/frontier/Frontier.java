@@ -1,6 +1,5 @@
 package tessera.jobs.frontier;
 
-import tessera.api.Codec;
 import tessera.api.Controller;
 import tessera.api.Derived;
 import tessera.api.Job;
@@ -24,7 +23,7 @@ public final class Frontier implements Job {
     tables.service(
         SERVICE,
         Envelope.CODEC,
-        Codec.ofRecord(Answer.class),
+        Answer.CODEC,
         Envelope::partition,
         Math::floorMod,
         (partition, envelopes) -> partition.get(shard).handle(partition, envelopes));

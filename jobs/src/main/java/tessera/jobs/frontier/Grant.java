@@ -5,14 +5,13 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import tessera.api.Codec;
 import tessera.jobs.frontier.Command.Lease;
 import tessera.jobs.frontier.Command.Wanted;
 
 /** Gathers the answer to one {@link Lease}. */
 final class Grant {
-  // A crawler may ask for everything, but an answer has to fit in memory and in a message.
-  private static final int MOST_URLS = 10_000;
-  private static final int MOST_BYTES = 1 << 20;
+  private static final Codec<Url> URL = Codec.ofRecord(Url.class);
 
   private final Round round;
   private final Lease asked;
@@ -22,10 +21,11 @@ final class Grant {
   private final Leases leases;
   private final Rota rota;
   private final List<Url> urls = new ArrayList<>();
-  private long bytes;
+  private long roomBytes;
   private int servedQueues;
 
-  Grant(Round round, Lease asked, Queues queues, Leases leases, Rota rota) {
+  Grant(Round round, Lease asked, Queues queues, Leases leases, Rota rota, long roomBytes) {
+    this.roomBytes = roomBytes;
     this.round = round;
     this.asked = asked;
     this.queues = queues;
@@ -92,7 +92,7 @@ final class Grant {
   private void include(Queue queue, int slot) {
     Url url = queue.stored(round, slot).in(queue.name);
     urls.add(url);
-    bytes += url.text().length() + url.metadata().length;
+    roomBytes -= URL.encode(url).length;
   }
 
   private void served(Queue queue) {
@@ -105,6 +105,6 @@ final class Grant {
   }
 
   private boolean full() {
-    return urls.size() >= MOST_URLS || bytes >= MOST_BYTES;
+    return roomBytes <= 0;
   }
 }

@@ -3,6 +3,7 @@ package tessera.jobs.frontier;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import tessera.api.Partition;
 import tessera.jobs.frontier.Command.Completion;
 import tessera.jobs.frontier.FrontierTables.Settings;
@@ -12,16 +13,25 @@ import tessera.jobs.frontier.FrontierTables.Settings;
  * queues, the leases and the dates, but not the URLs.
  */
 final class Shard {
+  /**
+   * Crawlers may ask for everything, and many at once, but all of a round's answers travel in one
+   * message. A partition fills its share of this, and goes over by at most one answer.
+   */
+  private static final long ROUND_ANSWER_BYTES = 12 << 20;
+
   private final FrontierTables tables;
+  private final long shareBytes;
   private final long settingsKey;
   private final Queues queues;
   private final Leases leases;
   private final Rota rota;
   private final Receipts receipts;
   private Settings settings;
+  private long answeredBytes;
 
   Shard(FrontierTables tables, Partition partition) {
     this.tables = tables;
+    shareBytes = ROUND_ANSWER_BYTES / partition.count();
     Round round = Round.of(tables, partition);
     settingsKey = FrontierTables.key(partition.index(), 0);
     settings = round.settings().get(settingsKey).orElse(Settings.INITIAL);
@@ -40,6 +50,7 @@ final class Shard {
           held.queue().calendar.add(round, held.slot(), 0);
           rota.file(held.queue());
         });
+    answeredBytes = 0;
     List<Answer> answers = new ArrayList<>();
     for (Envelope envelope : envelopes) {
       answers.add(
@@ -66,15 +77,24 @@ final class Shard {
       }
       case Command.Lease lease ->
           settings.active()
-              ? new Grant(round, lease, queues, leases, rota).make()
+              ? ifRoom(new Grant(round, lease, queues, leases, rota, shareBytes)::make)
               : new Answer.Leased(List.of(), 0, false);
       case Command.Once(long token, Change change) ->
           new Answer.Done(receipts.once(round, token, () -> make(round, change)));
       case Command.Total total -> Surveys.total(queues, total);
-      case Command.ListQueues list -> Surveys.list(queues, list);
+      case Command.ListQueues list -> ifRoom(() -> Surveys.list(queues, list));
       case Command.Search search -> Surveys.search(round, queues, search);
       case Command.IsActive _ -> new Answer.Activity(settings.active());
     };
+  }
+
+  private Answer ifRoom(Supplier<Answer> bulky) {
+    if (answeredBytes >= shareBytes) {
+      return new Answer.Later();
+    }
+    Answer answer = bulky.get();
+    answeredBytes += Answer.CODEC.encode(answer).length;
+    return answer;
   }
 
   private void put(Round round, Command.Item item, long today) {
