@@ -136,6 +136,27 @@ class EmbeddedEnsembleIT {
   }
 
   @Test
+  void catchingUpReplacesAMembersHistoryAndSurvivesACrashAtItsEnd() throws IOException {
+    try (Keepers keepers = new Keepers(directory, 3)) {
+      Keeper first = keepers.leader();
+      first.write("early", 10);
+      first.kill();
+      Path files = first.disk.resolve("version-2");
+      String oldEpoch = Files.readString(files.resolve("currentEpoch"));
+      keepers.leader().write("missed", 10);
+      first.start();
+      keepers.leader();
+      // A log from before the snapshot would lack "missed", and could be passed on as whole.
+      assertThat(files.resolve("log.100000001")).doesNotExist();
+
+      keepers.all.forEach(Keeper::kill);
+      Files.writeString(files.resolve("currentEpoch"), oldEpoch);
+      keepers.all.forEach(Keeper::start);
+      assertThat(keepers.leader().keys()).containsExactly("early", "missed");
+    }
+  }
+
+  @Test
   void ofFiveMembersOneRejoinsWhileAnotherIsDown() throws IOException {
     try (Keepers keepers = new Keepers(directory, 5)) {
       Keeper leader = keepers.leader();

@@ -63,6 +63,7 @@ final class Keepers implements AutoCloseable {
   @Override
   public void close() {
     all.forEach(Keeper::kill);
+    assertThat(transcript).noneMatch(line -> line.contains("digest mismatch"));
   }
 
   /** One keeper. What it has said is forgotten when it starts again. */

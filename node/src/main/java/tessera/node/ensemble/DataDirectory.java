@@ -1,20 +1,33 @@
 package tessera.node.ensemble;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;
+import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.Util;
 import tessera.node.cluster.DurableFiles;
 
-/** A member's logs and snapshots. */
+/**
+ * A member's logs and snapshots.
+ *
+ * <p>Left to itself, a member that catches up by a snapshot keeps its old log, which then has a
+ * gap; as a leader it later passes that log on as if it were whole. So every member that joins a
+ * leader takes a snapshot from it, which replaces all that the member had.
+ */
 final class DataDirectory {
   /** The fewest that ZooKeeper agrees to keep. */
   private static final int SNAPSHOTS_KEPT = 3;
 
+  private static final String DRAFT = "receiving";
   private static final long ROOM_BYTES = 16 << 20;
 
   private final Path state;
@@ -30,7 +43,40 @@ final class DataDirectory {
 
   FileTxnSnapLog open() throws IOException {
     Files.createDirectories(files);
-    return new FileTxnSnapLog(path.toFile(), path.toFile());
+    install();
+    return new FileTxnSnapLog(path.toFile(), path.toFile()) {
+      @Override
+      public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean forced)
+          throws IOException {
+        synchronized (DataDirectory.this) {
+          // ZooKeeper forces only a snapshot that came from the leader.
+          if (!forced) {
+            return super.save(tree, sessions, false);
+          }
+          String name = Util.makeSnapshotName(tree.lastProcessedZxid);
+          Path draft = path.resolve(DRAFT);
+          new FileSnap(path.toFile()).serialize(tree, sessions, draft.toFile(), true);
+          Files.move(draft, path.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+          DurableFiles.sync(path);
+          rollLog();
+          install();
+          return files.resolve(name).toFile();
+        }
+      }
+    };
+  }
+
+  /** Puts a snapshot from the leader in place of the history. A crash only makes it start over. */
+  private synchronized void install() throws IOException {
+    for (Path received : list(path, "snapshot.*")) {
+      for (Path replaced : list(files, "{log,snapshot}.*")) {
+        Files.delete(replaced);
+      }
+      DurableFiles.sync(files);
+      Files.move(received, files.resolve(received.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.sync(files);
+      DurableFiles.sync(path);
+    }
   }
 
   /** ZooKeeper forces its logs but not its snapshots, without which it cannot read the logs. */
@@ -44,7 +90,7 @@ final class DataDirectory {
   }
 
   /** Deletes the snapshots and logs that later snapshots have made needless. */
-  void purge() throws IOException {
+  synchronized void purge() throws IOException {
     Set<Path> snapshots = snapshots();
     if (snapshots.size() > SNAPSHOTS_KEPT && !snapshots.equals(lastPurged)) {
       syncSnapshots();
@@ -64,10 +110,14 @@ final class DataDirectory {
   }
 
   private Set<Path> snapshots() throws IOException {
-    Set<Path> snapshots = new TreeSet<>();
-    try (DirectoryStream<Path> found = Files.newDirectoryStream(files, "snapshot.*")) {
-      found.forEach(snapshots::add);
+    return list(files, "snapshot.*");
+  }
+
+  private static Set<Path> list(Path directory, String pattern) throws IOException {
+    Set<Path> paths = new TreeSet<>();
+    try (DirectoryStream<Path> found = Files.newDirectoryStream(directory, pattern)) {
+      found.forEach(paths::add);
     }
-    return snapshots;
+    return paths;
   }
 }

@@ -1,5 +1,6 @@
 package tessera.node.ensemble;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -15,6 +16,7 @@ import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.node.cluster.Address;
@@ -76,7 +78,9 @@ final class QuorumMember extends QuorumPeer implements Member {
   @Override
   public void begin(DataDirectory data) throws IOException, InterruptedException {
     setTxnFactory(data.open());
-    setZKDatabase(new Database(getTxnFactory()));
+    Database database = new Database(getTxnFactory());
+    setZKDatabase(database);
+    noteEpochs(ZxidUtils.getEpochFromZxid(database.loadDataBase()));
     settle();
     data.syncSnapshots();
     if (getQuorumSize() > 3) {
@@ -92,6 +96,20 @@ final class QuorumMember extends QuorumPeer implements Member {
     setZKDatabase(new Database(getTxnFactory()));
     initConfigInZKDatabase();
     start();
+  }
+
+  /**
+   * A crash can fall between saving a leader's snapshot and noting its epoch, which ZooKeeper takes
+   * for damage. An empty disk has no epochs yet, and gets them here too.
+   */
+  private void noteEpochs(long epoch) throws IOException {
+    File directory = getTxnFactory().getSnapDir();
+    if (!new File(directory, ACCEPTED_EPOCH_FILENAME).exists()) {
+      super.setAcceptedEpoch(epoch);
+    }
+    if (!new File(directory, CURRENT_EPOCH_FILENAME).exists() || getCurrentEpoch() < epoch) {
+      setCurrentEpoch(epoch);
+    }
   }
 
   private void settle() throws IOException {

@@ -33,6 +33,8 @@ public final class ZooKeeperSettings {
     set("ssl.quorum.clientAuth", "need");
     // A peer is known by the cluster's certificate, which names no host.
     set("ssl.quorum.hostnameVerification", "false");
+    // Catching up from the leader's log loses writes when that log has a gap; see DataDirectory.
+    set("forceSnapshotSync", "true");
     set("preAllocSize", "1024");
     // A few logs of this size are kept, and a job that serves writes a manifest many times a
     // second.
