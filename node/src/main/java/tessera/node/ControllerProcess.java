@@ -3,9 +3,11 @@ package tessera.node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
+import tessera.engine.exchange.Tuning;
 import tessera.engine.node.ControllerNode;
 import tessera.engine.node.ControllerSettings;
 import tessera.engine.port.JobLoader;
@@ -64,8 +66,11 @@ public final class ControllerProcess extends NodeProcess {
             state.path().toString(),
             options.dashboard(),
             cluster.controllers());
+    BooleanSupplier voting = () -> ensemble.seat() != Ensemble.Seat.UNKNOWN;
     Candidate candidate = new Candidate();
-    process.scheduler().post(() -> candidate.start(new ControllerNode(ports, settings)));
+    process
+        .scheduler()
+        .post(() -> candidate.start(new ControllerNode(ports, settings, Tuning.DEFAULT, voting)));
     new Leadership(ensemble, process.scheduler(), candidate).start(NodeProcess::halt);
     LOG.info("{} listens at {}", name, process.address());
     return process;

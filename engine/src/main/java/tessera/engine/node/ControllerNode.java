@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,16 +40,22 @@ public final class ControllerNode {
   private final Ports ports;
   private final ControllerSettings settings;
   private final Tuning tuning;
+  private final BooleanSupplier voting;
   private final Peers peers;
   private final Roster roster = new Roster();
   private final Map<String, Heard> others = new TreeMap<>();
   private @Nullable Leader leader;
+  private boolean joined;
 
-  public ControllerNode(Ports ports, ControllerSettings settings) {
-    this(ports, settings, Tuning.DEFAULT);
-  }
-
-  public ControllerNode(Ports ports, ControllerSettings settings, Tuning tuning) {
+  /**
+   * Makes a controller that stands by.
+   *
+   * @param voting whether its copy of the record has caught up. Until it first has, the others do
+   *     not list it, because whoever restarts controllers in turn takes that as leave to go on
+   */
+  public ControllerNode(
+      Ports ports, ControllerSettings settings, Tuning tuning, BooleanSupplier voting) {
+    this.voting = voting;
     this.ports = ports;
     this.settings = settings;
     this.tuning = tuning;
@@ -90,7 +97,8 @@ public final class ControllerNode {
   private void tick() {
     roster.tick();
     others.values().removeIf(heard -> roster.now() - heard.tick > ABSENT_TICKS);
-    if (roster.now() % PRESENCE_TICKS == 1) {
+    joined = joined || voting.getAsBoolean();
+    if (joined && roster.now() % PRESENCE_TICKS == 1) {
       for (String address : settings.controllers()) {
         if (!address.equals(ports.network().address())) {
           if (!others.containsKey(address) && roster.now() % (PRESENCE_TICKS * 20) == 1) {

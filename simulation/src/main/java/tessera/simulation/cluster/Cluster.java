@@ -168,7 +168,7 @@ public final class Cluster {
       ControllerSettings settings = new ControllerSettings(machine.name(), 1, STATE, "", addresses);
       life.post(
           () -> {
-            ControllerNode node = new ControllerNode(ports, settings, shape.tuning());
+            ControllerNode node = new ControllerNode(ports, settings, shape.tuning(), () -> true);
             node.start();
             ensemble.stand(life, node::lead, node::standBy);
           });
