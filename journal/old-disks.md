@@ -43,6 +43,14 @@ controller at its address with an empty state directory ends the wait.
 
 ## What went wrong
 
+- **ZooKeeper itself lost confirmed writes, with the guard working as designed.** Two soaks were clean;
+  a third showed keys missing from later terms, and ZooKeeper logging a digest mismatch. A member
+  that catches up by snapshot keeps its older log. As a leader it later sent that log, gap and all, to
+  a member with an old disk, and a gap between epochs passes ZooKeeper's own check. Turning off only
+  that way of catching up would have left, by the code, two more holes in truncation. So since f00a78a
+  every member that joins takes a snapshot, which replaces all that it had. Takeover stayed at 0.4 to
+  0.6 s (killed) and 2.3 s (paused) with a small record; it grows with the jars in it. The model could
+  not have found this, since it assumes that catching up copies the leader's history.
 - The first version reported a member's promise as of its last election. Writing the model showed that
   a would-be leader must report the epoch that it is *proposing*, or the restarted member forgets a
   promise that is still being counted. No process test had hit it. It is now `STALE_PROMISE_REPORT`.
@@ -54,6 +62,8 @@ controller at its address with an empty state directory ends the wait.
 
 ## Evidence
 
-`faults/model/check`, and `EmbeddedEnsembleIT` with real processes. In two four-minute runs of three
-members in separate network namespaces (kills, pauses, two-way and one-way cuts, old and wiped disks,
-all killed at once; 54 faults), none of 9,932 acknowledged writes was missing from any later term.
+`faults/model/check`; `EmbeddedEnsembleIT`, whose old-disk and empty-disk tests fail with the guard
+switched off; and `faults/record/soak`, which runs three members in network namespaces under kills,
+pauses, cuts and old disks. `soak SCRATCH 1 80 one-way kill-all` lost 230 of 2,027 confirmed writes
+before f00a78a, and none of 2,010 after. Since then seven runs, the seeds that had failed among them,
+have lost none of 22,641.
