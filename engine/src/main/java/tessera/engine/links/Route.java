@@ -27,6 +27,9 @@ record Route(int segments, int slots, List<List<Ferry>> legs) {
    */
   private static final int LANDED_A_SOURCE = 4;
 
+  /** Where pages have few links, legs are shorter, so that landings take under a byte a link. */
+  private static final int LINKS_A_LANDED = 10;
+
   static Route of(List<Strip> strips, int sourceSlots, Lanes lanes) throws IOException {
     List<List<Strip>> groups = scattered(grouped(strips));
     if (sourceSlots <= CACHED_SLOTS) {
@@ -34,7 +37,7 @@ record Route(int segments, int slots, List<List<Ferry>> legs) {
     }
     List<Ferry.Planner> planners =
         IntStream.range(0, lanes.count()).mapToObj(_ -> new Ferry.Planner(sourceSlots)).toList();
-    Legs legs = new Legs(sourceSlots);
+    Legs legs = new Legs(sourceSlots, strips.stream().mapToLong(Strip::length).sum());
     lanes.forEach(
         groups.size(), (lane, item) -> legs.add(groups.get(item), planners.get(lane.index())));
     return new Route(Ferry.segments(sourceSlots), legs.slots, List.copyOf(legs.all));
@@ -71,10 +74,13 @@ record Route(int segments, int slots, List<List<Ferry>> legs) {
   private static final class Legs {
     private final List<List<Ferry>> all = new ArrayList<>();
     private final int sourceSlots;
+    private final long landedEach;
     private int nextLanding;
     private int slots;
 
-    Legs(int sourceSlots) {
+    Legs(int sourceSlots, long links) {
+      landedEach =
+          Math.clamp(links / LINKS_A_LANDED, sourceSlots, (long) LANDED_A_SOURCE * sourceSlots);
       this.sourceSlots = sourceSlots;
       slots = sourceSlots;
     }
@@ -84,7 +90,7 @@ record Route(int segments, int slots, List<List<Ferry>> legs) {
       List<Ferry> leg;
       int landing;
       synchronized (this) {
-        if (all.isEmpty() || nextLanding - sourceSlots > (long) LANDED_A_SOURCE * sourceSlots) {
+        if (all.isEmpty() || nextLanding - sourceSlots > landedEach) {
           all.add(new ArrayList<>());
           nextLanding = sourceSlots;
         }

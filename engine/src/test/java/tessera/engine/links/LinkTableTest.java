@@ -83,7 +83,7 @@ class LinkTableTest {
 
   @Test
   void farValuesAreFerriedInSeveralLegs() throws IOException {
-    for (int i = 0; i < 2_400_000; i++) {
+    for (int i = 0; i < 900_000; i++) {
       source.add(i % 4 == 0 ? random.nextInt(100) : random.nextInt(250_000), random.nextInt(5000));
     }
     FakeSteps steps = new FakeSteps(workers(1), evenly(3, 1), random);
