@@ -1,6 +1,5 @@
 package tessera.jobs.kmeans;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import tessera.api.Points;
 
 /**
@@ -10,12 +9,6 @@ import tessera.api.Points;
 final class Nearest {
   /** Small enough that a batch and two panels stay in the first-level cache. */
   private static final int BATCH = 6 * Simd.TILE_ROWS;
-
-  /**
-   * A JVM's first batches take turns. Until they are compiled they allocate every SIMD vector, and
-   * many threads doing that starve the compiler.
-   */
-  private static final AtomicInteger coldBatches = new AtomicInteger(1000);
 
   private final Centroids centroids;
   private final Screen screen;
@@ -72,17 +65,6 @@ final class Nearest {
   }
 
   void flush() {
-    if (coldBatches.get() <= 0) {
-      settleAll();
-      return;
-    }
-    synchronized (coldBatches) {
-      coldBatches.decrementAndGet();
-      settleAll();
-    }
-  }
-
-  private void settleAll() {
     screen.floors(rows, terms, waiting, floors);
     for (int row = 0; row < waiting; row++) {
       settle(row);
