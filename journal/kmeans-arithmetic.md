@@ -1,0 +1,54 @@
+# K-means that is fast, and gives the same bits everywhere
+
+**Problem.** The fast way to find a nearest centroid is a float32 matrix product,
+`|x|² + |c|² - 2 x·c`. It cancels for data far from the origin, and its bits depend on the width of
+the processor. Sums of doubles depend on how points are partitioned. Centroids must depend on neither.
+
+**Distances.** The product only gives a floor under each distance, with its rounding bound taken off.
+A distance in doubles, in eight fixed partial sums, decides among the centroids that the floors leave:
+nearly always one, whose distance the cost needs anyway. Points and centroids are measured from the
+centroids' median, so floors stay tight far from the origin. Data on which floats overflow or
+underflow is still right, at the price of all k exact distances.
+
+**Sums.** One pass finds the highest and lowest bit that each dimension uses. Values are cut into as
+many integer limbs as that takes, so nothing is rounded: one limb for uniform floats, two for
+generated clouds. `Merge.exactSum` was not used, because its one bound would drop a small dimension
+beside a large one. Centroids stay doubles between rounds. After ten rounds on 2M x 128 with k = 256,
+every centroid and label equalled those of an independent float64 Lloyd's in NumPy.
+
+**Pruning.** Hamerly's bound costs 8 bytes a point, and the screen's second-lowest floor gives it for
+nothing. Nanoseconds a point in rounds 8 to 16, one AVX-512 core of a nearly idle machine, 125,000 x
+128, k = 256, with the same centroids either way:
+
+| Data | Full search | With the bound |
+|---|---|---|
+| Uniform | 566-609 | 512-586 |
+| 256 clouds, started from the first points | 551-642 | 220-323 |
+| 256 clouds, started from their centres | not run | 98-118 |
+
+It is kept; the full search remains, for k-means||. Elkan's k bounds a point would be twice the size
+of the data, and were not built. Held to AVX2, uniform data took 1,050-1,330 ns, and to 128 bits
+1,420-1,800, with the same centroids.
+
+**Against Spark 4.3.0's block solver.** 2M x 128 uniform floats, k = 256, both on JDK 25 and the same
+16 cores, in turn (`bench/jobs/run WORK kmeans RIVAL...`). Other work filled the machine's other 16
+cores, and some of these.
+
+| Median round, s | Spark | Ratio | Whole job, s | Spark |
+|---|---|---|---|---|
+| 0.218 | 1.738 | 8.0 | 5.0 | 38.0 |
+| 0.253 | 1.257 | 4.97 | 4.6 | 27.2 |
+| 0.160 | 1.454 | 9.1 | 3.5 | 28.7 |
+
+Our job is timed from submission and Spark's from the start of its JVM. Earlier, on the nearly idle
+machine, Spark's round took 0.82 s; ours could not run yet, so there is no quiet pair. From the
+one-core figure we expected 75 ms of computing a round, and saw 140-190 on the busy machine. Another
+15-50 ms goes outside the kernels, where centroids and sums travel; with two limbs we saw 100.
+
+**What failed.** The first round takes 1.1-1.6 s, while the SIMD loops are compiled. We guessed that
+many threads in uncompiled code starve the compiler, and made the first batches take turns (a994f03).
+The first round fell from 1.16-1.27 s to 0.91-1.22, but whole jobs took 3.6-4.7 s against 4.0-4.2, so
+it was removed (4b1e6d1).
+
+**Limits.** Sums and candidates travel as one value, so k times the dimensions may be at most 2^20.
+At that size (k = 8,192) k-means|| spent 15 s picking among its candidates, on one core.
