@@ -1,0 +1,65 @@
+# The main job's bottlenecks, in the order found
+
+All on 500M `rmat` links, 4 workers of 4 threads, 16 cores of an Intel Xeon VM (2 MB of L2 a core). Other work
+kept the machine's load average between 10 and 90 throughout, and equal runs differed by up to 2x. So most
+figures here are processor seconds from async-profiler, summed over the workers, which varied far less.
+
+## 1. The scan missed the cache
+
+The first whole job took 19 to 20 s, 11 s of it in rounds. The scan of the route was 5 to 13 ns a link.
+
+*Wrong guess:* with the busiest sources first, three links in four read the hottest megabyte, so we expected
+2 ns. But the other quarter evicts that megabyte, and a miss is dear here. A loop of random reads cost:
+
+| Array | 0.5 MB | 2 MB | 8 MB | 32 MB | 128 MB |
+|---|--:|--:|--:|--:|--:|
+| ns, one core busy | 1.2 | 2.7 | 4.3 | 5.3 | 10.7 |
+| ns, 16 cores busy | 1.8 | 3.0 | 4.5 | 9.4 | 21.5 |
+
+*Fix:* two-pass binning, for only those links that would miss (`Ferry`). It adapts to the graph: the near
+sources are the busy ones in `rmat`, and those of the same site in `web`.
+
+| Variant, 20 rounds in one process | Scan | Carrying |
+|---|--:|--:|
+| Plain route, busiest sources first (the `baseline` commit) | 58 s | |
+| Ferries, near sources up to 1 MB | 50 s | 12 s |
+
+That gained nothing. Masking the slots to 1 MB took the scan from about 150 to 65 ms a round, so it still
+missed: the hardware does not follow a landing's 50 streams. Reading each landing in order just before its
+strips, and halving the near set and the ferry, took a round from 325 to 185 ms at the same load. A near set
+of 256 KB was no better. Reading each segment in order first took carrying from 17.4 to 13.5 s for 30 rounds.
+Longer legs did as much (13.3 s) and the two do not add up; legs of 4 landed values a source were kept, since
+they also halve the waits between lanes. Source segments alone were not built: for cold sources they combine
+almost nothing, and are then this scheme with more bookkeeping.
+
+## 2. Bytes
+
+On one-core VMs a byte cost about 7 ns at each end. A share of an exact sum has about half of its 64 bits, so
+values travel in groups of eight at the width of the widest (`Octets`): 196 to 114 MB a round for `rmat`, and
+118 to 64 MB for `web`, for 2.5 s of packing and unpacking in 30 rounds.
+
+## 3. The compiler
+
+The JIT took 35 of the job's 212 processor seconds. In one worker the optimising compiler spent 9.1 s, 3.3 s of
+it on Netty and its callers, while the loader's loops waited in the same queue and ran as profiling code, with
+four threads fighting over the counters. `lib/compiler.json` leaves code that runs once a frame to the quick
+compiler, and stops the batch loops from being compiled again inside each caller: 3.2 s a worker, and 13 s in
+all. The JVM prints one line about it when a worker starts.
+
+## 4. Memory that was never given back
+
+The workers held 10.2 GB, or 20 bytes a link, from the end of loading to the end of the job, with under 8 in
+use. They now collect once after loading, concurrently, and shrink the heap (`SpareHeap`): 9.2 GB at the
+highest sample and 5.1 to 5.8 GB in rounds, as resident memory with the JVMs included.
+
+## 5. The scan's instructions
+
+With the misses gone, the scan was 25 s for 30 rounds. It marked each target's last link with a bit, and stored
+the running sum at a moving index (last in the parent of e671ad0). Storing every running sum in order, and
+picking out the targets' afterwards, needs one bounds check and no mask: 18 s, for 2 more bytes a target.
+
+## What is left
+
+Of about 150 processor seconds: scan 18, carrying and fetching 15, JIT 13, TLS and sockets 10, page faults 9,
+parsing 8, unpacking runs 6, and a long tail. A round now moves about 15 bytes a link through memory, most of
+it for ferries. A weighted scan takes twice as long as a plain one, and its round about 1.3x.
