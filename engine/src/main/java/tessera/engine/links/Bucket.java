@@ -1,6 +1,7 @@
 package tessera.engine.links;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.engine.step.Lane;
@@ -46,7 +47,7 @@ final class Bucket {
   }
 
   /** A counting sort by target. */
-  void sort(Tally tally, Ranges ranges, Lane lane) {
+  void sort(Tally tally, byte[] scratch, Ranges ranges, Lane lane) {
     long[] batch = new long[Run.MAX_LINKS];
     tally.reset(least, most, pile.links());
     pile.read(
@@ -66,7 +67,7 @@ final class Bucket {
       }
       for (int first = from; first < to; first += KeyBlock.MAX_KEYS) {
         int end = Math.min(to, first + KeyBlock.MAX_KEYS);
-        keys.add(KeyBlock.ofRoute(ranges.partition(range), targets, first, end));
+        keys.add(KeyBlock.ofRoute(ranges.partition(range), targets, first, end, scratch));
         if (links != null) {
           cutStrips(links, ranges.partition(range), ends, first, end, from);
         }
@@ -86,6 +87,8 @@ final class Bucket {
       cursors[cell] = next;
       next = ends[key];
     }
+    // Only to bring the place into the cache in order, before it is written at random.
+    Arrays.fill(sorted, start, start + pile.links(), 0);
     long[] batch = new long[Run.MAX_LINKS];
     int[] places = new int[Run.MAX_LINKS];
     pile.drain(

@@ -100,9 +100,13 @@ final class Buckets {
     List<Bucket> largestFirst =
         buckets.stream().sorted(Comparator.comparingInt(bucket -> -bucket.pile().links())).toList();
     List<Tally> tallies = IntStream.range(0, lanes.count()).mapToObj(_ -> new Tally()).toList();
+    byte[][] scratch = new byte[lanes.count()][KeyBlock.SCRATCH_BYTES];
     lanes.forEach(
         buckets.size(),
-        (lane, item) -> largestFirst.get(item).sort(tallies.get(lane.index()), ranges, lane));
+        (lane, item) ->
+            largestFirst
+                .get(item)
+                .sort(tallies.get(lane.index()), scratch[lane.index()], ranges, lane));
   }
 
   List<KeyBlock> keys() {

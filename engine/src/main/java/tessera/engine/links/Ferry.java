@@ -33,6 +33,11 @@ record Ferry(List<Strip> strips, int landing, int[] starts, char[] sources) {
     return ((slots - 1) >>> SEGMENT_BITS) + 1;
   }
 
+  /** Adds to each segment how many values come from it. */
+  void addCarried(long[] bySegment) {
+    Arrays.setAll(bySegment, segment -> bySegment[segment] + starts[segment + 1] - starts[segment]);
+  }
+
   /** Copies the values that come from one segment. */
   void carry(int segment, long[] values) {
     int base = segment << SEGMENT_BITS;

@@ -1,6 +1,5 @@
 package tessera.engine.links;
 
-import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
 
@@ -18,16 +17,19 @@ record KeyBlock(int partition, int channel, int count, byte[] runs) {
   /** So that a block fits a parcel, and so do its values. */
   static final int MAX_KEYS = 4096;
 
-  static KeyBlock ofRoute(int partition, long[] ids, int from, int to) {
-    ByteArrayOutputStream runs = new ByteArrayOutputStream(2 * (to - from) + 256);
-    Run run = Run.blank(1);
+  static final int SCRATCH_BYTES = MAX_KEYS / Run.MAX_LINKS * Run.maxBytes(1);
+
+  /** Packs ascending ids, by way of scratch space of {@link #SCRATCH_BYTES}. */
+  static KeyBlock ofRoute(int partition, long[] ids, int from, int to, byte[] scratch) {
+    Run run = new Run(1);
     long[][] columns = {ids};
+    int end = 0;
     for (int at = from; at < to; at += Run.MAX_LINKS) {
+      run.moveTo(scratch, end);
       run.pack(columns, at, Math.min(Run.MAX_LINKS, to - at));
-      runs.write(run.array(), run.offset(), run.length());
+      end += run.length();
     }
-    runs.writeBytes(new byte[Run.SLACK_BYTES]);
-    return new KeyBlock(partition, ROUTE, to - from, runs.toByteArray());
+    return new KeyBlock(partition, ROUTE, to - from, Arrays.copyOf(scratch, end + Run.SLACK_BYTES));
   }
 
   static KeyBlock ofFan(int partition, int channel, Run run) {

@@ -12,10 +12,10 @@ import tessera.engine.step.Lanes;
  * first all that its ferries carry and then their strips. All legs use the same slots for their
  * landings.
  *
- * @param segments how many the pages' slots make, or none if nothing is ferried
+ * @param segments those that ferries carry from, the busiest first so that lanes end together
  * @param slots how many there are, landings included
  */
-record Route(int segments, int slots, List<List<Ferry>> legs) {
+record Route(int[] segments, int slots, List<List<Ferry>> legs) {
   /** Up to this many slots stay in the cache as they are. */
   private static final int CACHED_SLOTS = 1 << 17;
 
@@ -33,14 +33,26 @@ record Route(int segments, int slots, List<List<Ferry>> legs) {
   static Route of(List<Strip> strips, int sourceSlots, Lanes lanes) throws IOException {
     List<List<Strip>> groups = scattered(grouped(strips));
     if (sourceSlots <= CACHED_SLOTS) {
-      return new Route(0, sourceSlots, List.of(groups.stream().map(Ferry::empty).toList()));
+      return new Route(
+          new int[0], sourceSlots, List.of(groups.stream().map(Ferry::empty).toList()));
     }
     List<Ferry.Planner> planners =
         IntStream.range(0, lanes.count()).mapToObj(_ -> new Ferry.Planner(sourceSlots)).toList();
     Legs legs = new Legs(sourceSlots, strips.stream().mapToLong(Strip::length).sum());
     lanes.forEach(
         groups.size(), (lane, item) -> legs.add(groups.get(item), planners.get(lane.index())));
-    return new Route(Ferry.segments(sourceSlots), legs.slots, List.copyOf(legs.all));
+    return new Route(busiestFirst(legs.all, sourceSlots), legs.slots, List.copyOf(legs.all));
+  }
+
+  private static int[] busiestFirst(List<List<Ferry>> legs, int sourceSlots) {
+    long[] carried = new long[Ferry.segments(sourceSlots)];
+    legs.forEach(leg -> leg.forEach(ferry -> ferry.addCarried(carried)));
+    return IntStream.range(0, carried.length)
+        .filter(segment -> carried[segment] > 0)
+        .boxed()
+        .sorted(Comparator.comparingLong(segment -> -carried[segment]))
+        .mapToInt(Integer::intValue)
+        .toArray();
   }
 
   long bytes() {

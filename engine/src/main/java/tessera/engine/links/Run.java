@@ -45,8 +45,12 @@ final class Run {
 
   /** A run with room of its own, to {@link #pack} into. */
   static Run blank(int columns) {
-    int most = 1 + columns * (COLUMN_HEAD_BYTES + MAX_LINKS * Long.BYTES);
-    return new Run(columns, new byte[most + SLACK_BYTES]);
+    return new Run(columns, new byte[maxBytes(columns)]);
+  }
+
+  /** With the slack. */
+  static int maxBytes(int columns) {
+    return 1 + columns * (COLUMN_HEAD_BYTES + MAX_LINKS * Long.BYTES) + SLACK_BYTES;
   }
 
   void moveTo(byte[] array, int offset) {

@@ -133,17 +133,20 @@ public final class Wave {
     lanes.forEach(
         bundle.fans().size(), (lane, fan) -> send(bundle, bundle.fans().get(fan), slots, lane));
     for (List<Ferry> leg : bundle.route().legs()) {
-      lanes.forEach(
-          bundle.route().segments(),
-          (lane, segment) -> {
-            scans[lane.index()].totals()[0] = Ferry.fetchSegment(segment, slots);
-            leg.forEach(ferry -> ferry.carry(segment, slots));
-          });
+      int[] segments = bundle.route().segments();
+      lanes.forEach(segments.length, (lane, item) -> carry(leg, segments[item], slots, lane));
       // Each worker starts elsewhere, so that they do not all send to the same one at once.
       int first = (int) ((long) leg.size() * worker / placement.workers());
       lanes.forEach(
           leg.size(),
           (lane, item) -> send(bundle, leg.get((first + item) % leg.size()), slots, lane));
+    }
+  }
+
+  private void carry(List<Ferry> leg, int segment, long[] slots, Lane lane) {
+    scans[lane.index()].totals()[0] = Ferry.fetchSegment(segment, slots);
+    for (Ferry ferry : leg) {
+      ferry.carry(segment, slots);
     }
   }
 

@@ -1,7 +1,17 @@
 /**
  * The table of links: how it is loaded, held and sent along.
  *
- * <p>Pages are cut into {@link tessera.engine.links.Ranges ranges} of equal cost, one for each
- * partition, and a link lives with its source.
+ * <p><b>Loading</b> is ordered by {@code Loader}. Workers parse their splits into packed {@code
+ * Run}s ({@code ParseStep}); ids are cut into ranges of equal cost, one for each partition ({@code
+ * Cut}); links go to the owners of their sources ({@code ShuffleStep}), who sort them by target
+ * ({@code BundleBuilder}); and each partition is told once which of its pages every sender's values
+ * are for ({@code IntroduceStep}). After a fault, {@code SurveyStep} finds what must be done again.
+ *
+ * <p><b>A worker holds</b> {@code Bundle}s: partitions that it loaded together, its {@code
+ * Member}s, with one {@code Route} for all of their links.
+ *
+ * <p><b>In a round</b> kernels give each page's slot in a {@code Wave} a value. Each {@code Ferry}
+ * then gathers the values that its {@code Strip}s need, a {@code Scan} merges them by target, and
+ * the totals travel without their keys.
  */
 package tessera.engine.links;
