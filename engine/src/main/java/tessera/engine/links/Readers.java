@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import tessera.engine.step.Placement;
 import tessera.engine.wire.Wire;
 
@@ -15,7 +16,7 @@ import tessera.engine.wire.Wire;
  * sources is mostly read by those who will own it.
  */
 final class Readers {
-  /** How far ahead to look for the host that holds the longest stretch. */
+  /** Stretches of this many splits on one host are as good as any longer ones. */
   private static final int LOOKAHEAD = 16;
 
   private final List<Reading> readings;
@@ -34,7 +35,12 @@ final class Readers {
       onHost.computeIfAbsent(machine.host(), _ -> new ArrayList<>()).add(worker);
       assigned.add(new ArrayList<>());
     }
-    assignInStretches(assignLocally(onHost));
+    List<Integer> left = IntStream.range(0, readings.size()).boxed().toList();
+    // Long stretches first, or stray copies would use up the room of the hosts that hold them.
+    for (int stretch = LOOKAHEAD; stretch > 0; stretch /= 2) {
+      left = assignLocally(left, stretch, onHost);
+    }
+    assignInStretches(left.stream().map(readings::get).toList());
   }
 
   List<Reading> of(int worker) {
@@ -54,28 +60,31 @@ final class Readers {
     return own;
   }
 
-  /** Returns the splits that no worker with room has on its machine. */
-  private List<Reading> assignLocally(Map<String, List<Integer>> onHost) {
-    List<Reading> remote = new ArrayList<>();
-    for (int i = 0; i < readings.size(); i++) {
+  /** Returns the splits that lie in no stretch this long on the machine of a worker with room. */
+  private List<Integer> assignLocally(
+      List<Integer> splits, int stretch, Map<String, List<Integer>> onHost) {
+    List<Integer> left = new ArrayList<>();
+    for (int split : splits) {
+      Reading reading = readings.get(split);
       int best = -1;
-      int bestStretch = 0;
-      for (String host : readings.get(i).split().hosts()) {
-        int stretch = stretchOn(host, i);
-        for (int worker : onHost.getOrDefault(host, List.of())) {
-          if (stretch > bestStretch && room[worker] >= cost(readings.get(i)) / 2.0) {
-            best = worker;
-            bestStretch = stretch;
+      for (String host : reading.split().hosts()) {
+        if (onHost.containsKey(host) && stretchOn(host, split) >= stretch) {
+          for (int worker : onHost.getOrDefault(host, List.of())) {
+            // Workers of one host take turns by whole stretches, and hosts by the room they have.
+            if (room[worker] >= cost(reading) / 2.0) {
+              best = best < 0 || room[worker] > room[best] ? worker : best;
+              break;
+            }
           }
         }
       }
       if (best < 0) {
-        remote.add(readings.get(i));
+        left.add(split);
       } else {
-        assign(best, readings.get(i));
+        assign(best, reading);
       }
     }
-    return remote;
+    return left;
   }
 
   /** How many of the splits around this one, without a gap, lie on the host too. */
