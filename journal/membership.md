@@ -19,8 +19,16 @@ three seconds of silence.
 **Every wait has a witness.** A step can be waiting only for a task, a dead worker, or a message that has
 not been acknowledged. So streams that stall are the one signal for broken paths. They reconnect after two
 seconds and are reported after six, and the controller leaves out the fewest workers that explain all the
-reports, for a term that doubles. Routing around a path was not built: values combined along one route
-cannot be sent by another, so it would need a new epoch as well, and would save only one machine in hundreds.
+reports, for a term that doubles.
+
+**Wrong guess: that leaving a machine out would be enough.** Routing around a path looked not worth
+building, since combined values cannot be sent by another route and it would save one machine in hundreds.
+The first run on 600 one-core VMs then spent 53 s on five epochs before it loaded anything. Each eviction
+renumbered the grid, which brought 15,000 new paths into use, a few of them broken; and the first machines
+left out had served their term by the fourth. The reasoning was wrong too: a *stream* can change its path
+without changing its route, because its sequence numbers already make resending safe. So a stream whose
+connection does not open within 0.8 s goes through a neighbour that is answering, and comes back when the
+direct path does. Eviction remains for a machine that no detour reaches.
 
 **Heartbeats go straight to every controller, not up the tree.** This departs from the plan. In a tree, a
 dead inner worker silences its whole subtree, and telling them apart takes a second mechanism. With a

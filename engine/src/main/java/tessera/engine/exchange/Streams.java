@@ -3,10 +3,12 @@ package tessera.engine.exchange;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Partitioner;
 import tessera.engine.port.Network.Connection;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.Message.Envelope;
@@ -18,12 +20,16 @@ import tessera.engine.wire.Plan;
  *
  * <p>A message is kept until it is acknowledged, and sent again when its connection is lost. The
  * receiver takes only the next number in sequence, so each is delivered once and in order. A stream
- * that makes no progress gets a new connection, and after that is reported as unreachable; only the
- * controller can give up on it, by ending the epoch.
+ * that makes no progress gets a new connection, then goes through one neighbour after another, and
+ * after that is reported as unreachable; only the controller can give up on it, by ending the
+ * epoch. The numbers make a change of path safe, even for values that were combined.
  */
 public final class Streams {
   private static final int FIRST_RESET_TICKS = 2 * Ticks.PER_SECOND;
   private static final int LONGEST_RESET_TICKS = 16 * Ticks.PER_SECOND;
+
+  private static final int FIRST_DETOUR_TICKS = 8;
+  private static final int NEXT_DETOUR_TICKS = 15;
 
   /** Longer than the silence that evicts a worker, so that a death is not taken for a bad path. */
   private static final int UNREACHABLE_TICKS = 6 * Ticks.PER_SECOND;
@@ -44,7 +50,8 @@ public final class Streams {
   private final long epoch;
   private final int self;
   private final Receiver receiver;
-  private final Map<Integer, Stream> streams = new TreeMap<>();
+  private final NavigableMap<Integer, Stream> streams = new TreeMap<>();
+  private int detours;
 
   public Streams(Peers peers, Plan plan, long epoch, int self, Receiver receiver) {
     this.peers = peers;
@@ -113,10 +120,24 @@ public final class Streams {
   }
 
   private Stream streamTo(int member) {
-    return streams.computeIfAbsent(member, _ -> new Stream(plan.addressOf(member)));
+    return streams.computeIfAbsent(member, _ -> new Stream(member));
+  }
+
+  /** Sends a stream through the next neighbour that is answering, if there is one. */
+  private void detour(Stream stream) {
+    List<Stream> working =
+        streams.tailMap(0).values().stream()
+            .filter(other -> peers.isOpen(other.address) && other.stalledTicks < FIRST_DETOUR_TICKS)
+            .toList();
+    if (!working.isEmpty()) {
+      peers.detour(
+          stream.address,
+          working.get(Math.floorMod(Partitioner.mix(self) + detours++, working.size())).address);
+    }
   }
 
   private final class Stream {
+    final int member;
     final String address;
     final Queue<Sent> unacknowledged = new ArrayDeque<>();
     long sent;
@@ -125,12 +146,14 @@ public final class Streams {
     boolean sawResend;
     boolean broken;
     int stalledTicks;
+    int closedTicks;
     int idleTicks;
     int resetAtTicks = FIRST_RESET_TICKS;
     @Nullable Connection acknowledgeOn;
 
-    Stream(String address) {
-      this.address = address;
+    Stream(int member) {
+      this.member = member;
+      address = plan.addressOf(member);
     }
 
     void transmit(Sent message) {
@@ -164,6 +187,13 @@ public final class Streams {
       if (!unacknowledged.isEmpty() && ++stalledTicks == resetAtTicks) {
         resetAtTicks += Math.min(resetAtTicks, LONGEST_RESET_TICKS);
         peers.reset(address);
+      }
+      closedTicks = peers.isOpen(address) ? 0 : closedTicks + 1;
+      if (member != Plan.CONTROLLER
+          && stalledTicks > 0
+          && closedTicks >= FIRST_DETOUR_TICKS
+          && (!peers.isDetoured(address) || stalledTicks % NEXT_DETOUR_TICKS == 0)) {
+        detour(this);
       }
       if (broken) {
         broken = false;

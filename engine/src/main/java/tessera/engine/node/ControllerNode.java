@@ -163,6 +163,7 @@ public final class ControllerNode {
           }
         }
         case Message.Hello _,
+            Message.Detour _,
             Message.Directive _,
             Message.Fetch _,
             Message.Fetched _,

@@ -123,7 +123,11 @@ public final class WorkerNode {
         case Message.Presence presence -> silentTicks.replace(presence.controller().address(), 0);
         case Message.Fetch fetch -> store.received(from, fetch);
         case Message.Fetched fetched -> store.received(fetched, payload);
-        case Message.Hello _, Message.Heartbeat _, Message.Ask _, Message.Answer _ ->
+        case Message.Hello _,
+            Message.Detour _,
+            Message.Heartbeat _,
+            Message.Ask _,
+            Message.Answer _ ->
             LOG.debug("a worker has no use for a {}", message.getClass().getSimpleName());
       }
     }

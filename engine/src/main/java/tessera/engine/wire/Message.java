@@ -62,6 +62,9 @@ public sealed interface Message {
   /** To a client. */
   record Answer(long id, Reply reply) implements Message {}
 
+  /** A whole frame on its way round a broken path. All three are workers' addresses. */
+  record Detour(String from, String via, String to, byte[] frame) implements Message {}
+
   /** How far the record has come: the leader's term, and how many writes there have ever been. */
   record Mark(long term, long revision) {}
 
