@@ -1,0 +1,154 @@
+"""Three controllers and some workers, as real processes on this machine."""
+
+import contextlib
+import os
+import random
+import signal
+import socket
+import subprocess
+
+from .commands import Commands
+from .disks import OwnDisk, SharedDisk
+from .network import Network
+from .record import now, wait_until
+
+PORTS_FOR_EACH = 10
+# A controller takes more ports, some hundreds above the one that it is given.
+PORTS_IN_ALL = 700
+SECONDS_TO_REJOIN = 90
+
+
+class Machine:
+    def __init__(self, name, host, disk, line, log):
+        self.name = name
+        self.host = host
+        self.disk = disk
+        self.log = log
+        self.process = None
+        self.damaged = False
+        self._line = line
+
+    def start(self):
+        with open(self.log, "a") as log:
+            print(f"--- started at {now():.3f}", file=log, flush=True)
+            self.process = subprocess.Popen(
+                self._line,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env={"TESSERA_HEAP": "512m", "TESSERA_VECTOR_API": "off", **os.environ},
+            )
+
+    def kill(self):
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+
+    def pause(self):
+        self.process.send_signal(signal.SIGSTOP)
+
+    def wake(self):
+        self.process.send_signal(signal.SIGCONT)
+
+    def last_words(self):
+        return self.log.read_text(errors="replace").rpartition("--- started")[2][-600:]
+
+
+class Cluster:
+    """Isolated machines each have a network address and a disk of their own, which needs root."""
+
+    def __init__(self, package, directory, recorder, workers, isolated):
+        self.commands = Commands(package, directory / "cluster")
+        self.recorder = recorder
+        self.network = Network() if isolated else None
+        self.logs = directory / "logs"
+        self.logs.mkdir()
+        self._directory = directory
+        first_port = _free_ports(PORTS_IN_ALL)
+        self.frontier_port = first_port + 3 * PORTS_FOR_EACH
+        self.controllers = [self._machine("controller", i, "--id", i) for i in range(3)]
+        self.workers = [
+            self._machine("worker", i, "--name", f"worker-{i}", "--threads", 1)
+            for i in range(workers)
+        ]
+        self.machines = self.controllers + self.workers
+        self.leader = self.controllers[0]
+        self.commands.init(
+            f"{machine.host}:{first_port + i * PORTS_FOR_EACH}"
+            for i, machine in enumerate(self.controllers)
+        )
+
+    def __enter__(self):
+        for machine in self.machines:
+            machine.start()
+        return self
+
+    def __exit__(self, *_):
+        for machine in self.machines:
+            machine.kill()
+            if self.network:
+                machine.disk.discard()
+
+    def expect_everyone(self):
+        """Waits until status lists every process, and records if it never does."""
+        wait_until(lambda: not self._absent(), SECONDS_TO_REJOIN, interval=0.3)
+        absent = [machine.name for machine in self._last_absent]
+        self.recorder.claim("rejoin", not absent, f"everyone is back, unaided; absent: {absent}")
+        for machine in self._last_absent:
+            machine.kill()
+            if machine.damaged:
+                machine.disk.make_empty()
+            machine.start()
+        for machine in self.machines:
+            machine.damaged = False
+        return not absent or wait_until(lambda: not self._absent(), SECONDS_TO_REJOIN, interval=0.3)
+
+    def find_leader(self):
+        status = self.commands.status()
+        for entry in status["controllers"]:
+            if entry["leader"]:
+                self.leader = next(m for m in self.controllers if m.name == entry["id"])
+        return status
+
+    def _absent(self):
+        for machine in self.machines:
+            if machine.process.poll() is not None:
+                self._replace(machine)
+        self.status = self.find_leader()
+        listed = {entry.get("pid") for entry in self.status["controllers"] + self.status["workers"]}
+        self._last_absent = [m for m in self.machines if m.process.pid not in listed]
+        return self._last_absent
+
+    def _replace(self, machine):
+        """Does what an operator would for a process that ended by itself."""
+        self.recorder.add(
+            "exit",
+            machine=machine.name,
+            status=machine.process.returncode,
+            corrupt=machine.damaged,
+            said=machine.last_words(),
+        )
+        if machine.damaged:
+            machine.disk.make_empty()
+            machine.damaged = False
+        machine.start()
+
+    def _machine(self, role, number, *options):
+        name = f"{role}-{number}"
+        host = self.network.add_host() if self.network else "127.0.0.1"
+        disk = (OwnDisk if self.network else SharedDisk)(self._directory / "disks" / name)
+        line = self.commands.line(
+            role, "--cluster", self.commands.cluster, "--state", disk.state, *options
+        )
+        enter = self.network.enter(host) if self.network else []
+        return Machine(name, host, disk, enter + line, self.logs / f"{name}.log")
+
+
+def _free_ports(count):
+    """The first of some consecutive free ports, below those that the system hands out."""
+    while True:
+        first = random.SystemRandom().randrange(10000, 30000)
+        with contextlib.suppress(OSError):
+            for port in range(first, first + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first

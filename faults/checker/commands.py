@@ -1,0 +1,74 @@
+"""Tessera's command line, aimed at one cluster."""
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+
+def shell(*words, **options):
+    return subprocess.run([str(word) for word in words], check=True, **options)
+
+
+class Commands:
+    def __init__(self, package, cluster):
+        self.package = Path(package)
+        self.cluster = Path(cluster)
+
+    def line(self, *words):
+        return [str(word) for word in (self.package / "tessera", *words)]
+
+    def run(self, *words):
+        line = self.line(*words, "--cluster", self.cluster)
+        return subprocess.run(line, capture_output=True, text=True, stdin=subprocess.DEVNULL)
+
+    def start(self, log, *words):
+        with open(log, "a") as output:
+            line = self.line(*words, "--cluster", self.cluster)
+            return subprocess.Popen(line, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+
+    def init(self, controllers, directory=None):
+        words = (
+            "cluster",
+            "init",
+            directory or self.cluster,
+            "--controllers",
+            ",".join(controllers),
+        )
+        shell(*self.line(*words), capture_output=True)
+
+    def status(self, seconds=5):
+        result = self.run("status", "--json", "--timeout", seconds)
+        if result.returncode:
+            return {"controllers": [], "workers": [], "jobs": []}
+        return json.loads(result.stdout)
+
+    def job(self, name):
+        return next((job for job in self.status()["jobs"] if job["name"] == name), {})
+
+    def get(self, key, seconds):
+        """The counter's value, or None if there was no answer."""
+        result = self.run("table", "get", "counters", "counts", key, "--timeout", seconds)
+        return None if result.returncode else int(result.stdout.replace("absent", "0"))
+
+    def update(self, key, value, name, seconds):
+        """Returns the exit status."""
+        words = ("table", "update", "counters", "counts", key, value, "--id", name)
+        return self.run(*words, "--timeout", seconds).returncode
+
+    def java(self):
+        """The JDK that Tessera itself would pick."""
+        script = f'source "{self.package}/lib/find-jdk.sh" && echo "$JAVA_HOME"'
+        home = shell("bash", "-c", script, capture_output=True, text=True).stdout.strip()
+        return os.path.join(home, "bin", "java")
+
+
+def make_frontier_credentials(directory):
+    """One self-signed certificate, for the frontier and its crawlers alike."""
+    directory.mkdir(parents=True)
+    shell(
+        *"openssl req -x509 -newkey rsa:2048 -nodes -days 30 -subj /CN=frontier".split(),
+        *("-addext", "subjectAltName=DNS:frontier"),
+        *("-keyout", directory / "key.pem", "-out", directory / "certificate.pem"),
+        capture_output=True,
+    )

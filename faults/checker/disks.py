@@ -1,0 +1,120 @@
+"""What can happen to the disk under a process's state directory."""
+
+import contextlib
+import fcntl
+import os
+import shutil
+import struct
+
+from .commands import shell
+
+EXT4_SHUTDOWN = 0x8004587D
+WITHOUT_FLUSHING = 2
+
+
+class Disk:
+    """A plain directory. Its content may be replaced only while its process is down."""
+
+    def __init__(self, root):
+        self.root = root
+        self.state = root / "state"
+        self._copy = root.with_name(root.name + ".old")
+        root.mkdir(parents=True, exist_ok=True)
+
+    def keep_copy(self):
+        shutil.rmtree(self._copy, ignore_errors=True)
+        shutil.copytree(self.state, self._copy)
+
+    def make_empty(self, draw=None):
+        shutil.rmtree(self.state, ignore_errors=True)
+
+    def make_old(self, draw=None):
+        self.make_empty()
+        shutil.copytree(self._copy, self.state)
+        self._sync()
+
+    def make_corrupt(self, draw):
+        """Flips bits in, cuts short or zeroes about half of all files, whatever they are for."""
+        for path in self._files(self.state):
+            if draw.random() < 0.5:
+                content = bytearray(path.read_bytes())
+                used = len(content.rstrip(b"\0")) or len(content)
+                place = draw.randrange(used)
+                how = draw.choice(["flip", "flip", "cut", "zero"])
+                if how == "flip":
+                    content[place] ^= 1 << draw.randrange(8)
+                elif how == "cut":
+                    del content[place:]
+                else:
+                    content[place:used] = bytes(used - place)
+                path.write_bytes(content)
+        self._sync()
+
+    def make_rotten(self, draw=None):
+        """Flips a bit in every 16 bytes of every checkpoint piece, and leaves the rest alone."""
+        for path in self._files(self.state / "pieces"):
+            content = bytearray(path.read_bytes())
+            content[::16] = bytes(byte ^ 4 for byte in content[::16])
+            path.write_bytes(content)
+        self._sync()
+
+    def fill(self):
+        """Takes whatever space is free. Only for a file system that holds nothing else."""
+        with open(self.root / "filler", "ab", buffering=0) as filler:
+            for size in (1 << 28, 1 << 24, 1 << 20, 1 << 16, 1 << 12):
+                with contextlib.suppress(OSError):
+                    while True:
+                        os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, size)
+
+    def free(self):
+        (self.root / "filler").unlink(missing_ok=True)
+
+    def _sync(self):
+        shell("sync", "--file-system", self.root)
+
+    @staticmethod
+    def _files(directory):
+        return sorted(
+            path for path in directory.rglob("*") if path.is_file() and path.stat().st_size
+        )
+
+
+class SharedDisk(Disk):
+    """A directory among other people's files, which are not worth waiting for."""
+
+    def _sync(self):
+        pass
+
+
+class OwnDisk(Disk):
+    """A file system of its own, in a file, so that it can fill up, hang and lose power."""
+
+    def __init__(self, root):
+        super().__init__(root)
+        self._image = root.with_name(root.name + ".img")
+        shell("truncate", "--size=512M", self._image)
+        shell("mkfs.ext4", "-q", "-m0", self._image)
+        self._mount()
+
+    def freeze(self):
+        shell("fsfreeze", "--freeze", self.root)
+
+    def thaw(self):
+        shell("fsfreeze", "--unfreeze", self.root)
+
+    def cut_power(self):
+        """Drops all that was not synced."""
+        descriptor = os.open(self.root, os.O_RDONLY)
+        fcntl.ioctl(descriptor, EXT4_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
+        os.close(descriptor)
+
+    def restore_power(self):
+        shell("umount", self.root)
+        self._mount()
+
+    def discard(self):
+        shell("umount", "--lazy", self.root)
+        self._image.unlink()
+
+    def _mount(self):
+        shell("mount", "-o", "loop,commit=300,noauto_da_alloc", self._image, self.root)

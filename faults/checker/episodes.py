@@ -1,0 +1,199 @@
+"""Which faults strike when. An episode starts on a healthy cluster, and undoes all that it did.
+
+Episodes stay within what docs/guarantees.md tolerates: one destroys at most two workers' disks or
+one controller's, and does so first, while every checkpoint still has all its copies.
+"""
+
+import random
+import time
+
+from .faults import Faults, both_ways, paths_between
+from .network import CLIENT
+from .record import in_background, now
+
+SECONDS_TO_ROUTE_AROUND = 45
+DAMAGES = ("empty", "old", "corrupt", "rotten")
+PROCESS_FAULTS = ("kill", "restart", "short pause", "long pause", "slow")
+MACHINE_FAULTS = ("power loss", "full disk", "hung disk")
+CUTS = ("isolation", "mute", "deaf", "broken path", "one-way path", "flapping", "client cut")
+
+
+class Episodes:
+    def __init__(self, cluster, seed):
+        self.faults = Faults(cluster)
+        self._cluster = cluster
+        self._draw = random.Random(seed)
+        self._decks = {}
+        self._kinds = PROCESS_FAULTS + (MACHINE_FAULTS + CUTS if cluster.network else ())
+
+    def play_next(self):
+        episodes = [self._storm] * 4 + [self._lost_worker_disks] * 2 + [self._outlasted] * 2
+        episodes += [self._lost_controller_disk, self._blackout, self._harmless_pause]
+        episodes += [self._leaders_in_turn, self._most_workers]
+        if self._cluster.network:
+            episodes += [self._split, self._lagging_majority]
+        self._deal("episodes", episodes)()
+
+    def play_short(self):
+        """One episode of each kind that matters most, as steps."""
+        return [self._storm, self._lost_worker_disks, self._lost_controller_disk, self._blackout]
+
+    def _storm(self, spared=(), count=5):
+        """Faults on different machines, each landing in the recovery from the ones before."""
+        targets = [self._leader_or_follower()] + self._draw.sample(self._cluster.workers, 4)
+        targets = [machine for machine in targets if machine not in spared]
+        self._draw.shuffle(targets)
+        threads = []
+        for machine in targets[:count]:
+            kind = self._deal("storm", self._kinds)
+            fault, seconds = self._fault(kind, machine), self._seconds(kind)
+            threads.append(in_background(self._cluster.recorder, _hold, fault, seconds))
+            time.sleep(self._draw.choice([0, 0.05, 0.2, 0.5, 1, 2]))
+        for thread in threads:
+            thread.join()
+
+    def _lost_worker_disks(self):
+        first, second = self._draw.sample(self._cluster.workers, 2)
+        with self._kill([first], self._deal("damage", DAMAGES)):
+            with self._kill([second], self._deal("damage", DAMAGES)):
+                time.sleep(self._draw.uniform(0, 1))
+        self._storm(spared=(first, second), count=2)
+
+    def _lost_controller_disk(self):
+        with self._kill([self._leader_or_follower()], self._deal("controller damage", DAMAGES[:3])):
+            time.sleep(self._draw.uniform(0, 2))
+        self._storm(spared=self._cluster.controllers, count=2)
+
+    def _outlasted(self):
+        """One fault that stays until the cluster has carried on in spite of it."""
+        kinds = ["kill", "long pause"]
+        if self._cluster.network:
+            kinds += ["power loss", "isolation", "mute", "deaf", "broken path", "one-way path"]
+        kind = self._deal("outlasted", kinds)
+        machine = self._draw.choice(self._cluster.workers)
+        if self._draw.random() < 0.5 and "path" not in kind:
+            machine = self._cluster.leader
+        with self._fault(kind, machine, peers=self._cluster.workers):
+            time.sleep(1)
+            when = f"during {kind} of {machine.name}"
+            self._cluster.recorder.expect_progress(SECONDS_TO_ROUTE_AROUND, when)
+
+    def _blackout(self):
+        """Everything stops at once. Some disks may not come back, and it may happen again."""
+        machines = self._cluster.machines
+        lost = self._draw.sample(self._cluster.workers, self._draw.choice([0, 2]))
+        for again in range(self._draw.choice([1, 2])):
+            time.sleep(again * self._draw.uniform(1, 4))
+            with (
+                self.faults.power_loss(machines) if self._cluster.network else self._kill(machines)
+            ):
+                while lost:
+                    lost.pop().disk.make_empty()
+
+    def _harmless_pause(self):
+        machines = self._deal("paused", ["everyone", "leader"])
+        # Lets the last episode's recoveries be reported first.
+        time.sleep(2)
+        start = now()
+        fault = self.faults.pause(
+            self._cluster.machines if machines == "everyone" else [self._cluster.leader]
+        )
+        _hold(fault, self._draw.choice([2, 5, 12]))
+        time.sleep(4)
+        self._cluster.recorder.add("expect_no_eviction", start, when=f"pause of {machines}")
+
+    def _leaders_in_turn(self):
+        """The new leader fails in its takeover, as the old one wakes."""
+        with self.faults.pause([old := self._cluster.leader]):
+            time.sleep(self._draw.uniform(3, 6))
+            self._cluster.find_leader()
+        if self._cluster.leader is not old:
+            _hold(self._kill([self._cluster.leader]), 1)
+
+    def _most_workers(self):
+        workers = self._cluster.workers
+        chosen = self._draw.sample(workers, len(workers) - self._draw.choice([0, 1, 2]))
+        fault = self._draw.choice([self._kill, self.faults.pause])(chosen)
+        _hold(fault, self._draw.uniform(1, 6))
+
+    def _split(self):
+        """The leader keeps some workers and the clients, and loses the other controllers."""
+        side = [self._cluster.leader] + self._draw.sample(self._cluster.workers, 3)
+        rest = [machine for machine in self._cluster.machines if machine not in side]
+        paths = both_ways(paths_between(side, rest))
+        _hold(self.faults.cut("split", side, paths), self._draw.uniform(5, 9))
+
+    def _lagging_majority(self):
+        """A controller that has forgotten meets one that never knew, while the third is away."""
+        lagging, other = self._followers()
+        forgetful, keeper = self._draw.sample([self._cluster.leader, other], 2)
+        with self._fault("isolation", lagging):
+            time.sleep(3)
+            away = self._kill([keeper])
+            away.__enter__()
+            _hold(self._kill([forgetful], self._deal("lagging", DAMAGES[:2])), 0)
+        time.sleep(8)
+        away.__exit__(None, None, None)
+
+    def _fault(self, kind, machine, peers=None):
+        faults = self.faults
+        others = [other for other in peers or self._cluster.machines if other is not machine]
+        peer = self._draw.choice(others)
+        outward = paths_between([machine], self._cluster.machines)
+        path = paths_between([machine], [peer])
+        match kind:
+            case "kill" | "restart":
+                return self._kill([machine])
+            case "short pause" | "long pause":
+                return faults.pause([machine])
+            case "slow":
+                return faults.slow(machine)
+            case "power loss":
+                return faults.power_loss([machine])
+            case "full disk":
+                return faults.full_disk(machine)
+            case "hung disk":
+                return faults.hung_disk(machine)
+            case "isolation":
+                return faults.cut(kind, [machine], both_ways(outward))
+            case "mute":
+                return faults.cut(kind, [machine], outward)
+            case "deaf":
+                return faults.cut(kind, [machine], paths_between(self._cluster.machines, [machine]))
+            case "broken path":
+                return faults.cut(kind, [machine, peer], both_ways(path))
+            case "one-way path":
+                return faults.cut(kind, [machine, peer], path)
+            case "flapping":
+                down, up = self._draw.uniform(0.3, 3.5), self._draw.uniform(0.2, 1)
+                return faults.flap([machine], self._draw.choice([outward, path]), down, up)
+            case "client cut":
+                leader = self._cluster.leader
+                return faults.cut(kind, [leader], [(leader.host, CLIENT)])
+
+    def _seconds(self, kind):
+        if kind == "restart":
+            return 0
+        return self._draw.uniform(*((0.2, 2) if kind in ("kill", "short pause") else (3.5, 7)))
+
+    def _kill(self, machines, damage=None):
+        return self.faults.kill(machines, random.Random(self._draw.random()), damage)
+
+    def _followers(self):
+        return [
+            machine for machine in self._cluster.controllers if machine is not self._cluster.leader
+        ]
+
+    def _leader_or_follower(self):
+        return self._draw.choice([self._cluster.leader] * 3 + self._followers())
+
+    def _deal(self, deck, cards):
+        """Draws without replacement, so that a run of some length meets every card."""
+        if not self._decks.get(deck):
+            self._decks[deck] = self._draw.sample(list(cards), len(cards))
+        return self._decks[deck].pop()
+
+
+def _hold(fault, seconds):
+    with fault:
+        time.sleep(seconds)

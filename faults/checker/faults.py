@@ -1,0 +1,124 @@
+"""The faults. Each is a context: in force inside it, undone and recorded on leaving it."""
+
+import contextlib
+import threading
+import time
+
+from .network import CLIENT
+from .record import in_background, now
+
+
+def both_ways(paths):
+    return paths + [(receiver, sender) for sender, receiver in paths]
+
+
+def paths_between(senders, receivers):
+    return [(a.host, b.host) for a in senders for b in receivers if a is not b]
+
+
+class Faults:
+    def __init__(self, cluster):
+        self._cluster = cluster
+        self.count = 0
+
+    @contextlib.contextmanager
+    def kill(self, machines, draw, damage=None):
+        """With damage (empty, old, corrupt or rotten), the machines return on such disks."""
+        with self._recorded(f"{damage} disk" if damage else "kill", machines, damage=damage):
+            for machine in machines:
+                machine.process.kill()
+            for machine in machines:
+                machine.kill()
+            yield
+            for machine in machines:
+                if damage:
+                    getattr(machine.disk, f"make_{damage}")(draw)
+                    machine.damaged = damage == "corrupt"
+                elif draw.random() < 0.5 and not machine.damaged:
+                    machine.disk.keep_copy()
+                machine.start()
+
+    @contextlib.contextmanager
+    def power_loss(self, machines):
+        """Peers hear nothing, not even a reset, and unsynced writes are lost."""
+        paths = both_ways(paths_between(machines, self._cluster.machines))
+        paths += both_ways([(machine.host, CLIENT) for machine in machines])
+        with self._recorded("power loss", machines):
+            for machine in machines:
+                machine.pause()
+            for machine in machines:
+                machine.disk.cut_power()
+            self._cluster.network.cut(paths)
+            for machine in machines:
+                machine.kill()
+                machine.disk.restore_power()
+            yield
+            self._cluster.network.mend(paths)
+            for machine in machines:
+                machine.start()
+
+    @contextlib.contextmanager
+    def pause(self, machines):
+        with self._recorded("pause", machines):
+            for machine in machines:
+                machine.pause()
+            yield
+            for machine in machines:
+                machine.wake()
+
+    def slow(self, machine):
+        return self._alternate("slow", [machine], machine.pause, 0.3, machine.wake, 0.05)
+
+    @contextlib.contextmanager
+    def cut(self, name, machines, paths):
+        with self._recorded(name, machines, paths=paths):
+            self._cluster.network.cut(paths)
+            yield
+            self._cluster.network.mend(paths)
+
+    def flap(self, machines, paths, down_seconds, up_seconds):
+        network = self._cluster.network
+        cut, mend = lambda: network.cut(paths), lambda: network.mend(paths)
+        return self._alternate("flapping cut", machines, cut, down_seconds, mend, up_seconds)
+
+    def full_disk(self, machine):
+        # Filled again and again, since the process frees space as it removes old checkpoints.
+        return self._alternate(
+            "full disk", [machine], machine.disk.fill, 0.05, lambda: None, 0, machine.disk.free
+        )
+
+    @contextlib.contextmanager
+    def hung_disk(self, machine):
+        with self._recorded("hung disk", [machine]):
+            machine.disk.freeze()
+            try:
+                yield
+            finally:
+                machine.disk.thaw()
+
+    @contextlib.contextmanager
+    def _alternate(self, name, machines, begin, seconds, end, gap_seconds, finish=lambda: None):
+        over = threading.Event()
+
+        def repeat():
+            while not over.is_set():
+                begin()
+                time.sleep(seconds)
+                end()
+                over.wait(gap_seconds)
+
+        with self._recorded(name, machines):
+            thread = in_background(self._cluster.recorder, repeat)
+            yield
+            over.set()
+            thread.join()
+            finish()
+
+    @contextlib.contextmanager
+    def _recorded(self, name, machines, **fields):
+        start = now()
+        self.count += 1
+        yield
+        names = [machine.name for machine in machines]
+        led = self._cluster.leader in machines
+        self._cluster.recorder.add("fault", start, fault=name, machines=names, leader=led, **fields)

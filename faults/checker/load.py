@@ -1,0 +1,149 @@
+"""The load: ledger and PageRank jobs back to back, the counters and the frontier, all at once."""
+
+import itertools
+import json
+import random
+import subprocess
+import threading
+from pathlib import Path
+
+from .batch import BatchJob, Events
+from .record import in_background, now, wait_until
+from .references import Ledger, PageRank
+
+CLIENTS = Path(__file__).parent.parent / "clients" / "Clients.java"
+SECONDS_TO_FINISH = 120
+FIRST_COMMAND_LINE_KEY = 10**9
+SLOTS = 30
+OUTCOMES = {0: "OK", 1: "REFUSED", 2: "BAD_REQUEST"}
+
+
+class Load:
+    def __init__(self, commands, recorder, files, logs, seed):
+        self._commands = commands
+        self._recorder = recorder
+        self._files = files
+        self._logs = logs
+        self._seed = seed
+        self._stopping = threading.Event()
+        self._deadline = float("inf")
+        self._jobs = []
+        self._services = []
+        self._threads = []
+
+    def start(self, frontier_hosts, frontier_port, credentials=None, job_options=()):
+        self._job_options = job_options
+        tls = []
+        if credentials:
+            certificate = credentials / "certificate.pem"
+            tls = ["--tls-certificate", certificate, "--tls-key", credentials / "key.pem"]
+            tls += ["--tls-clients", certificate]
+        self._serve("counters")
+        self._serve("frontier", "--port", frontier_port, *tls)
+        draw = random.Random(self._seed)
+        ledger = Ledger(25, draw.randint(5, 12), draw.randint(200, 400), draw.randint(100, 2000))
+        pagerank = PageRank(self._seed, pages=8000, links=50000, iterations=40)
+        pagerank.write_input(self._files, "links")
+        for name in ("counters", "frontier"):
+            if not wait_until(lambda: self._commands.job(name).get("state") == "running", 120):
+                raise RuntimeError(f"{name} did not start: see {self._logs}")
+        addresses = ",".join(f"{host}:{frontier_port}" for host in frontier_hosts)
+        self._start_clients(addresses, *([credentials] if credentials else []))
+        self._spawn(self._run_batches, ledger)
+        self._spawn(self._run_batches, pagerank)
+        self._spawn(self._use_command_line)
+        self._spawn(self._follow_services)
+
+    def finish(self):
+        """Lets the jobs end, and reads everything back."""
+        self._deadline = now() + SECONDS_TO_FINISH
+        self._stopping.set()
+        self._clients.stdin.close()
+        for thread in self._threads:
+            thread.join(max(0, self._deadline + SECONDS_TO_FINISH - now()))
+        self._recorder.claim("check", self._clients.poll() == 0, "the Java clients ended normally")
+        for job in self._jobs:
+            job.inspect("at the end")
+        for process, events in self._services:
+            events.copy(leaving_out=("round", "checkpoint"))
+            attached = process.poll() is None
+            self._recorder.claim("takeover", attached, f"run stayed attached: {events.path.stem}")
+        self.abandon()
+
+    def abandon(self):
+        self._deadline = 0
+        self._stopping.set()
+        for process, _ in self._services:
+            process.kill()
+        if hasattr(self, "_clients"):
+            self._clients.kill()
+
+    def _spawn(self, action, *arguments):
+        self._threads.append(in_background(self._recorder, action, *arguments))
+
+    def _serve(self, name, *options):
+        events = Events(self._recorder, self._logs / f"{name}.events", name, name)
+        words = ("run", name, "--name", name, "--events", events.path, *options, *self._job_options)
+        self._services.append((self._commands.start(self._logs / f"{name}.log", *words), events))
+
+    def _follow_services(self):
+        while not self._stopping.wait(0.1):
+            for _, events in self._services:
+                events.copy(leaving_out=("round", "checkpoint"))
+
+    def _start_clients(self, *arguments):
+        line = [self._commands.java(), "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"]
+        line += ["--enable-native-access=ALL-UNNAMED", "-cp", f"{self._commands.package}/lib/*"]
+        line += [CLIENTS, self._commands.cluster, self._seed, *arguments]
+        with open(self._logs / "clients.log", "w") as log:
+            self._clients = subprocess.Popen(
+                map(str, line), stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log
+            )
+        self._spawn(self._copy_history)
+
+    def _copy_history(self):
+        for line in self._clients.stdout:
+            self._recorder.append(json.loads(line))
+        self._clients.wait()
+
+    def _run_batches(self, reference):
+        draw = random.Random(f"{self._seed} {reference.code}")
+        for number in itertools.count():
+            name = f"{reference.code}-{number}"
+            job = BatchJob(self._commands, self._recorder, self._files, self._logs, name, reference)
+            interval = draw.choice([(), *(("--checkpoint-every", k) for k in (1, 2, 5))])
+            job.start(*interval, *self._job_options, overwrite=draw.random() < 0.3)
+            if number % 8 == 5 and job.follow(lambda: "round" in job.events.seen or self._late()):
+                job.cancel()
+            job.follow(self._late)
+            job.end()
+            self._jobs.append(job)
+            if self._stopping.wait(0.2):
+                return
+
+    def _late(self):
+        return now() > self._deadline
+
+    def _use_command_line(self):
+        """The same scheme as the Java clients', through "table update" and "table get"."""
+        keys = set()
+        for number in itertools.count():
+            key, slot = FIRST_COMMAND_LINE_KEY + number // SLOTS, number % SLOTS
+            keys.add(key)
+            status = None
+            while status != 0 and not self._late():
+                start = now()
+                status = self._commands.update(key, 4**slot, f"command-{number}", seconds=2)
+                outcome = OUTCOMES.get(status, "OUTCOME_UNKNOWN")
+                self._recorder.add("update", start, key=key, slot=slot, outcome=outcome)
+            self._read(key, seconds=2)
+            if self._stopping.wait(3):
+                break
+        for key in keys:
+            self._read(key, seconds=30)
+
+    def _read(self, key, seconds):
+        start = now()
+        value = self._commands.get(key, seconds)
+        if value is not None:
+            self._recorder.add("read", start, key=key, value=value, outcome="OK")

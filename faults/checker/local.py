@@ -1,0 +1,98 @@
+"""One cluster on this machine, under load and faults."""
+
+import ctypes
+import os
+import stat
+from concurrent.futures import ThreadPoolExecutor
+
+from . import ports
+from .cluster import Cluster
+from .commands import make_frontier_credentials
+from .episodes import Episodes
+from .files import Directory
+from .load import Load
+from .record import wait_until
+
+SECONDS_TO_START = 180
+SECONDS_TO_RESUME = 60
+
+
+def run(package, directory, recorder, seed, faults, isolated, short):
+    recorder.add("settings", seed=seed, clock_step_seconds=0)
+    with Cluster(package, directory, recorder, 4 if short else 6, isolated) as cluster:
+        load = Load(cluster.commands, recorder, Directory(directory / "files"), cluster.logs, seed)
+        try:
+            _start(cluster, load, directory)
+            _try_ports(cluster, directory)
+            episodes = Episodes(cluster, seed)
+            steps = episodes.play_short() if short else _until(episodes, faults)
+            for step in steps:
+                step()
+                if not _recovers(cluster):
+                    break
+            load.finish()
+        finally:
+            load.abandon()
+
+
+def _until(episodes, faults):
+    while episodes.faults.count < faults:
+        yield episodes.play_next
+
+
+def _start(cluster, load, directory):
+    cluster.expect_everyone()
+    # Without TLS the frontier listens on loopback, where one controller at a time has the port.
+    credentials = None
+    if cluster.network:
+        make_frontier_credentials(credentials := directory / "frontier")
+    hosts = sorted({machine.host for machine in cluster.controllers})
+    load.start(hosts, cluster.frontier_port, credentials, ("--partitions", 12))
+    cluster.recorder.expect_progress(SECONDS_TO_START, "before any fault")
+    for machine in cluster.machines:
+        machine.pause()
+        wait_until(lambda: _stopped(machine), 5, interval=0.005)
+        machine.disk.keep_copy()
+        machine.wake()
+
+
+def _stopped(machine):
+    tasks = f"/proc/{machine.process.pid}/task"
+    for task in os.listdir(tasks):
+        try:
+            with open(f"{tasks}/{task}/stat") as file:
+                if file.read().rpartition(")")[2].split()[0] != "T":
+                    return False
+        except OSError:
+            continue
+    return True
+
+
+def _recovers(cluster):
+    everyone = cluster.expect_everyone()
+    return cluster.recorder.expect_progress(SECONDS_TO_RESUME, "after the faults") and everyone
+
+
+def _try_ports(cluster, directory):
+    cluster.commands.init(["127.0.0.1:7400"], directory / "foreign")
+    own = cluster.commands.cluster / "credentials"
+    private = not any(stat.S_IMODE(path.stat().st_mode) & 0o077 for path in own.iterdir())
+    cluster.recorder.claim("credentials", private, "only their owner can read the credentials")
+
+    def probe(machine):
+        pid = machine.process.pid
+        enter = (lambda: _enter_network_of(pid)) if cluster.network else None
+        return ports.probe(pid, machine.host, own, directory / "foreign" / "credentials", enter)
+
+    with ThreadPoolExecutor(len(cluster.machines)) as pool:
+        for results in pool.map(probe, cluster.machines):
+            for result in results:
+                plain_frontier = result["port"] == cluster.frontier_port and not cluster.network
+                cluster.recorder.add("port", **result, open_by_design=plain_frontier)
+
+
+def _enter_network_of(pid):
+    """Moves this thread there, so that it reaches ports on that machine's loopback too."""
+    with open(f"/proc/{pid}/ns/net") as namespace:
+        if ctypes.CDLL(None).setns(namespace.fileno(), 0):
+            raise OSError("cannot enter the network namespace")

@@ -1,0 +1,88 @@
+"""Tries every listening port of a process without the cluster's credentials."""
+
+import contextlib
+import ipaddress
+import os
+import socket
+import ssl
+import struct
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+LISTENING = "0A"
+TLS_ALERT = b"\x15\x03"
+ZOOKEEPER_CONNECT = struct.pack(">iiqiqi16s?", 45, 0, 0, 30000, 0, 16, b"", False)
+GREETINGS = (
+    b"srvr\n",
+    ZOOKEEPER_CONNECT,
+    b"GET / HTTP/1.0\r\n\r\n",
+    b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0",
+    b"\x7f\xff\xff\xff" * 4096,
+    b"\xac\xed\0\5" + bytes(64),
+)
+
+
+def listening(pid):
+    """The addresses and ports that the process listens on."""
+    sockets = set()
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            sockets.add(os.readlink(descriptor))
+    for table in Path(f"/proc/{pid}/net").glob("tcp*"):
+        for row in map(str.split, table.read_text().splitlines()[1:]):
+            if row[3] == LISTENING and f"socket:[{row[9]}]" in sockets:
+                words, port = row[1].split(":")
+                packed = b"".join(
+                    struct.pack("=I", int(words[i : i + 8], 16)) for i in range(0, len(words), 8)
+                )
+                address = ipaddress.ip_address(packed)
+                yield getattr(address, "ipv4_mapped", None) or address, int(port, 16)
+
+
+def probe(pid, host, own, foreign, enter=None):
+    """Says what each port did. Own and foreign are two clusters' folders of credentials."""
+
+    def try_port(listener):
+        address, port = listener
+        target = (host if address.is_unspecified else str(address), port)
+        admitted = [f"plain {text[:8]!r}" for text in GREETINGS if answers(target, text)]
+        for name, credentials in (("no certificate", None), ("a foreign certificate", foreign)):
+            for version in (ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3):
+                if _admits(target, credentials, version):
+                    admitted.append(f"{version.name} with {name}")
+        control = _admits(target, own, ssl.TLSVersion.TLSv1_3)
+        return {"host": host, "port": port, "admitted": admitted, "admits_own": control}
+
+    with ThreadPoolExecutor(8, initializer=enter) as pool:
+        return list(pool.map(try_port, listening(pid)))
+
+
+def answers(target, greeting):
+    with socket.create_connection(target, timeout=10) as connection:
+        try:
+            connection.settimeout(1)
+            connection.sendall(greeting)
+            answer = connection.recv(100)
+        except OSError:
+            return False
+        return bool(answer) and not answer.startswith(TLS_ALERT)
+
+
+def _admits(target, credentials, version):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_NONE
+    context.minimum_version = context.maximum_version = version
+    context.set_alpn_protocols(["h2"])
+    if credentials:
+        context.load_cert_chain(credentials / "certificate.pem", credentials / "key.pem")
+    try:
+        with context.wrap_socket(socket.create_connection(target, timeout=10)) as connection:
+            # In TLS 1.3 a client's handshake ends before the server has judged its certificate.
+            connection.settimeout(3)
+            try:
+                return bool(connection.recv(1))
+            except TimeoutError:
+                return True
+    except OSError:
+        return False

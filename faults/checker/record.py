@@ -1,0 +1,84 @@
+"""The record: everything sent, answered, reported and injected, one JSON object a line.
+
+Each entry has a kind, and a start and an end on one machine's monotonic clock.
+"""
+
+import json
+import threading
+import time
+from collections import defaultdict
+
+now = time.monotonic
+
+SIGNS_OF_PROGRESS = ("update", "read", "discover", "lease", "ledger", "pagerank")
+
+
+def sign_of_progress(entry):
+    """Which part of the load this entry shows to be working, if any."""
+    if entry["kind"] == "event":
+        return entry["code"] if entry["event"] in ("round", "done") else None
+    return entry["kind"] if entry.get("outcome", "OK") == "OK" else None
+
+
+class Recorder:
+    def __init__(self, path):
+        self._file = open(path, "w", buffering=1)
+        self._lock = threading.Lock()
+        self._latest = defaultdict(float)
+
+    def add(self, kind, start=None, **fields):
+        end = now()
+        self.append({"kind": kind, "start": start or end, "end": end, **fields})
+
+    def append(self, entry):
+        sign = sign_of_progress(entry)
+        with self._lock:
+            self._file.write(json.dumps(entry) + "\n")
+            self._latest[sign] = max(self._latest[sign], entry["start"])
+
+    def claim(self, promise, held, what):
+        """Something that a scenario observed directly."""
+        self.add("claim", promise=promise, held=bool(held), what=what)
+
+    def expect_progress(self, seconds, when):
+        """Records that all of the load must move within this time, and waits for that."""
+        start = now()
+        self.add("expect_progress", start, seconds=seconds, when=when)
+        return wait_until(
+            lambda: all(self._latest[sign] >= start for sign in SIGNS_OF_PROGRESS), seconds
+        )
+
+
+def read(path):
+    """Returns the entries by kind."""
+    with open(path) as lines:
+        return by_field(map(json.loads, lines), "kind")
+
+
+def by_field(entries, field):
+    groups = defaultdict(list)
+    for entry in entries:
+        groups[entry[field]].append(entry)
+    return groups
+
+
+def wait_until(condition, seconds, interval=0.05):
+    deadline = now() + seconds
+    while not (result := condition()) and now() < deadline:
+        time.sleep(interval)
+    return result
+
+
+def in_background(recorder, action, *arguments):
+    """A crash of the check's own must fail the run, not thin it out."""
+
+    def guarded():
+        try:
+            action(*arguments)
+        except Exception as error:
+            recorder.claim("check", False, f"the check itself failed: {error!r}")
+            raise
+
+    thread = threading.Thread(target=guarded, daemon=True)
+    thread.start()
+    return thread

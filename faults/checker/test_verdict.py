@@ -1,0 +1,161 @@
+"""The check can fail: a good record passes, and each way of doctoring it breaks the right promise.
+
+Run in faults/ as "python3 -m unittest checker.test_verdict".
+"""
+
+import socket
+import threading
+import unittest
+
+from . import ports
+from .record import by_field
+from .references import Ledger, PageRank, mix
+from .verdict import violations
+
+URL = "http://host/1"
+DAY = 1_800_000_000
+
+
+def good_record():
+    """Named entries, each with its kind, start, end and other fields."""
+    lease = {"url": URL, "gateway": 0, "term": 4, "delay": 1}
+    ledger = {"job": "ledger-0", "code": "ledger"}
+    output = {**ledger, "success": True, "untouched": False, "differences": [], "digest": "a"}
+    entries = {
+        "saved": ("update", 1, 2, {"key": 7, "slot": 0, "outcome": "OK"}),
+        "unknown": ("update", 2, 3, {"key": 7, "slot": 1, "outcome": "OUTCOME_UNKNOWN"}),
+        "refused": ("update", 2, 3, {"key": 7, "slot": 2, "outcome": "REFUSED"}),
+        "read": ("read", 4, 5, {"key": 7, "value": 5, "outcome": "OK"}),
+        "reread": ("read", 6, 7, {"key": 7, "value": 5, "outcome": "OK"}),
+        "found": ("discover", 1, 2, {"url": URL, "outcome": "OK"}),
+        "bad": ("discover", 1, 2, {"url": "bad", "outcome": "SKIPPED"}),
+        "count": ("count", 3, 4, {"value": 1}),
+        "abandoned": ("lease", 2, 10, {**lease, "time_of_day": DAY + 10}),
+        "again": ("lease", 14, 14.1, {**lease, "time_of_day": DAY + 14}),
+        "later": ("complete", 15, 16, {"url": URL, "id": "a", "date": DAY + 20, "outcome": "OK"}),
+        "due": ("lease", 21, 22, {**lease, "time_of_day": DAY + 22}),
+        "never": ("complete", 23, 24, {"url": URL, "id": "b", "date": 0, "outcome": "OK"}),
+        "repeat": ("complete", 25, 26, {"url": URL, "id": "a", "date": DAY + 20, "outcome": "OK"}),
+        "checkpoint": (
+            "event",
+            1,
+            1,
+            {**ledger, "event": "checkpoint", "round": 5, "survives_lost_disks": 2},
+        ),
+        "recovery": (
+            "event",
+            2,
+            2,
+            {**ledger, "event": "recovery", "from_round": 5, "cause": "worker-1"},
+        ),
+        "round": ("event", 3, 3, {**ledger, "event": "round", "round": 6}),
+        "ranking": ("event", 3, 3, {"job": "pagerank-0", "code": "pagerank", "event": "done"}),
+        "job": ("job", 0, 9, {"job": "ledger-0", "status": 0, "cancelled": False}),
+        "published": ("output", 8, 8, {**output, "when": "when _SUCCESS appeared"}),
+        "output": ("output", 9, 9, {**output, "when": "at exit"}),
+        "kept": ("output", 30, 30, {**output, "when": "at the end"}),
+        "healed": ("expect_progress", 0, 0, {"seconds": 20, "when": "after the faults"}),
+        "paused": ("expect_no_eviction", 5, 9, {"when": "pause of everyone"}),
+        "port": ("port", 0, 0, {"admitted": [], "admits_own": True, "open_by_design": False}),
+        "everyone": ("claim", 0, 0, {"promise": "rejoin", "held": True, "what": "all are back"}),
+    }
+    return {
+        name: {"kind": kind, "start": start, "end": end, **fields}
+        for name, (kind, start, end, fields) in entries.items()
+    }
+
+
+# What is done to the record, and the promise that must then be found broken. None removes an entry.
+DOCTORED = {
+    "a lost update": ({"read": {"value": 4}}, "acknowledged-is-saved"),
+    "a doubled update": ({"reread": {"value": 6}}, "counts-once"),
+    "a refused update that counts": ({"reread": {"value": 21}}, "refused-changes-nothing"),
+    "an update read before it was sent": ({"unknown": {"start": 5.5}}, "refused-changes-nothing"),
+    "a read that is undone": ({"reread": {"value": 1}}, "never-undone"),
+    "two histories": (
+        {"refused": {"outcome": "OUTCOME_UNKNOWN"}, "reread": {"start": 4, "value": 17}},
+        "never-undone",
+    ),
+    "a job that is denied": ({"read": {"outcome": "BAD_REQUEST"}}, "never-stale"),
+    "no reading back": ({"read": None, "reread": None}, "progress"),
+    "a lost URL": ({"due": None, "never": None}, "url-never-lost"),
+    "a stale count": ({"count": {"value": 0}}, "url-never-lost"),
+    "a URL stored twice": ({"count": {"value": 2}}, "url-never-lost"),
+    "a term that ran during a recovery": ({"again": {"start": 11, "end": 11.1}}, "one-lease"),
+    "a URL before its date": ({"due": {"time_of_day": DAY + 19}}, "not-back-early"),
+    "a repeat that undoes": ({"due": {"start": 27, "end": 28}}, "not-back-early"),
+    "an impolite lease": ({"due": {"start": 14.2, "end": 14.5}}, "politeness"),
+    "a bad URL that is accepted": ({"bad": {"outcome": "OK"}}, "bad-url-fails-alone"),
+    "a good URL that is skipped": ({"found": {"outcome": "SKIPPED"}}, "bad-url-fails-alone"),
+    "a recovery from too early": ({"recovery": {"from_round": 4}}, "saved-means-saved"),
+    "a saved round run again": ({"round": {"round": 5}}, "saved-means-saved"),
+    "a checkpoint lost for no reason": (
+        {"recovery": {"event": "checkpoint_lost"}},
+        "saved-means-saved",
+    ),
+    "a partly merged read": ({"recovery": {"event": "violation"}}, "whole-rounds"),
+    "a failed job": ({"job": {"status": 1}}, "tolerated"),
+    "a job that hangs": ({"job": {"status": None}}, "progress"),
+    "a wrong answer": ({"output": {"differences": ["missing"]}}, "exactly-once"),
+    "other bits": ({"kept": {"digest": "b"}}, "identical"),
+    "an early _SUCCESS": ({"published": {"differences": ["missing"]}}, "output-whole"),
+    "a stale worker's late write": ({"kept": {"differences": ["unexpected"]}}, "output-whole"),
+    "output from a cancelled job": ({"job": {"status": 1, "cancelled": True}}, "output-untouched"),
+    "a load that stays stuck": ({"ranking": {"end": 21}}, "progress"),
+    "an eviction for a pause": ({"recovery": {"end": 6}}, "nobody-evicted"),
+    "an open port": ({"port": {"admitted": ["no certificate"]}}, "mutual-tls"),
+    "a blind probe": ({"port": {"admits_own": False}}, "check"),
+    "a worker that stays away": ({"everyone": {"held": False}}, "rejoin"),
+}
+
+
+def broken_promises(changes):
+    entries = [
+        {**entry, **changes.get(name, {})}
+        for name, entry in good_record().items()
+        if changes.get(name, {}) is not None
+    ]
+    return {promise for promise, _ in violations(by_field(entries, "kind"))}
+
+
+class Verdict(unittest.TestCase):
+    def test_a_good_record_passes(self):
+        self.assertEqual(broken_promises({}), set())
+
+    def test_each_doctored_record_fails(self):
+        for name, (changes, promise) in DOCTORED.items():
+            with self.subTest(name):
+                self.assertIn(promise, broken_promises(changes))
+
+
+class References(unittest.TestCase):
+    def test_mix_gives_the_first_number_of_splitmix64(self):
+        self.assertEqual(mix(0x9E3779B97F4A7C15), 0xE220A8397B1DCDAF)
+
+    def test_a_ledger_with_a_line_lost_or_doubled_or_a_round_short_differs(self):
+        ledger = Ledger(3, 2, 10, 5)
+        lines = list(ledger.lines)
+        self.assertFalse(ledger.differences(lines))
+        for wrong in (lines[1:], lines + lines[:1], list(Ledger(2, 2, 10, 5).lines)):
+            self.assertTrue(ledger.differences(wrong))
+
+    def test_ranks_with_a_line_lost_or_doubled_or_slightly_off_differ(self):
+        pagerank = PageRank(seed=1, pages=50, links=200, iterations=5)
+        self.assertAlmostEqual(sum(pagerank.ranks.values()), 1)
+        lines = [f"{page} {rank}" for page, rank in pagerank.ranks.items()]
+        off = [f"{page} {rank * (1 + 1e-8)}" for page, rank in pagerank.ranks.items()]
+        self.assertFalse(pagerank.differences(lines))
+        for wrong in (lines[1:], lines + lines[:1], off[:1] + lines[1:]):
+            self.assertTrue(pagerank.differences(wrong))
+
+
+class Probe(unittest.TestCase):
+    def test_a_port_that_answers_in_plain_text_is_caught(self):
+        def answer(server):
+            with server.accept()[0] as connection:
+                connection.recv(100)
+                connection.sendall(b"imok")
+
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            threading.Thread(target=answer, args=(server,), daemon=True).start()
+            self.assertTrue(ports.answers(server.getsockname(), b"ruok"))

@@ -1,0 +1,7 @@
+"""Judges a record. Each check yields (promise, what went wrong); the promises are in README.md."""
+
+from . import counters, frontier, jobs, machines
+
+
+def violations(record):
+    return [found for part in (counters, frontier, jobs, machines) for found in part.check(record)]

@@ -1,0 +1,66 @@
+"""The jobs' events, exit statuses and outputs."""
+
+from ..record import by_field
+
+SECONDS_WAITED_FOR_HOLDERS = 12
+SECONDS_TO_START_AGAIN = 5
+
+
+def check(record):
+    beyond = bool(record["beyond"])
+    for events in by_field(record["event"], "job").values():
+        yield from _check_events(events, record["fault"], beyond)
+    outputs = by_field(record["output"], "job")
+    for job in record["job"]:
+        yield from _check_ending(job, outputs[job["job"]], beyond)
+    whole = [output for output in record["output"] if not output["differences"]]
+    for code, of_code in by_field(whole, "code").items():
+        if len(digests := by_field(of_code, "digest")) > 1:
+            examples = [same[0]["job"] for same in digests.values()]
+            yield "identical", f"{code} gave different bits in {examples}"
+
+
+def _check_events(events, faults, beyond):
+    saved, survives = 0, 2
+    for event in events:
+        match event["event"]:
+            case "violation":
+                yield "whole-rounds", f"a kernel read a wrong value: {event}"
+            case "failed" if not beyond:
+                yield "tolerated", f"a job failed: {event}"
+            case "checkpoint":
+                saved, survives = event["round"], event["survives_lost_disks"]
+            case "checkpoint_lost":
+                if not beyond and len(_workers_away(faults, event["end"])) <= survives:
+                    yield "saved-means-saved", f"it should survive {survives} lost disks: {event}"
+                saved = 0
+            case "recovery" if event["from_round"] < saved:
+                yield "saved-means-saved", f"round {saved} was saved, but: {event}"
+            case "round" if event["round"] <= saved:
+                yield "saved-means-saved", f"round {saved} was saved, but: {event}"
+
+
+def _workers_away(faults, moment):
+    """The workers whose copies may have been out of reach for all the time that a job waits."""
+    return {
+        machine
+        for fault in faults
+        for machine in fault["machines"]
+        if machine.startswith("worker") and fault["start"] < moment
+        if fault["end"] > moment - SECONDS_TO_START_AGAIN
+        or (fault.get("damage") and fault["end"] > moment - 3 * SECONDS_WAITED_FOR_HOLDERS)
+    }
+
+
+def _check_ending(job, outputs, beyond):
+    if job["status"] is None:
+        yield "progress", f"a job never ended: {job}"
+    elif job["status"] and not job["cancelled"] and not beyond:
+        yield "tolerated", f"run failed: {job}"
+    for output in outputs:
+        if job["status"] == 0 or output["when"] == "when _SUCCESS appeared":
+            if output["differences"] or not output["success"]:
+                at_exit = output["when"] == "at exit"
+                yield "exactly-once" if at_exit else "output-whole", f"wrong output: {output}"
+        elif job["status"] and not output["untouched"]:
+            yield "output-untouched", f"the job did not succeed, but: {output}"

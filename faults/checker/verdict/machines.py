@@ -1,0 +1,45 @@
+"""Progress, membership, ports, and what scenarios observed directly."""
+
+from ..record import SIGNS_OF_PROGRESS, sign_of_progress
+
+
+def check(record):
+    for claim in record["claim"]:
+        if not claim["held"]:
+            yield claim["promise"], f"not true at {claim['end']:.1f}: {claim['what']}"
+    for ended in record["exit"]:
+        if not ended["corrupt"]:
+            yield "rejoin", f"a process ended by itself: {ended}"
+    for expected, delays in zip(record["expect_progress"], delays_until_progress(record)):
+        if late := [sign for sign, delay in delays.items() if delay > expected["seconds"]]:
+            yield "progress", f"no {', '.join(late)} in time: {expected}"
+    for calm in record["expect_no_eviction"]:
+        for event in record["event"]:
+            if calm["start"] < event["end"] < calm["end"] and event["event"] == "recovery":
+                if "worker-" in event["cause"]:
+                    yield "nobody-evicted", f"after a {calm['when']}: {event}"
+    for port in record["port"]:
+        if port["admitted"] and not port["open_by_design"]:
+            yield "mutual-tls", f"a port answered a stranger: {port}"
+    if record["port"] and not any(port["admits_own"] for port in record["port"]):
+        yield "check", "no port admitted the cluster's own credentials, so the probe proves nothing"
+
+
+def signs_of_progress(record):
+    """For each part of the load, the start and end of everything that showed it working."""
+    signs = {sign: [] for sign in SIGNS_OF_PROGRESS}
+    for kind in ("update", "read", "discover", "lease", "event"):
+        for entry in record[kind]:
+            if (sign := sign_of_progress(entry)) in signs:
+                signs[sign].append((entry["start"], entry["end"]))
+    return signs
+
+
+def delays_until_progress(record):
+    signs = signs_of_progress(record)
+    for expected in record["expect_progress"]:
+        since = expected["start"]
+        yield {
+            sign: min((end for start, end in spans if start >= since), default=float("inf")) - since
+            for sign, spans in signs.items()
+        }
