@@ -12,6 +12,7 @@ import tessera.cli.cluster.WorkerCommand;
 import tessera.cli.generate.GenerateCommand;
 import tessera.cli.operate.CancelCommand;
 import tessera.cli.operate.DrainCommand;
+import tessera.cli.operate.LogsCommand;
 import tessera.cli.operate.StatusCommand;
 import tessera.cli.operate.TableCommand;
 import tessera.cli.run.DemoCommand;
@@ -57,6 +58,7 @@ final class TesseraCommand {
     commands.put("controller", ControllerCommand::new);
     commands.put("worker", WorkerCommand::new);
     commands.put("status", StatusCommand::new);
+    commands.put("logs", LogsCommand::new);
     commands.put("cancel", CancelCommand::new);
     commands.put("resume", ResumeCommand::new);
     commands.put("drain", DrainCommand::new);

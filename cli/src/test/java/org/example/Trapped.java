@@ -80,6 +80,7 @@ public final class Trapped implements Job {
           while (hoard.add(new long[4096])) {}
         }
         case WAIT -> {
+          System.out.println("held in the trap");
           Files.writeString(bait, "" + ProcessHandle.current().pid(), StandardOpenOption.WRITE);
           while (Files.size(bait) > 0) {
             LockSupport.parkNanos(5_000_000);

@@ -3,6 +3,7 @@ package tessera.client;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -112,6 +113,11 @@ public final class Client implements AutoCloseable {
 
   public Status status() {
     return ((Reply.Described) ask(new Request.Describe())).status();
+  }
+
+  /** The jobs alone, which is cheap enough to ask for often. */
+  public List<Status.Job> jobs() {
+    return ((Reply.Listed) ask(new Request.ListJobs())).jobs();
   }
 
   /** The job as it was submitted. */

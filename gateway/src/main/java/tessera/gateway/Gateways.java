@@ -52,7 +52,7 @@ public final class Gateways {
       while (true) {
         Thread.sleep(PAUSE);
         try {
-          follow(client.status().jobs());
+          follow(client.jobs());
         } catch (RequestException e) {
           LOG.debug("The gateways stay as they are until a controller leads: {}", e.getMessage());
         }

@@ -1,8 +1,10 @@
 package tessera.node;
 
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -14,6 +16,7 @@ import java.util.logging.Handler;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
+import tessera.engine.node.LogFile;
 
 /** Where SLF4J's messages go. The property {@code tessera.log} is warn, info or debug. */
 final class Logs {
@@ -41,8 +44,12 @@ final class Logs {
   static synchronized void toConsoleAnd(Path directory) throws IOException {
     toConsole();
     setLevels("info");
-    String pattern = directory.resolve("tessera.log").toString().replace("%", "%%");
-    add(new FileHandler(pattern, FILE_BYTES, FILES, true));
+    String pattern = directory.resolve(LogFile.NAME).toString().replace("%", "%%");
+    Handler file = new FileHandler(pattern, FILE_BYTES, FILES, true);
+    file.setEncoding(StandardCharsets.UTF_8.name());
+    add(file);
+    System.setOut(new PrintStream(new Printed(System.out, file), true, StandardCharsets.UTF_8));
+    System.setErr(new PrintStream(new Printed(System.err, file), true, StandardCharsets.UTF_8));
   }
 
   private static void add(Handler handler) {

@@ -7,6 +7,7 @@ import picocli.CommandLine.Option;
 import tessera.cli.bundled.BundledJobs;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
+import tessera.cli.dashboard.Dashboard;
 import tessera.client.Client;
 import tessera.gateway.Gateways;
 import tessera.node.ControllerProcess;
@@ -38,14 +39,25 @@ public final class ControllerCommand implements Action {
       description = "The address to bind, if not the one in that list.")
   String listen = "";
 
+  @Option(
+      names = "--dashboard",
+      paramLabel = "HOST:PORT",
+      description =
+          "For the dashboard, /metrics and /health. Beyond loopback it needs the token that \"status --token\" prints. Default: 127.0.0.1, port 7300 + N if that is free.")
+  String dashboardAddress = "";
+
   @Override
   public void perform() throws IOException {
     ClusterDirectory cluster = node.enter();
     node.whenOrphaned(() -> ThrowawayCluster.clearAfterOwner(cluster));
+    Dashboard dashboard =
+        node.tied ? Dashboard.deferred() : Dashboard.bind(cluster, id, dashboardAddress);
     ControllerProcess.Options options =
-        new ControllerProcess.Options(cluster, node.state, id, listen, "");
+        new ControllerProcess.Options(cluster, node.state, id, listen, dashboard.url());
     ControllerProcess process = ControllerProcess.start(options, BundledJobs.loader());
-    Gateways.start(cluster, id, Client.within(cluster, process.scheduler(), process.network()));
+    Client client = Client.within(cluster, process.scheduler(), process.network());
+    Gateways.start(cluster, id, client);
+    dashboard.open(client);
     process.awaitEnd();
   }
 }

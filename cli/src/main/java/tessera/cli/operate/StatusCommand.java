@@ -8,6 +8,7 @@ import picocli.CommandLine.Option;
 import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
 import tessera.cli.command.Numbers;
+import tessera.cli.command.Token;
 import tessera.client.Client;
 import tessera.engine.wire.Status;
 
@@ -23,6 +24,11 @@ public final class StatusCommand implements Action {
   boolean json;
 
   @Option(
+      names = "--token",
+      description = "Prints only the token that a dashboard beyond loopback asks for.")
+  boolean token;
+
+  @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
       converter = Numbers.Seconds.class,
@@ -31,6 +37,10 @@ public final class StatusCommand implements Action {
 
   @Override
   public void perform() throws IOException {
+    if (token) {
+      System.out.println(Token.of(cluster.open()));
+      return;
+    }
     try (Client client = cluster.connect()) {
       Status status = client.withTimeout(timeout).status();
       System.out.println(json ? StatusJson.of(status) : StatusText.of(status));

@@ -29,14 +29,15 @@ public final class StatusJson {
     return job.state().name().toLowerCase(Locale.ROOT);
   }
 
-  private static Json controller(Status.Controller controller) {
+  public static Json controller(Status.Controller controller) {
     return new Json()
         .put("id", controller.id())
         .put("host", controller.address().replaceFirst(":\\d+$", ""))
         .put("pid", controller.pid())
         .put("state_dir", controller.stateDirectory())
         .put("leader", controller.leader())
-        .put("address", controller.address());
+        .put("address", controller.address())
+        .put("dashboard", controller.dashboard());
   }
 
   private static Json worker(Status.Worker worker) {
@@ -50,10 +51,16 @@ public final class StatusJson {
         .put("rack", worker.member().rack())
         .put("threads", worker.member().lanes())
         .put("heap_bytes", worker.member().heapBytes())
-        .put("excluded", worker.excluded());
+        .put("excluded", worker.excluded())
+        .put(
+            "table_bytes",
+            worker.jobs().stream()
+                .flatMap(job -> job.tableBytes().values().stream())
+                .mapToLong(Long::longValue)
+                .sum());
   }
 
-  private static Json job(Status.Job job) {
+  public static Json job(Status.Job job) {
     return new Json()
         .put("name", job.name())
         .put("state", state(job))
@@ -68,7 +75,8 @@ public final class StatusJson {
   private static Json waiting(Status.Waiting waiting) {
     return new Json()
         .put("worker", waiting.worker())
-        .put("activity", waiting.activity())
+        .put("activity", waiting.activity().phase())
+        .put("partitions", waiting.activity().partitions())
         .put("seconds", waiting.millis() / 1000.0);
   }
 }

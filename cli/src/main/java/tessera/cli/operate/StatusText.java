@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import tessera.cli.command.Numbers;
+import tessera.engine.step.Activity;
 import tessera.engine.wire.Status;
 
 /** A cluster's status for people. */
@@ -62,7 +64,7 @@ public final class StatusText {
       StringJoiner named = new StringJoiner(", ");
       awaited.stream()
           .limit(MOST_NAMED)
-          .forEach(each -> named.add(each.worker() + " (" + each.activity() + ")"));
+          .forEach(each -> named.add(each.worker() + " (" + describe(each.activity()) + ")"));
       String more =
           awaited.size() > MOST_NAMED ? " and " + (awaited.size() - MOST_NAMED) + " more" : "";
       reasons.add(
@@ -73,6 +75,20 @@ public final class StatusText {
               + more);
     }
     return reasons.toString();
+  }
+
+  /** The phase, and the partitions that it is at. */
+  public static String describe(Activity activity) {
+    List<Integer> partitions = activity.partitions();
+    return partitions.isEmpty()
+        ? activity.phase()
+        : partitions.stream()
+            .map(String::valueOf)
+            .collect(
+                Collectors.joining(
+                    " ",
+                    activity.phase() + (partitions.size() == 1 ? ", partition " : ", partitions "),
+                    ""));
   }
 
   private static <T> String table(List<?> headings, List<T> items, Function<T, List<?>> cells) {

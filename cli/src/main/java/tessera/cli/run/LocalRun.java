@@ -2,6 +2,8 @@ package tessera.cli.run;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.cli.cluster.ThrowawayCluster;
@@ -13,11 +15,14 @@ import tessera.client.RequestException;
 import tessera.engine.wire.Event;
 import tessera.engine.wire.JobSpec;
 import tessera.engine.wire.JobState;
+import tessera.engine.wire.Reply;
+import tessera.engine.wire.Request;
 
 /** One job on a throw-away cluster, which is gone afterwards however the job or command ends. */
 final class LocalRun {
   private static final Duration SUBMIT_POLL = Duration.ofSeconds(2);
   private static final int SUBMIT_POLLS = 150;
+  private static final Duration WORTH_WATCHING = Duration.ofSeconds(5);
 
   private final ThrowawayCluster cluster;
   private final JobSpec spec;
@@ -40,6 +45,8 @@ final class LocalRun {
       try {
         Client client = start();
         submit(client.withTimeout(SUBMIT_POLL));
+        CompletableFuture.delayedExecutor(WORTH_WATCHING.toMillis(), TimeUnit.MILLISECONDS)
+            .execute(this::showDashboard);
         new Attachment(client, spec.name(), progress, cluster::collapse).follow(listener);
         stopFollowing(true);
         afterwards.perform();
@@ -56,6 +63,16 @@ final class LocalRun {
     cluster.start();
     following = Client.connect(cluster.directory());
     return following;
+  }
+
+  private synchronized void showDashboard() {
+    if (following != null) {
+      var _ =
+          following
+              .send(new Request.Describe())
+              .thenApply(reply -> ((Reply.Described) reply).status().controllers().getFirst())
+              .thenAccept(controller -> progress.lasting("Dashboard: " + controller.dashboard()));
+    }
   }
 
   /** Asks for a little while at a time, so that a controller that cannot start is noticed. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import tessera.api.DoubleTable;
 import tessera.api.Links;
@@ -34,11 +35,22 @@ final class LoadedLinks {
   /** By table, one for each time that a kernel sends to it in one round. */
   private final Map<Integer, List<Wave>> waves = new TreeMap<>();
 
+  private final AtomicLong bytesInWaves = new AtomicLong();
+
   LoadedLinks(LinkTable links, HeldTables tables, Placement placement, int worker) {
     this.links = links;
     this.tables = tables;
     this.placement = placement;
     this.worker = worker;
+  }
+
+  String name() {
+    return links.name();
+  }
+
+  /** Callable from any thread. */
+  long bytesInWaves() {
+    return bytesInWaves.get();
   }
 
   /** Asked for at most once by each kernel. */
@@ -61,6 +73,7 @@ final class LoadedLinks {
       Consumer<Scan> combiner = weighs ? weighing(fold) : combining(fold);
       Arrivals local = new Arrivals(tables.numbers(table));
       ofTable.add(new Wave(links, placement, worker, silence, header(table), combiner, local));
+      bytesInWaves.addAndGet(ofTable.getLast().bytes());
     }
     return ofTable.get(earlier);
   }

@@ -4,13 +4,17 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import tessera.api.Kernel;
 import tessera.api.Partition;
 import tessera.engine.job.RoundOrder;
 import tessera.engine.job.RoundReport;
 import tessera.engine.step.Aborted;
+import tessera.engine.step.Activity;
 import tessera.engine.step.Lane;
 import tessera.engine.step.Lanes;
 import tessera.engine.step.Step;
@@ -32,6 +36,8 @@ final class Round implements Step {
   private final Parts parts;
   private final Fragments fragments = new Fragments();
   private final Map<Integer, Tally> tallyByLane = new ConcurrentSkipListMap<>();
+  private final Set<Integer> busy = new ConcurrentSkipListSet<>();
+  private volatile String phase = "starting";
 
   Round(Holdings holdings, RoundOrder order, List<RoundOrder.Call> calls, Parts parts) {
     this.holdings = holdings;
@@ -48,7 +54,12 @@ final class Round implements Step {
       int[] partitions = serving ? calls.partitions() : holdings.partitions();
       Consumer<Partition> body =
           serving ? calls::handle : bodyOf(holdings.job().allKernels().get(order.kernel()));
+      phase =
+          serving
+              ? "serving"
+              : "in kernel " + holdings.job().allKernels().get(order.kernel()).name();
       lanes.forEach(partitions.length, (lane, item) -> runKernel(body, partitions[item], lane));
+      phase = "sending updates";
       List<Integer> used = List.copyOf(tallyByLane.keySet());
       lanes.forEach(used.size(), (lane, item) -> holdings.bench(used.get(item)).endRound(lane));
       for (LoadedLinks links : holdings.links()) {
@@ -69,6 +80,7 @@ final class Round implements Step {
     Tally tally = tallyByLane.computeIfAbsent(lane.index(), _ -> new Tally(holdings.job()));
     Part lines = parts.of(order, index, lane);
     KernelPartition partition = new KernelPartition(holdings, index, lane, tally, lines);
+    busy.add(index);
     try (lines) {
       body.accept(partition);
       if (lines.commit()) {
@@ -81,6 +93,7 @@ final class Round implements Step {
       throw lines.failure().map(cause -> at(where, cause)).orElseGet(() -> blame(where, e));
     } finally {
       partition.end();
+      busy.remove(index);
     }
   }
 
@@ -106,6 +119,7 @@ final class Round implements Step {
   public byte[] finish(Lanes lanes) throws IOException {
     try {
       int[] partitions = holdings.partitions();
+      phase = "committing";
       lanes.forEach(partitions.length, (lane, item) -> commit(partitions[item], lane));
       Tally total = new Tally(holdings.job());
       tallyByLane.values().forEach(total::add);
@@ -120,6 +134,7 @@ final class Round implements Step {
   }
 
   private void commit(int partition, Lane lane) {
+    busy.add(partition);
     try {
       for (HeldTable<?> table : holdings.tables().all()) {
         lane.checkAborted();
@@ -127,7 +142,14 @@ final class Round implements Step {
       }
     } catch (RuntimeException | OutOfMemoryError e) {
       throw blame(", partition " + partition, e);
+    } finally {
+      busy.remove(partition);
     }
+  }
+
+  @Override
+  public Optional<Activity> activity() {
+    return Optional.of(new Activity(phase, List.copyOf(busy)));
   }
 
   @Override

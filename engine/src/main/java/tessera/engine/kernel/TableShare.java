@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import tessera.engine.job.Declarations;
 import tessera.engine.job.RoundOrder;
 import tessera.engine.port.Ports;
+import tessera.engine.step.HotKey;
 import tessera.engine.step.InputTable;
 import tessera.engine.step.Placement;
 import tessera.engine.step.Share;
@@ -24,6 +26,7 @@ import tessera.engine.wire.Wire;
 public final class TableShare implements Share {
   private final Holdings holdings;
   private final Parts parts;
+  private final AtomicLong rounds = new AtomicLong();
 
   /** The inputs are loaded, and start with the job's tables of links in the order declared. */
   public TableShare(
@@ -48,6 +51,7 @@ public final class TableShare implements Share {
     RoundOrder order = Wire.decode(RoundOrder.class, common);
     List<RoundOrder.Call> calls =
         own.length == 0 ? List.of() : Wire.decode(RoundOrder.Calls.class, own).calls();
+    rounds.incrementAndGet();
     return new Round(holdings, order, calls, parts);
   }
 
@@ -89,6 +93,14 @@ public final class TableShare implements Share {
       }
       bytes.put(table.name(), total);
     }
+    holdings.links().forEach(links -> bytes.put(links.name(), links.bytesInWaves()));
     return bytes;
+  }
+
+  @Override
+  public List<HotKey> hotKeys() {
+    return holdings.tables().all().stream()
+        .flatMap(table -> table.sample().hotKeys(table.name(), rounds.get()).stream())
+        .toList();
   }
 }

@@ -18,16 +18,21 @@ record Bundle(
     long links,
     Route route,
     List<Fan> fans,
-    List<KeyBlock> keys) {
-
-  static Bundle of(List<Member> members, Route route, List<Fan> fans, List<KeyBlock> keys) {
+    List<KeyBlock> keys,
+    List<Popular> popular) {
+  static Bundle of(
+      List<Member> members,
+      Route route,
+      List<Fan> fans,
+      List<KeyBlock> keys,
+      List<Popular> popular) {
     long identity = members.stream().mapToLong(Member::partition).reduce(0, Bits::fold);
-    return new Bundle(identity, members, linksOf(members), route, fans, keys);
+    return new Bundle(identity, members, linksOf(members), route, fans, keys, popular);
   }
 
   Bundle keeping(IntPredicate partitions) {
     List<Member> kept = members.stream().filter(each -> partitions.test(each.partition())).toList();
-    return new Bundle(identity, kept, links, route, fans, keys);
+    return new Bundle(identity, kept, links, route, fans, keys, popular);
   }
 
   /**

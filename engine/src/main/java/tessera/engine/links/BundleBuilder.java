@@ -47,6 +47,7 @@ final class BundleBuilder {
       slots = Math.addExact(slots, draft.sources().count() + 1);
     }
     long[] sample = drafts.stream().flatMapToLong(draft -> draft.targets.build()).toArray();
+    List<Popular> popular = Popular.among(sample, links);
     Buckets buckets = new Buckets(sample, links, columns, cut, blocks);
     List<Buckets.Dealer> dealers =
         IntStream.range(0, lanes.count()).mapToObj(_ -> buckets.new Dealer()).toList();
@@ -62,7 +63,7 @@ final class BundleBuilder {
     List<KeyBlock> keys = new ArrayList<>(buckets.keys());
     List<Fan> fans = buildFans(drafts, keys, lanes);
     Route route = Route.of(buckets.strips(), slots, lanes);
-    return Bundle.of(drafts.stream().map(Draft::member).toList(), route, fans, keys);
+    return Bundle.of(drafts.stream().map(Draft::member).toList(), route, fans, keys, popular);
   }
 
   /** Adds the fans' keys to the list. */

@@ -18,6 +18,7 @@ final class Holdings {
   private final List<Bundle> bundles = new ArrayList<>();
   private long[] heard = new long[0];
   private volatile long bytes;
+  private volatile List<Popular> popular = List.of();
 
   Holdings(Cut cut, int partitions) {
     this.cut = cut;
@@ -79,7 +80,12 @@ final class Holdings {
     return bytes;
   }
 
+  List<Popular> popular() {
+    return popular;
+  }
+
   private void refresh() {
+    popular = bundles.stream().flatMap(bundle -> bundle.popular().stream()).toList();
     Arrays.fill(members, null);
     members().forEach(member -> members[member.partition()] = member);
     bytes = bundles.stream().mapToLong(Bundle::bytes).sum();

@@ -1,11 +1,13 @@
 package tessera.engine.links;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Links;
 import tessera.engine.port.LinkSource;
+import tessera.engine.step.HotKey;
 import tessera.engine.step.InputTable;
 import tessera.engine.step.Placement;
 import tessera.engine.step.Step;
@@ -89,6 +91,21 @@ public final class LinkTable implements InputTable {
               before != null ? before : nothingParsed(shuffle.links(), placement, worker));
       case Order.Introduce introduce -> new IntroduceStep(holdings(), placement, worker, introduce);
     };
+  }
+
+  @Override
+  public String name() {
+    return links.name();
+  }
+
+  @Override
+  public List<HotKey> hotKeys() {
+    Holdings held = holdings;
+    return held == null
+        ? List.of()
+        : held.popular().stream()
+            .map(each -> new HotKey(name(), Long.toUnsignedString(each.id()), each.links()))
+            .toList();
   }
 
   @Override

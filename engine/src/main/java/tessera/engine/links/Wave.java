@@ -80,6 +80,10 @@ public final class Wave {
     }
   }
 
+  public long bytes() {
+    return values.stream().mapToLong(slots -> (long) Long.BYTES * slots.length).sum();
+  }
+
   /** The array in which the caller must now set every one of the member's slots. */
   public long[] fill(Member member) {
     filled[member.partition()] = true;

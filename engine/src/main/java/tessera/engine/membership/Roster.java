@@ -77,6 +77,10 @@ public final class Roster {
         .anyMatch(entry -> entry.heartbeat.worker().address().equals(address));
   }
 
+  public Optional<String> addressOf(String name) {
+    return Optional.ofNullable(byName.get(name)).map(entry -> entry.heartbeat.worker().address());
+  }
+
   public int heartbeatTicks() {
     return 2 + byName.size() / WORKERS_PER_EXTRA_TICK;
   }

@@ -25,6 +25,7 @@ import tessera.engine.recovery.Leftovers;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Payload;
 import tessera.engine.wire.Reply;
+import tessera.engine.wire.Request;
 import tessera.engine.wire.Status;
 
 /**
@@ -42,6 +43,8 @@ public final class ControllerNode {
   private final Tuning tuning;
   private final BooleanSupplier voting;
   private final Peers peers;
+  private final LogFile log;
+  private final Relay relay;
   private final Roster roster = new Roster();
   private final Map<String, Heard> others = new TreeMap<>();
   private @Nullable Leader leader;
@@ -60,6 +63,8 @@ public final class ControllerNode {
     this.settings = settings;
     this.tuning = tuning;
     peers = new Peers(ports.scheduler(), ports.network(), new Listener());
+    log = new LogFile(ports, settings.stateDirectory());
+    relay = new Relay(ports.scheduler(), peers);
   }
 
   public void start() {
@@ -82,7 +87,8 @@ public final class ControllerNode {
                 term,
                 new Leftovers(ports, term),
                 tuning),
-            this::controllers);
+            this::controllers,
+            relay);
   }
 
   /** This controller may no longer be the leader. */
@@ -142,7 +148,9 @@ public final class ControllerNode {
 
   private void asked(Connection from, Message.Ask ask) {
     Consumer<Reply> client = reply -> Peers.reply(from, new Message.Answer(ask.id(), reply));
-    if (leader == null) {
+    if (ask.request() instanceof Request.Log request && request.node().equals(settings.name())) {
+      log.answer(request, client);
+    } else if (leader == null) {
       client.accept(new Reply.NotLeader());
     } else {
       leader.asked(ask.request(), client);
@@ -155,6 +163,7 @@ public final class ControllerNode {
       switch (message) {
         case Message.Heartbeat heartbeat -> heard(from, heartbeat);
         case Message.Ask ask -> asked(from, ask);
+        case Message.Answer answer -> relay.answered(answer);
         case Message.Presence(Status.Controller other) ->
             others.put(other.address(), new Heard(other, roster.now()));
         case Message.Envelope envelope -> {
@@ -166,8 +175,7 @@ public final class ControllerNode {
             Message.Detour _,
             Message.Directive _,
             Message.Fetch _,
-            Message.Fetched _,
-            Message.Answer _ ->
+            Message.Fetched _ ->
             LOG.debug("a controller has no use for a {}", message.getClass().getSimpleName());
       }
     }

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.engine.exchange.Ticks;
@@ -29,6 +30,7 @@ final class Leader {
 
   private final Cluster cluster;
   private final Supplier<List<Status.Controller>> controllers;
+  private final Relay relay;
   private final Jobs jobs;
   private final Watchers watchers;
   private final Confirmations confirmations;
@@ -41,7 +43,8 @@ final class Leader {
 
   private boolean deposed;
 
-  Leader(Cluster cluster, Supplier<List<Status.Controller>> controllers) {
+  Leader(Cluster cluster, Supplier<List<Status.Controller>> controllers, Relay relay) {
+    this.relay = relay;
     this.cluster = cluster;
     this.controllers = controllers;
     jobs = new Jobs(cluster);
@@ -125,6 +128,9 @@ final class Leader {
           with(name, client, job -> client.accept(new Reply.Specified(job.record().spec())));
       case Request.Call call -> with(call.job(), client, job -> job.call(call, client));
       case Request.Drain(String worker) -> client.accept(drain(worker));
+      case Request.ListJobs _ ->
+          client.accept(new Reply.Listed(jobs.all().stream().map(JobRun::summary).toList()));
+      case Request.Log log -> fetch(log, client);
     }
   }
 
@@ -192,6 +198,21 @@ final class Leader {
     return jobs.all().stream().anyMatch(job -> job.needs(worker.get()))
         ? new Reply.Busy()
         : new Reply.Accepted();
+  }
+
+  private void fetch(Request.Log log, Consumer<Reply> client) {
+    Stream.concat(
+            cluster.roster().addressOf(log.node()).stream(),
+            controllers.get().stream()
+                .filter(each -> each.id().equals(log.node()))
+                .map(Status.Controller::address))
+        .findFirst()
+        .ifPresentOrElse(
+            address -> relay.ask(address, log, client),
+            () ->
+                client.accept(
+                    Reply.badInput(
+                        "no node named " + log.node() + " is answering; status lists them")));
   }
 
   private Status status() {

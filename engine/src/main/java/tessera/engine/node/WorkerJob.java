@@ -13,6 +13,7 @@ import tessera.engine.port.Network.Connection;
 import tessera.engine.port.Ports;
 import tessera.engine.round.Holdings;
 import tessera.engine.round.WorkerEpoch;
+import tessera.engine.step.Activity;
 import tessera.engine.wire.Failure;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Payload;
@@ -27,6 +28,7 @@ final class WorkerJob {
   private final PieceStore store;
   private final long id;
   private final Runnable onFailure;
+  private String name = "";
   private long epoch;
   private @Nullable WorkerEpoch current;
   private CompletableFuture<Optional<Holdings>> holdings =
@@ -47,11 +49,9 @@ final class WorkerJob {
       return;
     }
     leave();
+    name = plan.spec().name();
     LOG.info(
-        "{}: epoch {} with {} workers",
-        plan.spec().name(),
-        Long.toHexString(nextEpoch),
-        plan.members().size());
+        "{}: epoch {} with {} workers", name, Long.toHexString(nextEpoch), plan.members().size());
     epoch = nextEpoch;
     failure = failure.filter(WorkerJob::isViolation);
     current = new WorkerEpoch(ports, peers, store, plan, epoch, self, holdings, this::failed);
@@ -96,11 +96,20 @@ final class WorkerJob {
     return current != null && failure.isEmpty()
         ? current.progress()
         : new Message.JobProgress(
-            id, epoch, 0, "stopped", List.of(), Map.of(), List.of(), "", failure);
+            id,
+            epoch,
+            0,
+            Activity.of("stopped"),
+            List.of(),
+            Map.of(),
+            List.of(),
+            List.of(),
+            "",
+            failure);
   }
 
   private void failed(Failure cause) {
-    LOG.warn("{}\n{}", cause.message(), cause.stack());
+    LOG.warn("{}: {}\n{}", name, cause.message(), cause.stack());
     if (failure.isEmpty() || isViolation(cause)) {
       failure = Optional.of(cause);
     }

@@ -17,6 +17,7 @@ import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Payload;
 import tessera.engine.wire.Plan;
+import tessera.engine.wire.Request;
 
 /**
  * A worker. It tells every controller that it is alive, and takes part in whatever epoch names it.
@@ -31,6 +32,7 @@ public final class WorkerNode {
   private final Peers peers;
   private final PieceStore store;
   private final HighWaterMark mark;
+  private final LogFile log;
   private final Map<Long, WorkerJob> jobs = new TreeMap<>();
   private final Map<String, Integer> silentTicks = new TreeMap<>();
   private int heartbeatTicks = 1;
@@ -42,6 +44,7 @@ public final class WorkerNode {
     peers = new Peers(ports.scheduler(), ports.network(), new Listener());
     store = new PieceStore(ports, peers, settings.stateDirectory());
     mark = new HighWaterMark(ports, settings.stateDirectory());
+    log = new LogFile(ports, settings.stateDirectory());
     settings.controllers().forEach(address -> silentTicks.put(address, 0));
   }
 
@@ -123,6 +126,8 @@ public final class WorkerNode {
         case Message.Presence presence -> silentTicks.replace(presence.controller().address(), 0);
         case Message.Fetch fetch -> store.received(from, fetch);
         case Message.Fetched fetched -> store.received(fetched, payload);
+        case Message.Ask(long id, Request.Log request) ->
+            log.answer(request, reply -> Peers.reply(from, new Message.Answer(id, reply)));
         case Message.Hello _,
             Message.Detour _,
             Message.Heartbeat _,

@@ -8,9 +8,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import tessera.engine.port.Scheduler;
 import tessera.engine.wire.Event;
+import tessera.engine.wire.Status;
 import tessera.engine.wire.Wire;
 
 /**
@@ -35,9 +37,12 @@ public final class EventLog {
   private final String prefix;
   private final NavigableMap<Long, List<Event>> pages = new TreeMap<>();
   private final Set<Long> unwritten = new TreeSet<>();
+  private final Map<String, Status.Tally> tallies = new TreeMap<>();
+  private final Consumer<Event> listener;
   private final long originNanos;
 
-  EventLog(Term term, Scheduler scheduler, String prefix) {
+  EventLog(Term term, Scheduler scheduler, String prefix, Consumer<Event> listener) {
+    this.listener = listener;
     this.term = term;
     this.scheduler = scheduler;
     this.prefix = prefix;
@@ -49,6 +54,7 @@ public final class EventLog {
                 pages.put(number, new ArrayList<>(Wire.decode(Page.class, bytes).events));
               }
             });
+    pages.values().forEach(page -> page.forEach(this::count));
     double seconds =
         last(_ -> true).flatMap(event -> event.get("at")).map(Double::parseDouble).orElse(0.0);
     originNanos = scheduler.nowNanos() - (long) (seconds * 1e9);
@@ -71,7 +77,10 @@ public final class EventLog {
     List<Event.Field> all = new ArrayList<>();
     fields.forEach(field -> all.add(shortened(field)));
     all.add(Event.Field.seconds("at", elapsedNanos()));
-    pages.lastEntry().getValue().add(new Event(term.nextStamp(), kind, all));
+    Event event = new Event(term.nextStamp(), kind, all);
+    pages.lastEntry().getValue().add(event);
+    count(event);
+    listener.accept(event);
     unwritten.add(pages.lastKey());
     if (pages.size() > MOST_PAGES) {
       dropOldestPage();
@@ -93,6 +102,11 @@ public final class EventLog {
         .flatMap(page -> page.reversed().stream())
         .filter(wanted)
         .findFirst();
+  }
+
+  /** By kind. After a change of leader, routine events whose pages have gone no longer count. */
+  public List<Status.Tally> tallies() {
+    return List.copyOf(tallies.values());
   }
 
   public boolean hasUnwritten() {
@@ -117,6 +131,13 @@ public final class EventLog {
     unwritten.addAll(pages.keySet());
     pages.clear();
     flush(changes);
+  }
+
+  private void count(Event event) {
+    tallies.merge(
+        event.kind(),
+        new Status.Tally(1, event),
+        (before, _) -> new Status.Tally(before.count() + 1, event));
   }
 
   private void dropOldestPage() {

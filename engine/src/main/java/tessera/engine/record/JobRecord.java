@@ -3,11 +3,16 @@ package tessera.engine.record;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.StringJoiner;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.engine.checkpoint.Manifest;
 import tessera.engine.output.Publication;
 import tessera.engine.port.Scheduler;
 import tessera.engine.step.InputTable;
+import tessera.engine.wire.Event;
 import tessera.engine.wire.Failure;
 import tessera.engine.wire.JobSpec;
 import tessera.engine.wire.JobState;
@@ -15,6 +20,8 @@ import tessera.engine.wire.Member;
 
 /** All that the record holds of one job: enough for another leader to carry on with it. */
 public final class JobRecord {
+  private static final Logger LOG = LoggerFactory.getLogger(JobRecord.class);
+
   private static final String SUBMITTED = "job-";
 
   /**
@@ -59,7 +66,16 @@ public final class JobRecord {
     publication = new Slot<>(initial, "publication-" + id, Publication.class);
     ending = new Slot<>(initial, "ending-" + id, Ending.class);
 
-    events = new EventLog(term, scheduler, "events-" + id + "-");
+    events = new EventLog(term, scheduler, "events-" + id + "-", this::log);
+  }
+
+  /** Rounds and checkpoints may come many times a second, and would crowd all else out. */
+  private void log(Event event) {
+    if (!Set.of("round", "pass", "checkpoint").contains(event.kind())) {
+      StringJoiner line = new StringJoiner(" ").add(event.kind());
+      event.fields().forEach(field -> line.add(field.name() + "=" + field.value()));
+      LOG.info("{}: {}", spec().name(), line);
+    }
   }
 
   /** Every job that the term inherited, oldest first. */

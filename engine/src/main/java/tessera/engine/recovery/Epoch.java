@@ -78,6 +78,7 @@ final class Epoch implements Script.Progress {
   private final Barrier barrier;
   private final BrokenPaths paths;
   private final Set<Member> members;
+  private final Map<Member, Integer> partitionCounts = new HashMap<>();
   private final long begunNanos;
   private long setUpNanos;
   private long firstRoundStep = Long.MAX_VALUE;
@@ -114,6 +115,9 @@ final class Epoch implements Script.Progress {
             cluster.tuning().relayed(workers),
             cluster.tuning().windowBytes(workers));
     members = new HashSet<>(plan.members());
+    for (int owner : plan.owners()) {
+      partitionCounts.merge(plan.members().get(owner), 1, Integer::sum);
+    }
     scope = new Scope(cluster.ports().scheduler(), outcome::failed);
     barrier = new Barrier(scope, cluster.peers(), plan, stamp, saving::saved);
     paths = new BrokenPaths(cluster.roster(), cluster.exclusions(), plan.members(), stamp);
@@ -138,6 +142,10 @@ final class Epoch implements Script.Progress {
 
   boolean has(Member worker) {
     return members.contains(worker);
+  }
+
+  int partitionsOf(Member worker) {
+    return partitionCounts.getOrDefault(worker, 0);
   }
 
   /** The last round to reach its barrier. */

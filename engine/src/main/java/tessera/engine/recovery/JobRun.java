@@ -1,6 +1,5 @@
 package tessera.engine.recovery;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -163,11 +162,7 @@ public final class JobRun {
   }
 
   public int partitionsOf(Member worker) {
-    if (epoch == null || !epoch.has(worker)) {
-      return 0;
-    }
-    int number = epoch.plan.members().indexOf(worker);
-    return (int) Arrays.stream(epoch.plan.owners()).filter(owner -> owner == number).count();
+    return epoch == null ? 0 : epoch.partitionsOf(worker);
   }
 
   /** What a worker must keep of this job; nothing once it is done or cancelled. */
@@ -187,6 +182,19 @@ public final class JobRun {
   }
 
   public Status.Job status() {
+    List<Status.Tally> events = isStopping() ? List.of() : record.events.tallies();
+    return epoch == null
+        ? status(waitingFor, List.of(), events)
+        : status(epoch.saveProblem(), epoch.waitingFor(), events);
+  }
+
+  /** The status without events, or what takes a look at every worker. */
+  public Status.Job summary() {
+    return status(waitingFor, List.of(), List.of());
+  }
+
+  private Status.Job status(
+      String detail, List<Status.Waiting> awaited, List<Status.Tally> events) {
     Optional<Failure> failure =
         state.stopped() ? record.ending.get().flatMap(JobRecord.Ending::failure) : Optional.empty();
     return new Status.Job(
@@ -196,8 +204,9 @@ public final class JobRun {
         state,
         epoch != null ? epoch.round() : round,
         saving.checkpoints().recorded().map(Manifest::round).orElse(0L),
-        failure.map(Failure::message).orElse(epoch != null ? epoch.saveProblem() : waitingFor),
-        epoch != null ? epoch.waitingFor() : List.of());
+        failure.map(Failure::message).orElse(detail),
+        awaited,
+        events);
   }
 
   /** Between epochs: begins the next one if it can. */
@@ -288,7 +297,7 @@ public final class JobRun {
   }
 
   private void interrupt(String cause, boolean fault) {
-    LOG.info("{}: {}", record.spec().name(), cause);
+
     endEpoch();
     state = JobState.RECOVERING;
     if (fault) {
@@ -323,7 +332,7 @@ public final class JobRun {
         return;
       }
     }
-    LOG.warn("{} failed: {}", record.spec().name(), failure.message());
+    LOG.warn("{}: failed: {}", record.spec().name(), failure.message());
     conclude().stop(JobState.FAILED, Optional.of(failure));
   }
 

@@ -15,6 +15,7 @@ import tessera.engine.exchange.Scope;
 import tessera.engine.exchange.Streams;
 import tessera.engine.exchange.Tree;
 import tessera.engine.port.Network.Connection;
+import tessera.engine.step.Activity;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.EpochMessage.Report;
 import tessera.engine.wire.Frames;
@@ -95,18 +96,18 @@ public final class Barrier {
     long millis = (scope.nowNanos() - startedNanos) / 1_000_000;
     List<Status.Waiting> waiting = new ArrayList<>();
     for (Member member : plan.members()) {
-      String activity =
+      Activity activity =
           progress
               .apply(member)
               .filter(job -> job.step() == step)
               .map(Message.JobProgress::activity)
-              .orElse("not heard from");
-      if (!activity.isEmpty()) {
+              .orElse(Activity.of("not heard from"));
+      if (!activity.equals(Activity.NONE)) {
         waiting.add(new Status.Waiting(member.name(), activity, millis));
       }
     }
     List<Status.Waiting> causes =
-        waiting.stream().filter(each -> !each.activity().equals("exchanging")).toList();
+        waiting.stream().filter(each -> !each.activity().equals(Activity.EXCHANGING)).toList();
     return causes.isEmpty() ? waiting : causes;
   }
 

@@ -12,6 +12,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.engine.checkpoint.PieceStore;
 import tessera.engine.checkpoint.RestoreStep;
@@ -22,9 +24,12 @@ import tessera.engine.exchange.Questions;
 import tessera.engine.exchange.Scope;
 import tessera.engine.exchange.Streams;
 import tessera.engine.exchange.TaskQueue;
+import tessera.engine.exchange.Ticks;
 import tessera.engine.kernel.TableShare;
 import tessera.engine.port.Network.Connection;
 import tessera.engine.port.Ports;
+import tessera.engine.step.Activity;
+import tessera.engine.step.HotKey;
 import tessera.engine.step.InputTable;
 import tessera.engine.step.Placement;
 import tessera.engine.step.Share;
@@ -44,6 +49,8 @@ import tessera.engine.wire.Plan;
  */
 public final class WorkerEpoch {
   private static final int TIMINGS_KEPT = 4;
+  private static final int HOT_KEYS_REPORTED = 5;
+  private static final int HOT_KEY_TICKS = 2 * Ticks.PER_SECOND;
 
   private final Ports ports;
   private final PieceStore store;
@@ -62,8 +69,10 @@ public final class WorkerEpoch {
   private final Deque<Message.Timing> timings = new ArrayDeque<>();
   private volatile @Nullable Holdings holdings;
   private volatile @Nullable Share share;
-  private volatile String activity = "starting";
+  private volatile Supplier<Activity> activity = () -> Activity.of("starting");
   private volatile long step;
+  private List<HotKey> hotKeys = List.of();
+  private long ticks;
 
   /**
    * Makes ready for the epoch's first envelope.
@@ -105,6 +114,11 @@ public final class WorkerEpoch {
 
   public void tick() {
     streams.tick();
+    if (++ticks % HOT_KEY_TICKS == 0) {
+      Stream<HotKey> updated = Stream.ofNullable(share).flatMap(each -> each.hotKeys().stream());
+      Stream<HotKey> linked = inputs().stream().flatMap(input -> input.hotKeys().stream());
+      hotKeys = HotKey.hottest(Stream.concat(updated, linked), HOT_KEYS_REPORTED);
+    }
   }
 
   /** Ends the epoch here. Returns what the next may inherit, once no task can touch it any more. */
@@ -122,17 +136,15 @@ public final class WorkerEpoch {
     if (tables != null) {
       bytes.putAll(tables.bytes());
     }
-    Holdings held = holdings;
-    if (held != null && !held.inputs().isEmpty()) {
-      bytes.put("input", held.inputs().stream().mapToLong(InputTable::bytes).sum());
-    }
+    inputs().forEach(input -> bytes.merge(input.name(), input.bytes(), Long::sum));
     return new Message.JobProgress(
         plan.job(),
         epoch,
         step,
-        activity,
+        activity.get(),
         List.copyOf(timings),
         bytes,
+        hotKeys,
         streams.unreachable().stream().map(plan::nameOf).toList(),
         saver.problem(),
         Optional.empty());
@@ -182,9 +194,12 @@ public final class WorkerEpoch {
 
   private void carryOut(EpochMessage.Order order) throws IOException {
     long startNanos = scope.nowNanos();
-    activity = "computing";
+    Activity preparing = Activity.of(phaseOf(order));
+    activity = () -> preparing;
     step = order.step();
     Step work = stepFor(order);
+    Supplier<Activity> working = () -> work.activity().orElse(preparing);
+    activity = working;
     long[] sentNanos = new long[1];
     Exchange.Traffic traffic =
         exchange.run(
@@ -192,10 +207,10 @@ public final class WorkerEpoch {
             work,
             () -> {
               sentNanos[0] = scope.nowNanos();
-              activity = "exchanging";
+              activity = () -> Activity.EXCHANGING;
             });
     long wholeNanos = scope.nowNanos();
-    activity = "finishing";
+    activity = working;
     byte[] result = work.finish(exchange.lanes());
     // Waiting for others' answers is not computing: it must not make this worker a straggler.
     long exchangeMicros = (wholeNanos - sentNanos[0] + traffic.readNanos()) / 1000;
@@ -208,6 +223,19 @@ public final class WorkerEpoch {
     report(
         new Report(order.step(), result, traffic.bytesSent(), computeMicros, exchangeMicros),
         work::combine);
+  }
+
+  private String phaseOf(EpochMessage.Order order) {
+    return switch (order.work()) {
+      case LOAD -> "loading " + inputs().get(order.input()).name();
+      case RESTORE -> "restoring";
+      case ROUND -> "starting";
+    };
+  }
+
+  private List<InputTable> inputs() {
+    Holdings held = holdings;
+    return held == null ? List.of() : held.inputs();
   }
 
   private Step stepFor(EpochMessage.Order order) throws IOException {
@@ -228,7 +256,7 @@ public final class WorkerEpoch {
   }
 
   private void report(Report own, BinaryOperator<byte[]> combiner) {
-    activity = "";
+    activity = () -> Activity.NONE;
     Report all = own;
     for (Report child : scope.<List<Report>>call(subtree::gather)) {
       all = Subtree.combine(all, child, combiner);

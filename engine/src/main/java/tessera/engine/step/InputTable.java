@@ -1,6 +1,7 @@
 package tessera.engine.step;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -28,6 +29,14 @@ public interface InputTable {
 
   /** The bytes that this worker holds, roughly. Callable from any thread. */
   long bytes();
+
+  /** The name that the job declared it by. */
+  String name();
+
+  /** The keys that most of this worker's share points at. Callable from any thread. */
+  default List<HotKey> hotKeys() {
+    return List.of();
+  }
 
   /**
    * What a load settled.

@@ -39,4 +39,7 @@ public interface Share {
 
   /** The bytes that each table holds here, roughly, by name. Callable from any thread. */
   Map<String, Long> bytes();
+
+  /** The keys that this worker's kernels have lately updated most. Callable from any thread. */
+  List<HotKey> hotKeys();
 }

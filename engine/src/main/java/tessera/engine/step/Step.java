@@ -2,6 +2,7 @@ package tessera.engine.step;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /** One worker's part in one step. */
 public interface Step {
@@ -28,4 +29,9 @@ public interface Step {
 
   /** Combines two reports into one; commutative and associative. Called after {@link #finish}. */
   byte[] combine(byte[] report, byte[] other);
+
+  /** What {@link #send} or {@link #finish} is at, if the step can say. Callable from any thread. */
+  default Optional<Activity> activity() {
+    return Optional.empty();
+  }
 }

@@ -19,6 +19,7 @@ public abstract sealed class HeldTable<P extends TablePartition> permits NumberT
   private final List<@Nullable P> partitions;
   private final int count;
   private final AtomicLong magnitude = new AtomicLong();
+  private final KeySample sample = new KeySample();
 
   HeldTable(
       Table table, Partitioner partitioner, Placement placement, int worker, IntFunction<P> make) {
@@ -37,6 +38,10 @@ public abstract sealed class HeldTable<P extends TablePartition> permits NumberT
 
   public String name() {
     return table.name();
+  }
+
+  public KeySample sample() {
+    return sample;
   }
 
   /** The partition of a long key, or of the number that a key is placed by. */

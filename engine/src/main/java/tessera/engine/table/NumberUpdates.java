@@ -21,6 +21,7 @@ public final class NumberUpdates implements TableAccess {
   private final byte[] batch;
   private final Handover handover = new Handover();
   private int batched;
+  private int dice;
 
   public NumberUpdates(NumberTable table, Outbox outbox, long maxBytes) {
     this.table = table;
@@ -71,6 +72,11 @@ public final class NumberUpdates implements TableAccess {
     outbox.lane().checkAborted();
     handover.begin();
     int count = batched / entryBytes;
+    if (count > 0) {
+      // Not a fixed place in the batch, which would fall into step with the kernel's own loops.
+      dice = dice * 1_664_525 + 1_013_904_223;
+      table.sample().add(Bytes.getLong(batch, (dice >>> 16) % count * entryBytes), count);
+    }
     if (fold.isExact()) {
       table.addMagnitude(magnitudeOfBatch());
     }

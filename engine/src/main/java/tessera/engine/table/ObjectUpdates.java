@@ -3,6 +3,7 @@ package tessera.engine.table;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,11 @@ import tessera.engine.step.Lane;
 public final class ObjectUpdates<K, V> implements TableAccess {
   private static final byte[] NO_VALUE = {};
   private static final int ROOM = Lane.MAX_PARCEL_BYTES - Parcels.HEADER_BYTES;
+
+  /** A prime, so as not to fall into step with the kernel's own loops. */
+  private static final int UPDATES_EACH_SAMPLE = 251;
+
+  private static final int LONGEST_LABEL = 60;
 
   /** A key's first update stays encoded, and is decoded only if a second one joins it. */
   private final class Entry {
@@ -45,6 +51,7 @@ public final class ObjectUpdates<K, V> implements TableAccess {
   private Map<EncodedKey, Entry> updates = new LinkedHashMap<>();
   private Map<EncodedKey, Entry> removals = new LinkedHashMap<>();
   private long bytes;
+  private int unsampled;
 
   public ObjectUpdates(EncodedTable<K, V> table, Outbox outbox, long maxBytes) {
     this.table = table;
@@ -56,6 +63,9 @@ public final class ObjectUpdates<K, V> implements TableAccess {
   /** Keeps only a copy, so the caller may go on changing the key and the value. */
   public void update(K key, V value) {
     Entry entry = new Entry(new EncodedKey(table, key), codec.encode(value));
+    if (++unsampled == UPDATES_EACH_SAMPLE) {
+      sample(key, entry.key);
+    }
     Entry earlier = updates.putIfAbsent(entry.key, entry);
     if (earlier != null) {
       V before = earlier.merged == null ? codec.decode(earlier.encoded) : earlier.merged;
@@ -72,6 +82,17 @@ public final class ObjectUpdates<K, V> implements TableAccess {
     if (removals.putIfAbsent(entry.key, entry) == null) {
       held(EncodedKey.OVERHEAD_BYTES + entry.bytes());
     }
+  }
+
+  private void sample(K key, EncodedKey encoded) {
+    String label = key instanceof byte[] raw ? HexFormat.of().formatHex(raw) : String.valueOf(key);
+    table
+        .sample()
+        .add(
+            encoded.hashCode(),
+            label.substring(0, Math.min(label.length(), LONGEST_LABEL)),
+            unsampled);
+    unsampled = 0;
   }
 
   private void held(int more) {

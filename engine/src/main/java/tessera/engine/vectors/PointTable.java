@@ -62,6 +62,11 @@ public final class PointTable implements InputTable {
   }
 
   @Override
+  public String name() {
+    return points.name();
+  }
+
+  @Override
   public long bytes() {
     return held.values().stream().mapToLong(each -> each.partition().bytes()).sum();
   }

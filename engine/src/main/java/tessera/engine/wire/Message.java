@@ -3,6 +3,8 @@ package tessera.engine.wire;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tessera.engine.step.Activity;
+import tessera.engine.step.HotKey;
 
 /** What one node sends another. Any of these may be lost; an {@link Envelope} is then resent. */
 public sealed interface Message {
@@ -56,7 +58,10 @@ public sealed interface Message {
   /** The bytes asked for are the payload. */
   record Fetched(long id, boolean found) implements Message {}
 
-  /** From a client. The answer comes on the same connection, with the same id. */
+  /**
+   * From a client, or from the leader on behalf of one. The answer comes on the same connection,
+   * with the same id.
+   */
   record Ask(long id, Request request) implements Message {}
 
   /** To a client. */
@@ -80,7 +85,7 @@ public sealed interface Message {
   /**
    * How one job stands on one worker.
    *
-   * @param activity what the worker is doing in that step, or empty if it has done its part
+   * @param hotKeys the few that this worker sends most updates to
    * @param unreachable workers, by name, that have long acknowledged nothing; the controller is ""
    * @param saveProblem why the checkpoint in flight is delayed here, or empty
    */
@@ -88,9 +93,10 @@ public sealed interface Message {
       long job,
       long epoch,
       long step,
-      String activity,
+      Activity activity,
       List<Timing> timings,
       Map<String, Long> tableBytes,
+      List<HotKey> hotKeys,
       List<String> unreachable,
       String saveProblem,
       Optional<Failure> failure) {}

@@ -29,6 +29,12 @@ public sealed interface Reply {
   /** One encoded reply for each request of a call. */
   record Served(List<byte[]> replies) implements Reply {}
 
+  /** The jobs, without their events or what they wait for. */
+  record Listed(List<Status.Job> jobs) implements Reply {}
+
+  /** Entries of a log, oldest first. Each begins with its time, and may have several lines. */
+  record Logged(List<String> entries) implements Reply {}
+
   static Reply badInput(String message) {
     return new Refused(new Failure(Failure.Kind.BAD_INPUT, message, ""));
   }

@@ -40,4 +40,14 @@ public sealed interface Request {
    * before.
    */
   record Drain(String worker) implements Request {}
+
+  /** Answered by {@link Reply.Listed}, at a cost that does not grow with the workers. */
+  record ListJobs() implements Request {}
+
+  /**
+   * Asks for the end of a worker's or a controller's log. Answered by {@link Reply.Logged}.
+   *
+   * @param job only what concerns this job; empty for all
+   */
+  record Log(String node, String job, int entries) implements Request {}
 }

@@ -1,6 +1,7 @@
 package tessera.engine.wire;
 
 import java.util.List;
+import tessera.engine.step.Activity;
 
 /** The cluster as its leader sees it. Only workers that are answering are listed. */
 public record Status(List<Controller> controllers, List<Worker> workers, List<Job> jobs) {
@@ -45,8 +46,12 @@ public record Status(List<Controller> controllers, List<Worker> workers, List<Jo
       long round,
       long savedRound,
       String detail,
-      List<Waiting> waitingFor) {}
+      List<Waiting> waitingFor,
+      List<Tally> events) {}
+
+  /** How many events of one kind a job's record has had, and the last of them. */
+  public record Tally(long count, Event last) {}
 
   /** A worker that the barrier is waiting for, what it is doing, and the age of the step. */
-  public record Waiting(String worker, String activity, long millis) {}
+  public record Waiting(String worker, Activity activity, long millis) {}
 }

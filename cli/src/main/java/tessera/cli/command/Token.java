@@ -1,0 +1,28 @@
+package tessera.cli.command;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.util.HexFormat;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import tessera.node.cluster.ClusterDirectory;
+
+/** What a dashboard asks for when it listens beyond loopback. */
+public final class Token {
+  private static final String ALGORITHM = "HmacSHA256";
+
+  private Token() {}
+
+  /** The same wherever the cluster's directory is, and it gives away nothing of the key. */
+  public static String of(ClusterDirectory cluster) throws IOException {
+    try {
+      Mac mac = Mac.getInstance(ALGORITHM);
+      mac.init(new SecretKeySpec(cluster.credentials().key().getEncoded(), ALGORITHM));
+      return HexFormat.of()
+          .formatHex(mac.doFinal("dashboard".getBytes(StandardCharsets.UTF_8)), 0, 16);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK has " + ALGORITHM, e);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package tessera.cli.dashboard;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tessera.client.Client;
+import tessera.engine.wire.Reply;
+import tessera.engine.wire.Request;
+import tessera.engine.wire.Status;
+
+/**
+ * Asks whichever controller leads, so that a standby shows the same. It asks only while somebody is
+ * looking, and however many look, the leader describes its workers about once a second at most.
+ */
+final class LeaderSource implements Source {
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final long LEAST_AGE_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long AGE_NANOS_EACH_WORKER = Duration.ofMillis(2).toNanos();
+
+  private final Client client;
+  private @Nullable CompletableFuture<Status> latest;
+  private long askedNanos;
+
+  LeaderSource(Client client) {
+    this.client = client.withTimeout(PATIENCE);
+  }
+
+  @Override
+  public Status status() {
+    return Client.await(fresh());
+  }
+
+  @Override
+  public Reply.Progress events(String job, long afterSerial) {
+    return client.watch(job, afterSerial);
+  }
+
+  @Override
+  public void probe() {
+    client.jobs();
+  }
+
+  private synchronized CompletableFuture<Status> fresh() {
+    if (latest == null || isStale(latest)) {
+      askedNanos = System.nanoTime();
+      latest =
+          client
+              .send(new Request.Describe())
+              .thenApply(reply -> ((Reply.Described) reply).status());
+    }
+    return latest;
+  }
+
+  private boolean isStale(CompletableFuture<Status> answer) {
+    if (!answer.isDone() || answer.isCompletedExceptionally()) {
+      return answer.isDone();
+    }
+    long keptNanos =
+        Math.max(LEAST_AGE_NANOS, AGE_NANOS_EACH_WORKER * answer.resultNow().workers().size());
+    return System.nanoTime() - askedNanos > keptNanos;
+  }
+}

@@ -1,0 +1,125 @@
+package tessera.cli.dashboard;
+
+import java.math.BigDecimal;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import tessera.cli.command.Json;
+import tessera.cli.operate.StatusJson;
+import tessera.cli.operate.StatusText;
+import tessera.engine.step.HotKey;
+import tessera.engine.wire.Event;
+import tessera.engine.wire.Message.JobProgress;
+import tessera.engine.wire.Message.Timing;
+import tessera.engine.wire.Status;
+
+/** What the page shows of a cluster at this moment, and of one job in detail. */
+final class Overview {
+  private static final int MOST_HOT_KEYS = 8;
+
+  private Overview() {}
+
+  /** If no job has the name, takes the newest that is running, or else the newest. */
+  static Json of(Status status, String wanted) {
+    Optional<Status.Job> chosen =
+        status.jobs().stream()
+            .max(
+                Comparator.<Status.Job, Boolean>comparing(job -> job.name().equals(wanted))
+                    .thenComparing(job -> !job.state().stopped())
+                    .thenComparingLong(Status.Job::id));
+    long id = chosen.map(Status.Job::id).orElse(-1L);
+    List<JobProgress> shares =
+        status.workers().stream().flatMap(worker -> share(worker, id).stream()).toList();
+    return new Json()
+        .put("chosen", chosen.map(Status.Job::name).orElse(""))
+        .put("controllers", status.controllers().stream().map(StatusJson::controller).toList())
+        .put(
+            "jobs",
+            status.jobs().stream()
+                .sorted(Comparator.comparingLong(Status.Job::id).reversed())
+                .map(Overview::job)
+                .toList())
+        .put("workers", status.workers().stream().map(worker -> worker(worker, id)).toList())
+        .put(
+            "tables", tableBytes(shares.stream()).entrySet().stream().map(Overview::table).toList())
+        .put(
+            "hot_keys",
+            HotKey.hottest(
+                    shares.stream().flatMap(share -> share.hotKeys().stream()), MOST_HOT_KEYS)
+                .stream()
+                .map(Overview::hotKey)
+                .toList());
+  }
+
+  static Optional<JobProgress> share(Status.Worker worker, long job) {
+    return worker.jobs().stream().filter(share -> share.job() == job).findFirst();
+  }
+
+  static Map<String, Long> tableBytes(Stream<JobProgress> shares) {
+    Map<String, Long> bytes = new TreeMap<>();
+    shares.forEach(
+        share -> share.tableBytes().forEach((name, held) -> bytes.merge(name, held, Long::sum)));
+    return bytes;
+  }
+
+  /** The mean over a worker's last few steps. */
+  static double mean(JobProgress share, ToLongFunction<Timing> figure) {
+    return share.timings().stream().mapToLong(figure).average().orElse(0);
+  }
+
+  static Json event(Event event) {
+    Json json = new Json().put("event", event.kind());
+    event
+        .fields()
+        .forEach(
+            field ->
+                json.put(
+                    field.name(), field.text() ? field.value() : new BigDecimal(field.value())));
+    return json;
+  }
+
+  private static Json job(Status.Job job) {
+    Json latest = new Json();
+    job.events()
+        .forEach(
+            tally ->
+                latest.put(tally.last().kind(), event(tally.last()).put("count", tally.count())));
+    return StatusJson.job(job).put("id", String.valueOf(job.id())).put("latest", latest);
+  }
+
+  private static Json worker(Status.Worker worker, long job) {
+    Json json =
+        new Json()
+            .put("id", worker.member().name())
+            .put("address", worker.member().address())
+            .put("rack", worker.member().rack())
+            .put("threads", worker.member().lanes())
+            .put("heap", worker.member().heapBytes())
+            .put("partitions", worker.partitions())
+            .put("excluded", worker.excluded());
+    share(worker, job)
+        .filter(share -> !share.tableBytes().isEmpty())
+        .ifPresent(
+            share ->
+                json.put("activity", StatusText.describe(share.activity()))
+                    .put("compute", mean(share, Timing::computeMicros) / 1e6)
+                    .put("exchange", mean(share, Timing::exchangeMicros) / 1e6)
+                    .put("received", (long) mean(share, Timing::bytesReceived))
+                    .put(
+                        "memory",
+                        share.tableBytes().values().stream().mapToLong(Long::longValue).sum()));
+    return json;
+  }
+
+  private static Json table(Map.Entry<String, Long> table) {
+    return new Json().put("name", table.getKey()).put("bytes", table.getValue());
+  }
+
+  private static Json hotKey(HotKey key) {
+    return new Json().put("table", key.table()).put("key", key.key()).put("updates", key.updates());
+  }
+}

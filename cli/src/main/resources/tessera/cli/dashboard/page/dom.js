@@ -1,0 +1,55 @@
+// Builds elements and formats numbers. Text from the cluster only ever becomes text nodes.
+
+function dress(element, { style, ...attributes }, children) {
+  Object.assign(element.style, style);
+  for (const [name, value] of Object.entries(attributes)) {
+    if (value !== undefined) element.setAttribute(name, value);
+  }
+  element.append(...children.flat(Infinity).filter(child => child !== undefined && child !== false));
+  return element;
+}
+
+export const html = (tag, attributes, ...children) => dress(document.createElement(tag), attributes, children);
+
+export const svg = (tag, attributes, ...children) =>
+  dress(document.createElementNS('http://www.w3.org/2000/svg', tag), attributes, children);
+
+export const byId = id => document.getElementById(id);
+
+/** Leaves a part of the page alone if it has not changed, so that selections and tooltips last. */
+export function show(id, ...children) {
+  const next = html('div', {}, children);
+  if (byId(id).innerHTML !== next.innerHTML) byId(id).replaceChildren(...next.childNodes);
+}
+
+export const colour = name => `var(--${name})`;
+export const faint = (...text) => html('span', { class: 'faint' }, text);
+export const badge = word => html('span', { class: `badge ${word}` }, word.replace('_', ' '));
+export const legend = names =>
+  Object.entries(names).map(([name, label]) =>
+    html('span', { class: 'key' }, html('i', { style: { background: colour(name) } }), label));
+
+export function seconds(value) {
+  if (value === 0) return '0';
+  if (value < 0.9995) return `${+(value * 1000).toPrecision(3)} ms`;
+  if (value < 120) return `${+value.toPrecision(3)} s`;
+  const minutes = Math.floor(value / 60);
+  return minutes < 120 ? `${minutes} min ${Math.floor(value % 60)} s` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+}
+
+export function bytes(value) {
+  const power = Math.max(0, Math.floor(Math.log10(value || 1) / 3));
+  return `${+(value / 1000 ** power).toPrecision(3)} ${['B', 'kB', 'MB', 'GB', 'TB', 'PB'][power]}`;
+}
+
+export const count = value => value.toLocaleString('en-US');
+export const roughly = value => value.toLocaleString('en-US', { notation: 'compact', maximumSignificantDigits: 2 });
+export const sum = values => values.reduce((total, value) => total + value, 0);
+export const median = values => values.toSorted((a, b) => a - b)[values.length >> 1] ?? 0;
+
+/** Round numbers from 0 up to about this one, for an axis. */
+export function ticks(most, wanted) {
+  const unit = 10 ** Math.floor(Math.log10(most / wanted));
+  const step = [1, 2, 5, 10].map(factor => factor * unit).find(each => each * wanted >= most * 0.999);
+  return Array.from({ length: Math.ceil(most / step) + 1 }, (_, i) => i * step);
+}

@@ -1,0 +1,75 @@
+// Asks the controller for news about once a second, and redraws the page.
+
+import { byId } from './dom.js';
+import { showBarrier, showFigures, showNavigation, showTitle } from './summary.js';
+import { showRounds } from './rounds.js';
+import { showTimeline } from './timeline.js';
+import { showWorkers } from './workers.js';
+import { showCheckpoints, showHotKeys, showTables } from './tables.js';
+
+const PAUSE_MILLIS = 1000;
+const MOST_EVENTS = 20000;
+const ROUTINE = new Set(['round', 'pass', 'checkpoint', 'note']);
+const STOPPED = new Set(['done', 'failed', 'cancelled']);
+
+let overview;
+let history = { events: [] };
+let wake = () => {};
+
+async function ask(path, parameters) {
+  const response = await fetch(`${path}?${new URLSearchParams(parameters)}`, { signal: AbortSignal.timeout(10000) });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+const chosenJob = () => overview.jobs.find(job => job.name === overview.chosen);
+
+async function catchUp(job) {
+  if (history.id !== job?.id) history = { id: job?.id, events: [], after: '0', ended: false };
+  if (!job || (history.ended && history.state === job.state)) return;
+  let news;
+  do {
+    news = await ask('api/events', { job: job.name, after: history.after });
+    const events = history.events.concat(news.events);
+    const firstKept = events.length - MOST_EVENTS;
+    history = { ...history, ...news, state: job.state };
+    history.events = events.filter((event, i) => i >= firstKept || !ROUTINE.has(event.event));
+  } while (news.events.length > 1000);
+}
+
+function draw() {
+  const job = chosenJob();
+  const stopped = STOPPED.has(job?.state);
+  document.body.classList.toggle('no-job', !job);
+  showNavigation(overview);
+  showTitle(job);
+  showWorkers(overview.workers, job);
+  if (job && history.id === job.id) {
+    showFigures(job, history.events, overview);
+    showBarrier(job, history);
+    showRounds(history.events);
+    showTimeline(history.events);
+    showTables(overview.tables, stopped);
+    showHotKeys(overview.hot_keys, stopped);
+    showCheckpoints(history.events);
+  }
+}
+
+addEventListener('hashchange', () => wake());
+addEventListener('resize', () => overview && draw());
+document.addEventListener('visibilitychange', () => wake());
+
+while (true) {
+  try {
+    if (!document.hidden || !overview) {
+      overview = await ask('api/overview', { job: location.hash.slice(1) });
+      await catchUp(chosenJob());
+      draw();
+      byId('trouble').hidden = true;
+    }
+  } catch (error) {
+    byId('trouble').textContent = `This page is out of date, and keeps trying: ${error.message}`;
+    byId('trouble').hidden = false;
+  }
+  await new Promise(resolve => setTimeout(wake = resolve, PAUSE_MILLIS));
+}

@@ -1,0 +1,34 @@
+// The three lists at the foot of the page.
+
+import { bytes, colour, count, faint, html, roughly, seconds, show } from './dom.js';
+
+const MOST_ROWS = 8;
+const STOPPED = 'The job has stopped, and workers hold nothing of it.';
+
+const cell = (...content) => html('td', {}, content);
+const number = (text, tag = 'td') => html(tag, { class: 'number' }, text);
+const bar = (fraction, name) =>
+  cell(html('div', { class: 'bar', style: { width: `${100 * fraction}%`, background: colour(name) } }));
+
+function list(id, rows, otherwise, heading) {
+  show(id, rows.length === 0 ? faint(otherwise) : html('table', {}, heading, rows.map(cells => html('tr', {}, cells))));
+}
+
+export function showTables(tables, stopped) {
+  const largest = tables.filter(table => table.bytes > 0).sort((a, b) => b.bytes - a.bytes);
+  const rows = largest.map(table => [cell(table.name), bar(table.bytes / largest[0].bytes, 'compute'), number(bytes(table.bytes))]);
+  list('tables', rows, stopped ? STOPPED : 'Nothing yet.');
+}
+
+export function showHotKeys(keys, stopped) {
+  const rows = keys.map(each =>
+    [cell(each.key, ' ', faint(each.table)), bar(each.updates / keys[0].updates, 'waiting'), number(roughly(each.updates))]);
+  list('hot-keys', rows, stopped ? STOPPED : 'No key stands out.');
+}
+
+export function showCheckpoints(events) {
+  const latest = events.filter(event => event.event === 'checkpoint').slice(1 - MOST_ROWS).reverse();
+  const rows = latest.map(each => [cell(count(each.round)), number(seconds(each.at)), number(bytes(each.bytes)), number(seconds(each.seconds))]);
+  list('checkpoints', rows, 'None yet.',
+    html('tr', {}, html('th', {}, 'Round'), ['At', 'Size', 'Took'].map(name => number(name, 'th'))));
+}

@@ -1,0 +1,66 @@
+// The heat map: a cell for each worker, in order of rack and name, sized to fit however many there are.
+
+import { byId, bytes, html, median, seconds, show } from './dom.js';
+import { awaited } from './summary.js';
+
+const HEIGHT = 196;
+const MOST_NAMED = 20;
+const MEASURES = { compute: seconds, exchange: seconds, received: bytes, memory: bytes };
+const RAMP = [[236, 242, 251], [146, 183, 232], [59, 111, 212], [60, 42, 140], [34, 10, 60]];
+const inOrder = new Intl.Collator('en', { numeric: true }).compare;
+
+let measure = 'compute';
+let redraw = () => {};
+
+byId('measures').addEventListener('click', ({ target }) => {
+  measure = target.dataset.measure ?? measure;
+  redraw();
+});
+
+function shade(fraction) {
+  const place = Math.min(fraction, 0.9999) * (RAMP.length - 1);
+  const [from, to] = RAMP.slice(Math.floor(place));
+  return `rgb(${from.map((level, i) => Math.round(level + (to[i] - level) * (place % 1)))})`;
+}
+
+function tooltip(worker) {
+  const figures = Object.entries(MEASURES).filter(([name]) => name in worker);
+  return [
+    `${worker.id} at ${worker.address} ${worker.rack}`,
+    `${worker.partitions} partitions`,
+    worker.excluded,
+    worker.activity,
+    ...figures.map(([name, format]) => `${name} ${format(worker[name])}`)].filter(Boolean).join('\n');
+}
+
+function cell(worker, top, named, late) {
+  const value = worker.excluded ? undefined : worker[measure];
+  const style = value === undefined ? {} : { background: shade(value / top), color: value / top > 0.42 ? '#fff' : '#1c2330' };
+  const marks = [worker.excluded && 'excluded', late.has(worker.id) && 'awaited'].filter(Boolean).join(' ');
+  const figure = value !== undefined ? MEASURES[measure](value) : worker.excluded || 'idle';
+  return html('div', { class: marks, style, title: tooltip(worker) }, named && [worker.id, html('b', {}, figure)]);
+}
+
+export function showWorkers(workers, job) {
+  redraw = () => showWorkers(workers, job);
+  show('measures', Object.keys(MEASURES).map(name =>
+    html('button', { 'data-measure': name, 'aria-pressed': name === measure }, name)));
+  const format = MEASURES[measure];
+  const working = workers.filter(worker => measure in worker).sort((a, b) => b[measure] - a[measure]);
+  const usual = median(working.map(worker => worker[measure]));
+  // The usual worker is always pale, so that an even cluster looks even and only outliers are dark.
+  const top = 3 * usual || working[0]?.[measure] || 1;
+  const named = workers.length <= MOST_NAMED;
+  const fitting = Math.sqrt(workers.length * byId('workers').clientWidth / HEIGHT / (named ? 2 : 1));
+  const columns = Math.max(1, Math.ceil(fitting));
+  const grid = `repeat(${Math.max(2, Math.ceil(workers.length / columns))}, 1fr) / repeat(${columns}, 1fr)`;
+  const late = new Set(awaited(job).map(each => each.worker));
+  show('workers',
+    html('div', { class: named ? 'heat named' : 'heat', style: { gridTemplate: grid } },
+      workers
+        .toSorted((a, b) => inOrder(a.rack, b.rack) || inOrder(a.id, b.id))
+        .map(worker => cell(worker, top, named, late))),
+    working.length > 0 && html('div', { class: 'scale faint' },
+      '0', html('i', { style: { background: `linear-gradient(90deg, ${RAMP.map(each => `rgb(${each})`)})` } }), format(top),
+      html('span', {}, `median ${format(usual)} · most: ${working[0].id}, ${format(working[0][measure])}`)));
+}

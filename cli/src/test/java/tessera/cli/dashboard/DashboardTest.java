@@ -1,0 +1,102 @@
+package tessera.cli.dashboard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.cli.Browser.get;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import tessera.cli.Browser;
+import tessera.node.cluster.Address;
+
+/** The server and the page, on a made-up cluster. */
+class DashboardTest {
+  private HttpServer server;
+
+  @AfterEach
+  void stop() {
+    server.stop(0);
+  }
+
+  @Test
+  void aSlowWorkerStandsOutAmongAThousand() throws IOException {
+    String url = serve(Optional.of("secret"));
+    try (Browser browser = new Browser()) {
+      browser.open(url + "/?token=secret");
+      browser.awaitText("barrier", "4.2 s for worker-617 (in kernel spread, partition 2470)");
+      browser.awaitText("workers", "most: worker-617");
+      browser.awaitText("hot-keys", ThousandWorkers.MARKUP, "9M");
+      browser.awaitText("tables", "links", "400 GB");
+      browser.photograph("dashboard-1000");
+
+      assertThat(browser.evaluate("location.search").asText()).isEmpty();
+      assertThat(browser.evaluate("document.querySelector('.awaited').title").asText())
+          .startsWith("worker-617 ");
+      assertThat(
+              browser
+                  .evaluate(
+                      "[...document.querySelectorAll('.heat div')].filter(cell => cell.offsetWidth >= 7 && cell.offsetHeight >= 7).length")
+                  .asInt())
+          .isEqualTo(1000);
+      browser.evaluate("document.querySelector('[data-measure=memory]').click()");
+      browser.awaitText("workers", "median 472 MB");
+      assertThat(browser.errors()).isEmpty();
+    }
+  }
+
+  @Test
+  void withATokenNothingButHealthIsOpen() throws IOException {
+    String url = serve(Optional.of("secret"));
+    for (String path : List.of("/", "/main.js", "/metrics", "/api/overview", "/api/events")) {
+      assertThat(get(url + path).statusCode()).isEqualTo(401);
+      assertThat(get(url + path + "?token=secre").statusCode()).isEqualTo(401);
+      assertThat(get(url + path, "Authorization", "Bearer secrets").statusCode()).isEqualTo(401);
+      assertThat(get(url + path, "Authorization", "Bearer secret").statusCode()).isEqualTo(200);
+    }
+    assertThat(get(url + "/health").body()).isEqualTo("ok\n");
+  }
+
+  @Test
+  void withoutATokenOnlyLoopbacksOwnNamesAreServed() throws IOException {
+    serve(Optional.empty());
+    assertThat(statusLine("GET /metrics", "localhost:1")).contains("200");
+    assertThat(statusLine("GET /metrics", "localhost.example.org")).contains("403");
+    assertThat(statusLine("POST /metrics", "localhost")).contains("405");
+    assertThat(statusLine("GET /../Routes.class", "localhost")).contains("404");
+    assertThat(statusLine("GET /api/events?after=x", "localhost")).contains("400");
+  }
+
+  @Test
+  void metricsAreInPrometheusFormat() throws IOException {
+    List<String> lines = get(serve(Optional.empty()) + "/metrics").body().lines().toList();
+    assertThat(lines)
+        .doesNotHaveDuplicates()
+        .allMatch(
+            line -> line.matches("# (HELP|TYPE) tessera_\\w+ .+|tessera_\\w+(\\{.+})? [-\\d.E]+"))
+        .contains(
+            "tessera_workers 1000",
+            "tessera_job_barrier_wait_seconds{name=\"nightly\"} 4.2",
+            "tessera_job_last_round_seconds{name=\"nightly\"} 1.1",
+            "tessera_table_bytes{name=\"nightly\",table=\"a \\\"table\\\"\"} 72000000000");
+  }
+
+  private String serve(Optional<String> token) throws IOException {
+    server = Dashboard.listen(new Address(Address.LOOPBACK, 0));
+    Dashboard.serve(server, new ThousandWorkers(), token);
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  /** By hand, because a proper client will not send a host or a path that is wrong. */
+  private String statusLine(String request, String host) throws IOException {
+    try (Socket socket = new Socket(Address.LOOPBACK, server.getAddress().getPort())) {
+      String head = request + " HTTP/1.1\r\nHost: " + host + "\r\n\r\n";
+      socket.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
+      return new String(socket.getInputStream().readNBytes(12), StandardCharsets.UTF_8);
+    }
+  }
+}

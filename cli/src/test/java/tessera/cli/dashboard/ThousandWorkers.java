@@ -1,0 +1,91 @@
+package tessera.cli.dashboard;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tessera.engine.step.Activity;
+import tessera.engine.step.HotKey;
+import tessera.engine.wire.Event;
+import tessera.engine.wire.Event.Field;
+import tessera.engine.wire.JobState;
+import tessera.engine.wire.Member;
+import tessera.engine.wire.Message;
+import tessera.engine.wire.Reply;
+import tessera.engine.wire.Status;
+
+/** A made-up cluster: one worker is slow, one is drained, and one key is out to do harm. */
+final class ThousandWorkers implements Source {
+  static final String MARKUP = "<img src=x onerror=alert(1)>";
+
+  private final List<Event> events = new ArrayList<>();
+  private final List<Status.Worker> workers = new ArrayList<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private double at;
+
+  ThousandWorkers() {
+    add("loaded", 20, Field.of("pages", 3_000_000_000L), Field.of("links", 40_000_000_000L));
+    for (int round = 1; round <= 30; round++) {
+      add(
+          "round",
+          1.1,
+          Field.of("round", round),
+          Field.of("bytes_sent", 9_000_000_000L),
+          Field.of("compute_seconds", 0.6),
+          Field.of("exchange_seconds", 0.3));
+    }
+    IntStream.range(0, 1000).mapToObj(this::worker).forEach(workers::add);
+  }
+
+  @Override
+  public Status status() {
+    Status.Waiting slow =
+        new Status.Waiting("worker-617", new Activity("in kernel spread", List.of(2470)), 4200);
+    List<Status.Tally> tallies =
+        List.of(new Status.Tally(1, events.getFirst()), new Status.Tally(30, events.getLast()));
+    return new Status(
+        List.of(new Status.Controller("controller-0", "a:7400", 1, "/", "", true)),
+        workers,
+        List.of(
+            new Status.Job(
+                "nightly", 1, "pagerank", JobState.RUNNING, 30, 0, "", List.of(slow), tallies)));
+  }
+
+  @Override
+  public Reply.Progress events(String job, long afterSerial) {
+    return new Reply.Progress(
+        events.subList((int) afterSerial, events.size()), JobState.RUNNING, Optional.empty());
+  }
+
+  @Override
+  public void probe() {}
+
+  private void add(String kind, double seconds, Field... fields) {
+    at += seconds;
+    Stream<Field> times = Stream.of(Field.of("seconds", seconds), Field.of("at", at));
+    events.add(
+        new Event(events.size() + 1, kind, Stream.concat(Stream.of(fields), times).toList()));
+  }
+
+  private Status.Worker worker(int number) {
+    long micros = random.nextLong(420_000, 600_000) * (number == 617 ? 4 : 1);
+    Message.JobProgress progress =
+        new Message.JobProgress(
+            1,
+            1,
+            1,
+            Activity.NONE,
+            List.of(new Message.Timing(1, micros, 300_000, 9_000_000)),
+            Map.of("links", 400_000_000L, "a \"table\"", 72_000_000L),
+            List.of(new HotKey("links", "7", 9000), new HotKey("links", MARKUP, 3000)),
+            List.of(),
+            "",
+            Optional.empty());
+    Member member = new Member("worker-" + number, 1, "host:" + number, "", 1, 3L << 30);
+    return new Status.Worker(
+        member, 1, "/", 4, number == 90 ? "is drained" : "", List.of(progress));
+  }
+}

@@ -1,0 +1,101 @@
+package tessera.engine.node;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tessera.engine.exchange.Scope;
+import tessera.engine.port.FileStore;
+import tessera.engine.port.Ports;
+import tessera.engine.wire.Failure;
+import tessera.engine.wire.Reply;
+import tessera.engine.wire.Request;
+
+/**
+ * A node's own log, which its process writes and operators read through the cluster. An entry is
+ * {@code TIME LEVEL SOURCE: MESSAGE}, and goes on until the next line that begins with a time.
+ */
+public final class LogFile {
+  /** In the state directory: the newer file ends in {@code .0}, and the older in {@code .1}. */
+  public static final String NAME = "tessera.log";
+
+  /** The source of what a job's own code prints. */
+  public static final String PRINTED = "printed";
+
+  private static final int MOST_READ_BYTES = 4 << 20;
+  private static final int MOST_SENT_CHARACTERS = 1 << 20;
+  private static final Pattern ENTRY = Pattern.compile("(?m)^(?=\\d{4}-\\d\\d-\\d\\dT)");
+  private static final Pattern HEAD = Pattern.compile("\\S+ \\S+ (\\S+): (?:(\\S+): )?");
+
+  private final FileStore files;
+  private final String location;
+  private final Scope scope;
+
+  LogFile(Ports ports, String stateDirectory) {
+    files = ports.files();
+    location = stateDirectory + "/" + NAME;
+    scope = new Scope(ports.scheduler(), _ -> {});
+  }
+
+  /** Reads on a task, and answers on the loop. */
+  void answer(Request.Log request, Consumer<Reply> client) {
+    scope.start(
+        "log",
+        () -> {
+          Reply reply = read(request);
+          scope.post(() -> client.accept(reply));
+        });
+  }
+
+  private Reply read(Request.Log request) {
+    try {
+      byte[] newer = tail(location + ".0", MOST_READ_BYTES);
+      byte[] older = tail(location + ".1", MOST_READ_BYTES - newer.length);
+      String text =
+          new String(older, StandardCharsets.UTF_8) + new String(newer, StandardCharsets.UTF_8);
+      return new Reply.Logged(select(text, request.job(), request.entries()));
+    } catch (IOException e) {
+      return new Reply.Refused(Failure.of(e));
+    }
+  }
+
+  private byte[] tail(String file, int mostBytes) throws IOException {
+    long size = files.describe(file).map(FileStore.Entry::bytes).orElse(0L);
+    byte[] bytes = new byte[(int) Math.min(size, mostBytes)];
+    if (bytes.length == 0) {
+      return bytes;
+    }
+    try (FileStore.Reader reader = files.open(file)) {
+      return Arrays.copyOf(bytes, reader.read(size - bytes.length, bytes, 0, bytes.length));
+    }
+  }
+
+  /** The last entries about a job. What is printed is put down to the job last spoken of. */
+  static List<String> select(String text, String job, int most) {
+    Deque<String> kept = new ArrayDeque<>();
+    long characters = 0;
+    boolean current = false;
+    for (String entry : ENTRY.split(text, -1)) {
+      Matcher head = HEAD.matcher(entry);
+      if (!ENTRY.matcher(entry).lookingAt() || !head.lookingAt()) {
+        continue;
+      }
+      boolean printed = head.group(1).equals(PRINTED);
+      boolean named = !printed && head.group(2) != null;
+      current = named ? job.equals(head.group(2)) : current;
+      if (job.isEmpty() || (current && (named || printed))) {
+        kept.add(entry.stripTrailing());
+        characters += kept.getLast().length();
+      }
+      while (!kept.isEmpty() && (kept.size() > most || characters > MOST_SENT_CHARACTERS)) {
+        characters -= kept.remove().length();
+      }
+    }
+    return List.copyOf(kept);
+  }
+}
