@@ -26,6 +26,8 @@ public interface Partition {
 
   Points.View of(Points points);
 
+  Values.View of(Values values);
+
   /** This partition's file in the output. */
   Output.Lines of(Output output);
 

@@ -62,6 +62,11 @@ public interface Tables {
   /** A table of input vectors that is loaded before the program starts and never changes. */
   Points points(String name, String location);
 
+  /**
+   * The results of an earlier job, for kernels to read. They must not change while this one runs.
+   */
+  Values values(String name, String location);
+
   /** A number that kernels update and the program reads after the round. Shown as progress. */
   LongAggregate longAggregate(String name, Merge.OfLongs merge);
 

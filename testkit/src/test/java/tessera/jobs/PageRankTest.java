@@ -1,6 +1,7 @@
 package tessera.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.HashMap;
@@ -81,6 +82,51 @@ class PageRankTest {
         .containsExactly("1 0.5", "2 0.5");
   }
 
+  @Test
+  void earlierRanksAreFittedToThePagesThatThereAreNow(JobTester tester) {
+    tester.file("links", skewedLinks(false)).crashRuns(4);
+    Map<Long, Double> start = new HashMap<>();
+    StringBuilder earlier = new StringBuilder("12345 0.25\n");
+    for (long page : graph.vertexSet()) {
+      boolean added = start.size() % 7 == 0;
+      start.put(page, added ? 1.0 / graph.vertexSet().size() : 1e-6 * start.size());
+      earlier.append(added ? "" : Long.toUnsignedString(page) + " " + start.get(page) + "\n");
+    }
+    double total = start.values().stream().mapToDouble(Double::doubleValue).sum();
+    start.replaceAll((_, rank) -> rank / total);
+    tester.file("earlier/part-0", earlier.toString());
+    String[] options = "--input links --start earlier --iterations 3".split(" ");
+
+    JobResult result = tester.run(PageRank::new, options);
+
+    assertClose(result, plainLoop(start, 0.85, 3), 1e-12);
+    assertThat(tester.workers(7).partitions(20).run(PageRank::new, options).lines())
+        .isEqualTo(result.lines());
+  }
+
+  @Test
+  void startingFromSettledRanksEndsEarly(JobTester tester) {
+    tester.file("links", skewedLinks(false)).crashRuns(1);
+    JobResult cold = tester.run(PageRank::new, "--input links --tolerance 1e-9".split(" "));
+    tester.file("earlier", String.join("\n", cold.lines()));
+    JobResult warm =
+        tester.run(PageRank::new, "--input links --tolerance 1e-9 --start earlier".split(" "));
+
+    assertThat(cold.rounds()).isGreaterThan(10);
+    assertThat(warm.rounds()).isEqualTo(2);
+    assertClose(warm, plainLoop(0.85, 100), 1e-6);
+  }
+
+  @Test
+  void resultsThatAreNotRanksAreRefused(JobTester tester) {
+    tester.file("links", "1 2\n").crashRuns(0);
+    for (String earlier : List.of("1 Infinity\n", "1 -0.5\n", "1 0.9\n2 0.9\n")) {
+      tester.file("earlier", earlier);
+      assertThatThrownBy(() -> tester.run(PageRank::new, "--input", "links", "--start", "earlier"))
+          .hasMessageContaining("earlier: expected ranks");
+    }
+  }
+
   /** With repeats, self-links, pages without links, and ids of all 64 bits. */
   private String skewedLinks(boolean bothWays) {
     Random random = new Random(1);
@@ -105,9 +151,14 @@ class PageRankTest {
   }
 
   private Map<Long, Double> plainLoop(double damping, int iterations) {
+    Map<Long, Double> even = new HashMap<>();
+    graph.vertexSet().forEach(page -> even.put(page, 1.0 / graph.vertexSet().size()));
+    return plainLoop(even, damping, iterations);
+  }
+
+  private Map<Long, Double> plainLoop(Map<Long, Double> start, double damping, int iterations) {
     int pages = graph.vertexSet().size();
-    Map<Long, Double> ranks = new HashMap<>();
-    graph.vertexSet().forEach(page -> ranks.put(page, 1.0 / pages));
+    Map<Long, Double> ranks = new HashMap<>(start);
     for (int done = 0; done < iterations; done++) {
       Map<Long, Double> before = new HashMap<>(ranks);
       double stranded =

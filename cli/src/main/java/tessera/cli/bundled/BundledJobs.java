@@ -29,7 +29,7 @@ public final class BundledJobs {
           new Entry(
               "pagerank",
               PageRank::new,
-              "--input IN --output OUT [--iterations 30] [--damping 0.85] [--tolerance T]",
+              "--input IN --output OUT [--iterations 30] [--damping 0.85] [--tolerance T] [--start RANKS]",
               "Ranks pages, with the same bits on any number of workers."),
           new Entry(
               "components",

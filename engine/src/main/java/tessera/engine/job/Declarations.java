@@ -33,6 +33,7 @@ import tessera.api.Service;
 import tessera.api.Shared;
 import tessera.api.Table;
 import tessera.api.Tables;
+import tessera.api.Values;
 import tessera.api.VectorTable;
 import tessera.engine.port.JobLoader;
 import tessera.engine.wire.JobSpec;
@@ -44,6 +45,7 @@ public final class Declarations implements Tables {
   private final List<Table> tables = new ArrayList<>();
   private final List<Links> links = new ArrayList<>();
   private final List<Points> points = new ArrayList<>();
+  private final List<Values> values = new ArrayList<>();
   private final List<LongAggregate> longAggregates = new ArrayList<>();
   private final List<DoubleAggregate> doubleAggregates = new ArrayList<>();
   private final List<Aggregate<?>> aggregates = new ArrayList<>();
@@ -92,6 +94,15 @@ public final class Declarations implements Tables {
   /** The place of a table of points among the job's inputs, which start with its links. */
   public int inputOf(Points handle) {
     return links.size() + handle.index();
+  }
+
+  public List<Values> allValues() {
+    return values;
+  }
+
+  /** The same for values, which come last. */
+  public int inputOf(Values handle) {
+    return links.size() + points.size() + handle.index();
   }
 
   public List<LongAggregate> allLongAggregates() {
@@ -169,6 +180,11 @@ public final class Declarations implements Tables {
   @Override
   public Points points(String name, String location) {
     return add(points, name, new Points(points.size(), name, location));
+  }
+
+  @Override
+  public Values values(String name, String location) {
+    return add(values, name, new Values(values.size(), name, location));
   }
 
   @Override

@@ -10,6 +10,7 @@ import tessera.api.Links;
 import tessera.api.Partition;
 import tessera.api.Points;
 import tessera.api.Shared;
+import tessera.api.Values;
 import tessera.engine.job.Declarations;
 import tessera.engine.links.LinkTable;
 import tessera.engine.links.Pages;
@@ -17,6 +18,7 @@ import tessera.engine.step.InputTable;
 import tessera.engine.step.Placement;
 import tessera.engine.table.HeldTables;
 import tessera.engine.table.PageRanges;
+import tessera.engine.values.ValueTable;
 import tessera.engine.vectors.PointTable;
 
 /** What a worker keeps from one round of an epoch to the next. */
@@ -28,6 +30,7 @@ final class Holdings {
   private final HeldTables tables;
   private final List<LoadedLinks> links = new ArrayList<>();
   private final List<PointTable> points = new ArrayList<>();
+  private final List<ValueTable> values = new ArrayList<>();
   private final Map<Integer, Object> shared = new ConcurrentHashMap<>();
   private final Map<DerivedAt, Object> derived = new ConcurrentHashMap<>();
   private final Map<Integer, Workbench> benches = new ConcurrentHashMap<>();
@@ -49,6 +52,7 @@ final class Holdings {
   Holdings(Declarations job, Placement placement, int worker, List<InputTable> inputs) {
     this(job, placement, worker, each -> new RangesOf((LinkTable) inputs.get(each.index())));
     job.allPoints().forEach(each -> points.add((PointTable) inputs.get(job.inputOf(each))));
+    job.allValues().forEach(each -> values.add((ValueTable) inputs.get(job.inputOf(each))));
     for (Links each : job.allLinks()) {
       links.add(new LoadedLinks((LinkTable) inputs.get(each.index()), tables, placement, worker));
     }
@@ -86,6 +90,10 @@ final class Holdings {
 
   PointTable points(Points handle) {
     return points.get(handle.index());
+  }
+
+  ValueTable values(Values handle) {
+    return values.get(handle.index());
   }
 
   Workbench bench(int lane) {

@@ -13,6 +13,7 @@ import tessera.api.Output;
 import tessera.api.Partition;
 import tessera.api.Points;
 import tessera.api.Shared;
+import tessera.api.Values;
 import tessera.api.VectorTable;
 import tessera.engine.step.Lane;
 import tessera.engine.table.HeldTables;
@@ -133,6 +134,12 @@ final class KernelPartition implements Partition {
   public Points.View of(Points points) {
     checkRunning();
     return holdings.points(points).view(index, lane);
+  }
+
+  @Override
+  public Values.View of(Values values) {
+    checkRunning();
+    return holdings.values(values).view(index, lane);
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.api.Output;
+import tessera.api.Values;
 import tessera.engine.checkpoint.PieceDirectory;
 import tessera.engine.job.Declarations;
 import tessera.engine.output.OutputDirectory;
@@ -39,6 +40,10 @@ public final class Admission {
     try {
       for (String input : InputTables.locations(job)) {
         checkInput(input, job.declaredOutput(), ports.files());
+      }
+      // Earlier results may be the output itself, which is replaced only once the job has run.
+      for (Values values : job.allValues()) {
+        checkInput(values.location(), Optional.empty(), ports.files());
       }
       if (job.declaredOutput().isPresent()) {
         Output output = job.declaredOutput().get();

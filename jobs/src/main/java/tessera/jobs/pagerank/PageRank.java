@@ -1,5 +1,7 @@
 package tessera.jobs.pagerank;
 
+import java.util.Optional;
+import java.util.function.Function;
 import tessera.api.Codec;
 import tessera.api.DoubleAggregate;
 import tessera.api.DoubleTable;
@@ -17,14 +19,21 @@ import tessera.api.Tables;
 /**
  * PageRank as LDBC Graphalytics defines it. A page's rank is never stored: it is a base that all
  * pages share, plus the damped sum of what the page received in the last round. With {@code
- * --tolerance}, the job ends one round after the ranks change by less than that in total.
+ * --tolerance}, the job ends one round after the ranks change by less than that in total. With
+ * {@code --start}, it begins from earlier results instead of 1/N.
  */
 public final class PageRank implements Job {
+  /** A page's rank, given the round's argument. */
+  interface Rank {
+    double of(Links.Page page, double argument);
+  }
+
   @Override
   public Program declare(Tables tables, Options options) {
     double damping = options.number("--damping", 0, 1, 0.85);
     double tolerance = options.number("--tolerance", 0, 2, 0);
-    long iterations = options.integer("--iterations", 0, 1_000_000, tolerance > 0 ? 1000 : 30);
+    long least = options.optionalText("--start").isPresent() ? 1 : 0;
+    long iterations = options.integer("--iterations", least, 1_000_000, tolerance > 0 ? 1000 : 30);
     Links links = tables.links("links", LinkInput.from(options, LinkInput.Use.SEND_ALONG));
     DoubleTable received =
         tables.doubles("received", links.pages(), Merge.exactSum(1), Lifetime.ROUND);
@@ -37,17 +46,15 @@ public final class PageRank implements Job {
     DoubleAggregate change = tables.doubleAggregate("change", Merge.exactSum(2));
     Output output = tables.output();
 
-    Kernel<Double> spread =
-        tables.kernel(
-            "spread",
-            Codec.DOUBLE,
-            (partition, base) ->
+    Function<Rank, Kernel.Body<Double>> spreading =
+        ranks ->
+            (partition, argument) ->
                 partition
                     .of(links)
                     .sendAlong(
                         received,
                         page -> {
-                          double rank = base + damping * page.get(received);
+                          double rank = ranks.of(page, argument);
                           if (page.outDegree() == 0) {
                             partition.update(stranded, rank);
                           }
@@ -56,7 +63,13 @@ public final class PageRank implements Job {
                             page.update(previous, rank);
                           }
                           return rank / page.outDegree();
-                        }));
+                        });
+    Rank current = (page, base) -> base + damping * page.get(received);
+    Kernel<Double> spread = tables.kernel("spread", Codec.DOUBLE, spreading.apply(current));
+    Optional<StartingRanks> start =
+        options
+            .optionalLocation("--start")
+            .map(from -> new StartingRanks(tables, links, from, spreading));
     Kernel<Double> write =
         tables.kernel(
             "write",
@@ -66,18 +79,18 @@ public final class PageRank implements Job {
               partition
                   .of(links)
                   .forEachPage(
-                      page ->
-                          lines
-                              .addUnsigned(page.id())
-                              .add(base + damping * page.get(received))
-                              .endLine());
+                      page -> lines.addUnsigned(page.id()).add(current.of(page, base)).endLine());
             });
 
     return controller -> {
       long pages = controller.pageCount(links);
       double base = 1.0 / pages;
       for (long done = 0; done < iterations; done++) {
-        controller.round(spread, base);
+        if (done == 0 && start.isPresent()) {
+          start.get().firstRound(controller);
+        } else {
+          controller.round(spread, base);
+        }
         base = (1 - damping + damping * controller.get(stranded)) / pages;
         if (controller.get(change) < tolerance) {
           break;

@@ -1,0 +1,143 @@
+package tessera.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.cli.Browser.get;
+import static tessera.cli.Command.eventually;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.engine.wire.Status;
+
+/** What an operator can see of a real cluster, in which a job is held up inside a kernel. */
+class WatchingIT {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path work;
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws Exception {
+    UserJar.write(work.resolve("user.jar"), "");
+    cluster = new TestCluster(work, 4, 3);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void statusMetricsAndLogsExplainAHeldRound() throws Exception {
+    Path bait = Files.createFile(work.resolve("held.bait"));
+    Command run =
+        trapped(
+            "held",
+            bait,
+            "send",
+            "tessera.jobs.ledger.Ledger",
+            "--rounds 12 --senders 9 --updates 20000 --keys 5000");
+    String worker = cluster.stateOf(run.awaitTrap(bait)).getFileName().toString();
+
+    eventually()
+        .untilAsserted(
+            () ->
+                assertThat(cluster.start("status").succeeds().out())
+                    .contains(worker + " (in kernel send, partition 1)"));
+    String url =
+        Results.json(cluster.start("status", "--json").succeeds().out()).get("dashboard").asText();
+    assertThat(get(url + "/health").statusCode()).isEqualTo(200);
+    assertThat(get(url + "/metrics").body()).contains("tessera_job_round{name=\"held\"} 7");
+    // Half of the ledger's updates go to the keys 0, 1 and 2.
+    eventually()
+        .untilAsserted(
+            () ->
+                assertThat(
+                        Results.json(get(url + "/api/overview?job=held").body())
+                            .get("hot_keys")
+                            .findValuesAsText("key"))
+                    .isNotEmpty()
+                    .isSubsetOf("0", "1", "2"));
+    assertThat(cluster.start("logs", "held").succeeds().out())
+        .contains(worker + " INFO printed: held in the trap");
+    assertThat(cluster.start("logs", worker).succeeds().out())
+        .contains(worker + " listens at", "held: epoch");
+    for (Status.Controller controller : cluster.client().status().controllers()) {
+      assertThat(cluster.start("logs", controller.id()).succeeds().out())
+          .contains(controller.id() + " listens at");
+    }
+    cluster.start("logs", "nobody").exitsWith(2);
+    Files.delete(bait);
+    run.succeeds();
+  }
+
+  @Test
+  void aStandbyShowsAWorkersDeathAndStillDoesUnderANewLeader() throws Exception {
+    try (Browser browser = new Browser()) {
+      Path bait = Files.createFile(work.resolve("nightly.bait"));
+      Command run =
+          trapped(
+              "nightly",
+              bait,
+              "spread",
+              "tessera.jobs.pagerank.PageRank",
+              "--input generated:rmat?links=1M&seed=1");
+      long pid = run.awaitTrap(bait);
+      String victim = cluster.stateOf(pid).getFileName().toString();
+      Status.Controller standby =
+          cluster.client().status().controllers().stream()
+              .filter(each -> !each.leader())
+              .findFirst()
+              .orElseThrow();
+      browser.open(standby.dashboard() + "/#nightly");
+      browser.awaitText("barrier", victim + " (in kernel spread, partition 1)");
+      browser.awaitText("tables", "links", "received");
+      browser.awaitText("hot-keys", "links");
+      browser.awaitText("checkpoints", "Size");
+      browser.photograph("dashboard-held");
+
+      Command.signal("STOP", pid);
+      Files.delete(bait);
+      TestCluster.kill(pid);
+      run.succeeds();
+      browser.awaitText("incidents", victim + " stopped answering", "Back at round", "Finished");
+      assertThat(browser.errors()).isEmpty();
+
+      TestCluster.kill(cluster.leader().pid());
+      browser.open("about:blank");
+      browser.open(standby.dashboard() + "/#nightly");
+      browser.awaitText("incidents", victim + " stopped answering", "Back at round", "Finished");
+      assertThat(browser.evaluate("document.querySelectorAll('#rounds .column').length").asInt())
+          .isGreaterThanOrEqualTo(30);
+      cluster.up();
+    }
+  }
+
+  @Test
+  void parquetResultsAreTheNextRunsStartAndAreThenReplaced() throws Exception {
+    List<String> options =
+        List.of(
+            "run pagerank --input generated:web?links=200K&seed=1 --output ranks --output-format parquet --tolerance 1e-6"
+                .split(" "));
+    cluster.start(options, "--name", "cold").succeeds();
+    cluster.start(options, "--name", "warm", "--start", "ranks", "--overwrite").succeeds();
+    assertThat(cluster.job("cold").orElseThrow().round()).isGreaterThan(10);
+    assertThat(cluster.job("warm").orElseThrow().round()).isEqualTo(2);
+    cluster.start(options, "--start", "nowhere", "--overwrite").exitsWith(2);
+  }
+
+  private static Command trapped(
+      String name, Path bait, String kernel, String job, String options) {
+    return cluster.start(
+        List.of(
+            "run --jar user.jar org.example.Trapped --trap WAIT --after 8 --checkpoint-every 2"
+                .split(" ")),
+        List.of("--name", name, "--output", name, "--bait", bait, "--kernel", kernel, "--job", job),
+        List.of(options.split(" ")));
+  }
+}
