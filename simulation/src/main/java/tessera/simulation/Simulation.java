@@ -40,6 +40,10 @@ public final class Simulation {
   private final World world;
   private final Chance chance;
   private final Cluster cluster;
+
+  /** Whether the only faults are pauses of the leader or of everyone, and no worker is slow. */
+  private final boolean harmless;
+
   private final List<Workload> workloads = new ArrayList<>();
 
   /**
@@ -71,7 +75,8 @@ public final class Simulation {
   private Simulation(World world) {
     this.world = world;
     chance = world.chance();
-    Shape shape = Shape.random(chance);
+    harmless = chance.oneIn(12);
+    Shape shape = harmless ? Shape.random(chance).withEqualWorkers() : Shape.random(chance);
     world.log(shape + " " + world.pace());
     cluster = new Cluster(world, shape);
   }
@@ -97,8 +102,8 @@ public final class Simulation {
 
   private void play() {
     Timeline timeline = world.timeline();
-    boolean harmless = chance.oneIn(12);
     if (harmless) {
+      world.keepKernelsSteady();
       world.addObserver(new NobodyIsEvicted(cluster));
     }
     for (int jobs = chance.oneIn(3) ? chance.between(2, 3) : 1; jobs > 0; jobs--) {

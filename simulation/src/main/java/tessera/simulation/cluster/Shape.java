@@ -27,6 +27,11 @@ public record Shape(
         chance.oneIn(4) ? Tuning.DEFAULT : cramped(chance));
   }
 
+  /** The same, but that no worker is slower than another for want of lanes. */
+  public Shape withEqualWorkers() {
+    return new Shape(controllers, workers, 1, racks, sessionNanos, tuning);
+  }
+
   /** Sends a few workers down the paths that a thousand take: relays, deep trees, full windows. */
   private static Tuning cramped(Chance chance) {
     return new Tuning(

@@ -27,6 +27,7 @@ public final class World implements AutoCloseable {
   private final Set<SimulatedTask> unfinished = new LinkedHashSet<>();
   private Consumer<String> log = _ -> {};
   private @Nullable SimulatedTask running;
+  private boolean steady;
 
   public World(Chance chance, Pace pace) {
     this.chance = chance;
@@ -83,7 +84,13 @@ public final class World implements AutoCloseable {
   /** From a task: lets the time pass that one kernel takes on its machine. */
   public void compute() {
     SimulatedTask task = running();
-    task.sleep(task.machine().slowed(chance.around(pace.kernel())));
+    long nanos = chance.around(pace.kernel());
+    task.sleep(task.machine().slowed(steady ? Math.min(nanos, 2 * pace.kernel()) : nanos));
+  }
+
+  /** Ends the rare kernels that take ten times as long, a run of which makes a real straggler. */
+  public void keepKernelsSteady() {
+    steady = true;
   }
 
   SimulatedTask running() {

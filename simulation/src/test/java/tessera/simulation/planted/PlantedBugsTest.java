@@ -87,7 +87,32 @@ class PlantedBugsTest {
               "engine/exchange/Streams",
               "broken = false;",
               "broken = false; unacknowledged.clear();",
-              "JobsFinish"));
+              "JobsFinish"),
+          new PlantedBug(
+              "timeouts that count a node's own pause",
+              "engine/exchange/Ticks",
+              "scheduler.schedule(LENGTH, () -> { every(scheduler, action); action.run(); });",
+"""
+long from = scheduler.nowNanos();
+scheduler.schedule(LENGTH, () -> {
+  every(scheduler, action);
+  for (long n = (scheduler.nowNanos() - from) / LENGTH.toNanos(); n > 0; n--) {
+    action.run();
+  }
+});""",
+              "NobodyIsEvicted"),
+          new PlantedBug(
+              "a finished job's pieces kept",
+              "engine/checkpoint/PieceStore",
+              "job < directive.horizon()",
+              "false",
+              "OldPiecesAreRemoved"),
+          new PlantedBug(
+              "no copies on a worker that replaces a lost one",
+              "engine/recovery/Epoch",
+              "newcomers.size() * WORKERS_PER_NEWCOMER >= members.size()",
+              "false",
+              "LostCopiesAreMadeAgain"));
 
   @ParameterizedTest(name = "{0}")
   @FieldSource("BUGS")
