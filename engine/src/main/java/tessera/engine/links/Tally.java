@@ -128,9 +128,13 @@ final class Tally {
 
   /** No empty cell, whose key is stale, lies between an id's home and its cell. */
   private int find(long id) {
-    int cell = home(id);
+    int home = home(id);
+    int cell = home;
     while (keys[cell] != id) {
       cell = (cell + 1) & (size - 1);
+      if (cell == home) {
+        throw new IllegalStateException("page " + Long.toUnsignedString(id) + " was never counted");
+      }
     }
     return cell;
   }
