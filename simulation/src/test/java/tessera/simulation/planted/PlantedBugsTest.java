@@ -10,12 +10,15 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import tessera.simulation.Simulation;
 
 /** A check that cannot fail proves nothing: each invariant must catch a bug that breaks it. */
+// Simulated time cannot end a loop that never waits.
+@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PlantedBugsTest {
   /** No more than the ordinary test runs. */
   private static final int MOST_SEEDS = 2000;

@@ -1,0 +1,55 @@
+# A simulator that runs the real engine
+
+**The problem.** The protocols' bugs sit in windows of microseconds: a leader that dies between a
+write and its tidying, a worker that wakes in the middle of a piece. Real processes give a few faults
+a minute and never the same one twice.
+
+    simulation/simulate 1 100000        # seeds, on every core
+    simulation/simulate --trace 1708    # one seed's faults and events; --messages adds every frame
+    simulation/simulate --rehearse 1000
+
+One seed picks a cluster (1 to 11 workers, 1 or 3 controllers, relays, tree, windows), the speeds of
+its parts, up to three jobs, up to 30 faults of 32 kinds, and every race. ZooKeeper, Netty, TLS and the
+real file systems are not in it: `Ensemble` and `Socket` do the worst that their ports' contracts allow.
+Tasks give way only where they wait, compute or use a file, so it finds no data races.
+
+## Choices
+
+| Question | Chosen | Why |
+|---|---|---|
+| Tasks that block | The JDK's internal continuations where exported, otherwise virtual threads that take turns | The test kit then needs no JVM flag. The two were not timed against each other |
+| When faults strike | After a random count of tasks, files or record writes, often on the machine that set them off | A job takes a second and a timeout three, so faults at random times would mostly hit an idle cluster |
+| How promise 3 is checked | Against the disks, at the instant of each write to the record | A record before the fsync shows at once, without waiting for a power cut in that window |
+| How promise 5 is checked | The n-th update adds 1 to the n-th octal digit | A value names the updates in it, so no search over orders is needed |
+| Planted bugs | A patched copy of one source file, compiled into a class loader of its own | No switches in the engine. A patch that no longer applies fails the test |
+
+Running continuations inside `computeIfAbsent`, that is under a monitor, crashed the JVM with a
+segmentation fault on the first run.
+
+## What it found
+
+No seed ever gave a wrong answer, a stale read or a lost update. I had expected several. It found:
+
+| Seen | Cause | Fixed in |
+|---|---|---|
+| A watcher was told that its running job did not exist | A deposed leader answered from its old state. Final replies now wait for a fenced write | `ca1c210` |
+| Pieces stayed in shared storage for good | The leader died between recording the end and tidying; later, the store was down just then | `4bf4521`, `0cb521d` |
+| A serving job retried one restore for ever | The only good copy lay beyond a path that never healed. Another worker now fetches it | `fe8fc0c` |
+| A pause of everyone evicted a worker | The median counted workers with no partitions, and one stretched round counted as time lost | `4a43531` |
+
+Following those up by reading, with no seed to show for them: a late removal by a deposed leader could
+take a resumed job's checkpoints (`4bf4521`) or a later job's staging directory, and it could call a job
+done because an earlier one of that name was (`0cb521d`). One is left: a leader paused just before it
+repairs a missing `_SUCCESS`, and waking in the middle of a later job's publication to the same
+directory, would write that file early.
+
+**Mistakes of the simulator's own.** Its client never gave up on a silent connection; its clients did not
+retry once a failed job was resumed; and it drained workers that a job's `--min-workers` still needed.
+The runs that check that pauses evict nobody also had random slow kernels, and 2 of some 15,000 made a
+real straggler. I first blamed remote reads, which counted as computing, and changed that; they were 23 of
+that worker's 747 ms. Those runs now have steady kernels and equal workers, with the same pauses, and a
+planted bug shows that the check still bites.
+
+**Passing is not reaching.** Line coverage of 2,000 passing seeds showed that none had ever filled a batch
+or waited for credit, although the windows were as small as one byte. One witness job in 25 now sends
+vectors of up to 56 KB. The test also requires 20 rare situations, and every kind of fault, to occur.
