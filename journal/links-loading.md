@@ -16,8 +16,8 @@ stages together need what the largest does. Blocks are cut from 32 MB arrays, wh
 
 **Counting sorts only.** Sources are numbered by counting them, and links are sorted by dealing them into
 buckets of 256K and counting within each. `Tally` indexes by offset where ids are dense and hashes where they
-are not; nothing else knows which. Random 64-bit ids cost about 15% more processor time for the whole job
-(200 against 172 s, one run each, on a busy machine).
+are not; nothing else knows which. With random 64-bit ids the whole job took 23 and 28 s, between runs of 17 and
+18 s with dense ones. Their text is also more than twice as long.
 
 **Bundles.** A route for each partition would make recovery simple, but would combine an eighth as many links
 before sending. A route for each worker would have to be rebuilt whenever the worker gained a partition. So a

@@ -58,8 +58,32 @@ With the misses gone, the scan was 25 s for 30 rounds. It marked each target's l
 the running sum at a moving index (last in the parent of e671ad0). Storing every running sum in order, and
 picking out the targets' afterwards, needs one bounds check and no mask: 18 s, for 2 more bytes a target.
 
+## 6. Smaller things
+
+The sort wrote at random into a part of the route that was not in the cache; clearing it first, in order, took
+that loop from 3.7 to 1.8 s. *Failed:* a `web` graph has 38M pages, and its kernels take about 12 s. Running
+the job's function in one loop and converting its values in another, without a branch, took 14 s, and was dropped.
+
+## Where it stands
+
+Whole process, from text, with `--workers 4 --threads 4 --checkpoint-every 5`, at load averages of 40 to 145.
+These are no benchmark: they show that no shape falls off a cliff.
+
+| Input | Whole job, s | Median round, s |
+|---|---|---|
+| `rmat`, 64 files | 15.7, 15.9, 17.0, 18.3 | 0.22 to 0.30 |
+| One file | 14.0, 14.6 | 0.19 to 0.21 |
+| 2,000 uneven files | 14.4, 15.0 | 0.20 to 0.22 |
+| Three hubs | 12.9, 20.1 | 0.16 to 0.27 |
+| Random 64-bit ids | 23.3, 28.1 | 0.23 to 0.29 |
+| `web` | 14.3, 16.5, 17.9 | 0.22 to 0.27 |
+| 16 workers of one thread | 17.1 | 0.26 |
+
 ## What is left
 
 Of about 150 processor seconds: scan 18, carrying and fetching 15, JIT 13, TLS and sockets 10, page faults 9,
 parsing 8, unpacking runs 6, and a long tail. A round now moves about 15 bytes a link through memory, most of
 it for ferries. A weighted scan takes twice as long as a plain one, and its round about 1.3x.
+
+The `web` graph held 15 to 19 bytes a link in rounds, not 11: it has a page for every 13 links, and in one
+run of two the heap did not shrink after loading. We did not find out why.
