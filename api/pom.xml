@@ -7,4 +7,24 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tessera-api</artifactId>
+  <build>
+    <plugins>
+      <!-- The API's Javadoc is its contract, so "tessera new" gives a project these sources. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>sources</id>
+            <goals>
+              <goal>jar</goal>
+            </goals>
+            <configuration>
+              <classesDirectory>${project.build.sourceDirectory}</classesDirectory>
+              <classifier>sources</classifier>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -26,6 +26,12 @@
       <groupId>dev.tessera</groupId>
       <artifactId>tessera-gateway</artifactId>
     </dependency>
+    <!-- Shipped for "tessera new", but on no node's class path. -->
+    <dependency>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
@@ -78,6 +84,17 @@
               <outputDirectory>${distribution}/lib</outputDirectory>
             </configuration>
           </execution>
+          <execution>
+            <id>testkit</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>tessera-testkit,tessera-simulation</includeArtifactIds>
+              <outputDirectory>${distribution}/lib/testkit</outputDirectory>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <plugin>
@@ -98,6 +115,13 @@
                 <resource>
                   <directory>../storage/${build.folder}/optional</directory>
                   <targetPath>lib/optional</targetPath>
+                </resource>
+                <resource>
+                  <directory>../api/${build.folder}</directory>
+                  <includes>
+                    <include>tessera-api-${project.version}-sources.jar</include>
+                  </includes>
+                  <targetPath>lib/testkit</targetPath>
                 </resource>
               </resources>
             </configuration>

@@ -16,10 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * Imports point only downwards. The simulation and the test kit are not on this class path: they
- * sit beside the processes, and their Maven dependencies hold them there.
- */
+/** Imports point only downwards. */
 class ArchitectureTest {
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
@@ -45,6 +42,8 @@ class ArchitectureTest {
     "storage, api engine",
     "node, api engine storage",
     "client, api engine node",
+    "simulation, api engine storage jobs",
+    "testkit, api engine simulation",
     "gateway, api engine node client jobs",
   })
   void importsPointDownwards(String layer, String below) {

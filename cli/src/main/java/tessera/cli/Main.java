@@ -18,7 +18,7 @@ import tessera.node.cluster.Credentials;
 
 /** The entry point of every command. It turns each failure into one message and an exit status. */
 public final class Main {
-  private static final Set<String> OFFLINE = Set.of("generate", "completion");
+  private static final Set<String> OFFLINE = Set.of("generate", "new", "completion");
 
   private Main() {}
 

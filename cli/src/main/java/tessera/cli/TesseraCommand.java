@@ -30,6 +30,7 @@ import tessera.engine.wire.Frames;
       "%nIn a source tree, also:",
       "  test        Runs all tests.",
       "  package     Makes a copy that needs only a JDK.",
+      "  release     Makes that copy as a versioned archive, with the docs.",
       "%nExamples:",
       "  tessera demo",
       "  tessera generate graph --shape web --links 50M --seed 1 --output links",
@@ -52,6 +53,7 @@ final class TesseraCommand {
   private static Map<String, Supplier<Object>> commands() {
     Map<String, Supplier<Object>> commands = new LinkedHashMap<>();
     commands.put("demo", DemoCommand::new);
+    commands.put("new", NewCommand::new);
     commands.put("run", RunCommand::parser);
     commands.put("generate", GenerateCommand::new);
     commands.put("cluster", ClusterCommand::new);

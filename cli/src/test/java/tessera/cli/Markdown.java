@@ -1,0 +1,31 @@
+package tessera.cli;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** One of the repository's documents. */
+record Markdown(Path file) {
+  static final Path ROOT = Path.of("..").toAbsolutePath().normalize();
+
+  static Markdown at(String path) {
+    return new Markdown(ROOT.resolve(path));
+  }
+
+  List<String> blocks(String language) {
+    return matches("(?ms)^```" + language + "\n(.*?)^```$");
+  }
+
+  /** The files that it links to. */
+  List<Path> links() {
+    return matches("]\\(([^):#]+)[)#]").stream().map(file::resolveSibling).toList();
+  }
+
+  private List<String> matches(String pattern) {
+    return Pattern.compile(pattern)
+        .matcher(Command.read(file))
+        .results()
+        .map(match -> match.group(1))
+        .toList();
+  }
+}

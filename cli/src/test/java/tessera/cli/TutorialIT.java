@@ -1,0 +1,62 @@
+package tessera.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a new user does: unpacks a release, and types the tutorial's commands. */
+@Timeout(600)
+class TutorialIT {
+  private static final String UNPACK =
+      """
+      bash "$1/deploy/release" "$2" releases
+      (cd releases && sha256sum --check *.sha256 && tar -xzf tessera-*.tar.gz)
+      cd releases/tessera-*/ && export PATH="$PWD:$PATH" && cd ../..
+      """;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path work;
+
+  @AfterEach
+  void stop() {
+    Results.processesUsing(work).forEach(ProcessHandle::destroyForcibly);
+  }
+
+  @Test
+  void itsCommandsWorkAndItsCodeIsTheProjects() throws Exception {
+    Markdown tutorial = Markdown.at("docs/tutorial.md");
+    String script = UNPACK + String.join("", tutorial.blocks("sh"));
+    String home = System.getProperty("tessera.home");
+    Path log = work.resolve("log");
+    ProcessBuilder shell =
+        new ProcessBuilder("bash", "-exc", script, "tutorial", Markdown.ROOT.toString(), home)
+            .directory(work.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile());
+    shell.environment().put("TESSERA_HEAP", "384m");
+    shell.environment().put("TMPDIR", work.toString());
+    assertThat(shell.start().waitFor()).as(() -> Command.read(log)).isZero();
+
+    Path project = work.resolve("hops");
+    assertThat(project.resolve("target/surefire-reports/org.example.HopsTest.txt"))
+        .content()
+        .contains("Tests run: 1, Failures: 0");
+    assertThat(Results.lines(project.resolve("out")))
+        .hasSizeGreaterThan(1000)
+        .contains("0 0")
+        .isEqualTo(Results.lines(project.resolve("again")));
+    String sources =
+        Files.readString(project.resolve("src/main/java/org/example/Hops.java"))
+            + Files.readString(project.resolve("src/test/java/org/example/HopsTest.java"));
+    assertThat(tutorial.blocks("java"))
+        .isNotEmpty()
+        .allSatisfy(block -> assertThat(sources).containsIgnoringWhitespaces(block));
+    assertThat(Command.start(work, "new", "hops").exitsWith(2).err()).contains("already holds");
+  }
+}
