@@ -17,7 +17,7 @@ import tessera.storage.remote.Call;
  */
 final class HdfsWriter extends FileStore.Writer {
   private static final int CHUNK_BYTES = 480 << 10;
-  private static final int ATTEMPTS = 4;
+  private static final int ATTEMPTS = 12;
 
   private final Connection hdfs;
   private final String path;
