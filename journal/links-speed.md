@@ -87,3 +87,6 @@ it for ferries. A weighted scan takes twice as long as a plain one, and its roun
 
 The `web` graph held 15 to 19 bytes a link in rounds, not 11: it has a page for every 13 links, and in one
 run of two the heap did not shrink after loading. We did not find out why.
+A last `rmat` run held 11.6 to 12.2 bytes a link in rounds, of which 7.7 were heap in use, and 18.6 at the
+highest sample. A last run with a worker killed took 31.9 s (6.0 s to recover) beside a clean one of 18.5 s,
+at a load average of 65; an earlier pair took 19.3 and 16.3 s.
