@@ -16,6 +16,7 @@ class Events:
         path.touch()
         self.path = path
         self.seen = set()
+        self.survives = 0
         self._recorder = recorder
         self._labels = {"job": job, "code": code}
         self._offset = 0
@@ -29,6 +30,7 @@ class Events:
                 self._offset += len(line)
                 event = json.loads(line)
                 self.seen.add(event["event"])
+                self.survives = event.get("survives_lost_disks", self.survives)
                 if event["event"] not in leaving_out:
                     self._recorder.append(
                         {**event, **self._labels, "kind": "event", "start": now(), "end": now()}

@@ -66,7 +66,12 @@ class Cluster:
         self._directory = directory
         first_port = _free_ports(PORTS_IN_ALL)
         self.frontier_port = first_port + 3 * PORTS_FOR_EACH
-        self.controllers = [self._machine("controller", i, "--id", i) for i in range(3)]
+        self.dashboard_ports = [self.frontier_port + 1 + i for i in range(3)]
+        dashboard_host = "0.0.0.0" if isolated else "127.0.0.1"
+        self.controllers = [
+            self._machine("controller", i, "--id", i, "--dashboard", f"{dashboard_host}:{port}")
+            for i, port in enumerate(self.dashboard_ports)
+        ]
         self.workers = [
             self._machine("worker", i, "--name", f"worker-{i}", "--threads", 1)
             for i in range(workers)

@@ -54,6 +54,14 @@ class Load:
         self._spawn(self._use_command_line)
         self._spawn(self._follow_services)
 
+    def expect_all_copies(self, seconds):
+        def survive():
+            return [events.survives for _, events in self._services]
+
+        held = wait_until(lambda: min(survive()) == 2, seconds)
+        what = f"the services' checkpoints survive two lost disks again: {survive()}"
+        self._recorder.claim("saved-means-saved", held, what)
+
     def finish(self):
         """Lets the jobs end, and reads everything back."""
         self._deadline = now() + SECONDS_TO_FINISH

@@ -30,6 +30,7 @@ def run(package, directory, recorder, seed, faults, isolated, short):
                 step()
                 if not _recovers(cluster):
                     break
+                load.expect_all_copies(SECONDS_TO_RESUME)
             load.finish()
         finally:
             load.abandon()
@@ -82,13 +83,14 @@ def _try_ports(cluster, directory):
     def probe(machine):
         pid = machine.process.pid
         enter = (lambda: _enter_network_of(pid)) if cluster.network else None
-        return ports.probe(pid, machine.host, own, directory / "foreign" / "credentials", enter)
+        foreign = directory / "foreign" / "credentials"
+        plain = [] if cluster.network else [cluster.frontier_port]
+        return ports.probe(pid, machine.host, own, foreign, cluster.dashboard_ports, plain, enter)
 
     with ThreadPoolExecutor(len(cluster.machines)) as pool:
         for results in pool.map(probe, cluster.machines):
             for result in results:
-                plain_frontier = result["port"] == cluster.frontier_port and not cluster.network
-                cluster.recorder.add("port", **result, open_by_design=plain_frontier)
+                cluster.recorder.add("port", **result)
 
 
 def _enter_network_of(pid):

@@ -1,6 +1,7 @@
 """Tries every listening port of a process without the cluster's credentials."""
 
 import contextlib
+import http.client
 import ipaddress
 import os
 import socket
@@ -10,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 LISTENING = "0A"
+DASHBOARD_PAGES = ("/", "/metrics")
 TLS_ALERT = b"\x15\x03"
 ZOOKEEPER_CONNECT = struct.pack(">iiqiqi16s?", 45, 0, 0, 30000, 0, 16, b"", False)
 GREETINGS = (
@@ -39,22 +41,38 @@ def listening(pid):
                 yield getattr(address, "ipv4_mapped", None) or address, int(port, 16)
 
 
-def probe(pid, host, own, foreign, enter=None):
-    """Says what each port did. Own and foreign are two clusters' folders of credentials."""
+def probe(pid, host, own, foreign, dashboards, plain=(), enter=None):
+    """Says what each port did. Own and foreign are two clusters' folders of credentials.
+
+    The documents let dashboards and a frontier without TLS (plain) answer anyone, on loopback only.
+    Elsewhere a dashboard must ask for its token.
+    """
 
     def try_port(listener):
         address, port = listener
         target = (host if address.is_unspecified else str(address), port)
         admitted = [f"plain {text[:8]!r}" for text in GREETINGS if answers(target, text)]
+        speaks_tls = not admitted
         for name, credentials in (("no certificate", None), ("a foreign certificate", foreign)):
             for version in (ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3):
-                if _admits(target, credentials, version):
+                if speaks_tls and _admits(target, credentials, version):
                     admitted.append(f"{version.name} with {name}")
-        control = _admits(target, own, ssl.TLSVersion.TLSv1_3)
-        return {"host": host, "port": port, "admitted": admitted, "admits_own": control}
+        control = speaks_tls and _admits(target, own, ssl.TLSVersion.TLSv1_3)
+        result = {"host": host, "port": port, "admitted": admitted, "admits_own": control}
+        if port in dashboards:
+            result["pages"] = {page: _status_of(target, page) for page in DASHBOARD_PAGES}
+        refuses = "pages" in result and set(result["pages"].values()) <= {401, 403}
+        documented = port in dashboards or port in plain
+        return {**result, "open_by_design": refuses or (documented and address.is_loopback)}
 
     with ThreadPoolExecutor(8, initializer=enter) as pool:
         return list(pool.map(try_port, listening(pid)))
+
+
+def _status_of(target, page):
+    with contextlib.closing(http.client.HTTPConnection(*target, timeout=30)) as connection:
+        connection.request("GET", page)
+        return connection.getresponse().status
 
 
 def answers(target, greeting):
