@@ -44,13 +44,18 @@ final class Confirmations {
   }
 
   /**
-   * Even "done" may be, of an earlier job of the name. Served replies have a write of their own.
+   * "Done" and the first events may be an earlier namesake's. Served replies have a write of their
+   * own.
    */
   private static boolean mayBeStale(Request request, Reply reply) {
     return switch (reply) {
       case Reply.Refused _ -> true;
       case Reply.Accepted _ -> !(request instanceof Request.Submit);
-      case Reply.Progress progress -> progress.state().stopped();
+      case Reply.Progress progress ->
+          progress.state().stopped()
+              || (request instanceof Request.Watch watch
+                  && watch.afterSerial() == 0
+                  && !progress.events().isEmpty());
       default -> false;
     };
   }

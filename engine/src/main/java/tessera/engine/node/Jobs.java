@@ -82,7 +82,7 @@ final class Jobs {
                   + spec.name()
                   + " already, running or with saved updates; resume it, cancel it, or choose another --name"));
     } else {
-      admit(spec, client, submitted -> add(submitted, client));
+      admit(spec, spec.submission(), client, submitted -> add(submitted, client));
     }
   }
 
@@ -95,9 +95,9 @@ final class Jobs {
         || failure.orElseThrow().kind() == Failure.Kind.VIOLATION) {
       client.accept(new Reply.Accepted());
     } else if (record.publication.get().isPresent()) {
-      restart(record, client);
+      restart(record, record.job(), client);
     } else {
-      admit(record.spec(), client, _ -> restart(record, client));
+      admit(record.spec(), job.stagingOnResume(), client, again -> restart(record, again, client));
     }
   }
 
@@ -106,13 +106,14 @@ final class Jobs {
     all().forEach(JobRun::close);
   }
 
-  private void admit(JobSpec spec, Consumer<Reply> client, Consumer<JobRecord.Submitted> then) {
+  private void admit(
+      JobSpec spec, long staging, Consumer<Reply> client, Consumer<JobRecord.Submitted> then) {
     admitting.add(spec.name());
     scope.start(
         "admit",
         () -> {
           try {
-            JobRecord.Submitted submitted = Admission.admit(spec, cluster.ports());
+            JobRecord.Submitted submitted = Admission.admit(spec, staging, cluster.ports());
             scope.post(() -> admitted(submitted, client, then));
           } catch (RuntimeException | LinkageError | AssertionError | VirtualMachineError thrown) {
             scope.post(() -> refuse(spec, Failure.of(thrown), client));
@@ -175,9 +176,10 @@ final class Jobs {
                     }));
   }
 
-  private void restart(JobRecord record, Consumer<Reply> client) {
+  private void restart(JobRecord record, JobRecord.Submitted again, Consumer<Reply> client) {
     Term.Changes changes = new Term.Changes();
     admitting.add(record.spec().name());
+    record.submitted.set(again, changes);
     record.ending.clear(changes);
     start(record, changes, client, () -> {});
   }

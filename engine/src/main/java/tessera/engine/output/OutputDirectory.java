@@ -26,10 +26,10 @@ public final class OutputDirectory {
   private final String location;
   private final String staging;
 
-  public OutputDirectory(FileStore files, String location, long submission) {
+  public OutputDirectory(FileStore files, String location, long stagingId) {
     this.files = files;
     this.location = location;
-    staging = location + "/" + STAGING + Long.toHexString(submission);
+    staging = location + "/" + STAGING + Long.toHexString(stagingId);
   }
 
   /** Refuses an output that may not be written, and otherwise makes the staging directory. */

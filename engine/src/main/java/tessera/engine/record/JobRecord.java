@@ -28,9 +28,10 @@ public final class JobRecord {
    * A job that was accepted.
    *
    * @param output its output directory, or empty
+   * @param staging what its staging directory there is named by
    * @param serves whether it takes outside updates, which nothing could make again
    */
-  public record Submitted(JobSpec spec, String output, boolean serves) {}
+  public record Submitted(JobSpec spec, String output, long staging, boolean serves) {}
 
   /**
    * Who had the partitions last, so that a new leader can leave them there.
@@ -99,7 +100,9 @@ public final class JobRecord {
   /** Drops what only running the job again would need. */
   public void strip(Term.Changes changes) {
     Stream.of(owners, inputs, checkpoint, publication).forEach(slot -> slot.clear(changes));
-    submitted.set(new Submitted(spec().withoutJar(), job().output(), job().serves()), changes);
+    submitted.set(
+        new Submitted(spec().withoutJar(), job().output(), job().staging(), job().serves()),
+        changes);
   }
 
   /** Drops everything. The job can still be described afterwards. */

@@ -20,7 +20,7 @@ public final class Admission {
   private Admission() {}
 
   /** Checks a job and makes its directories, or throws {@link BadInputException}. */
-  public static JobRecord.Submitted admit(JobSpec spec, Ports ports) {
+  public static JobRecord.Submitted admit(JobSpec spec, long staging, Ports ports) {
     if (!spec.name().matches("[A-Za-z0-9][A-Za-z0-9._-]{0,99}")) {
       throw new BadInputException(
           "--name takes letters, digits, dots, dashes and underscores, not \""
@@ -47,8 +47,7 @@ public final class Admission {
       }
       if (job.declaredOutput().isPresent()) {
         Output output = job.declaredOutput().get();
-        new OutputDirectory(ports.files(), output.location(), spec.submission())
-            .claim(output.overwrite());
+        new OutputDirectory(ports.files(), output.location(), staging).claim(output.overwrite());
       }
       Optional<PieceDirectory> checkpoints = PieceDirectory.shared(ports.files(), spec);
       if (checkpoints.isPresent()) {
@@ -58,7 +57,10 @@ public final class Admission {
       throw new BadInputException("cannot use the job's input, output or checkpoints: " + e);
     }
     return new JobRecord.Submitted(
-        spec, job.declaredOutput().map(Output::location).orElse(""), !job.allServices().isEmpty());
+        spec,
+        job.declaredOutput().map(Output::location).orElse(""),
+        staging,
+        !job.allServices().isEmpty());
   }
 
   private static void checkInput(String input, Optional<Output> output, FileStore files)

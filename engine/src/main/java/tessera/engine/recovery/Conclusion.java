@@ -80,25 +80,25 @@ final class Conclusion {
     if (!resumable) {
       record.strip(changes);
     }
-    boolean stagingNeeded =
-        record.publication.get().isPresent()
-            || record
-                .checkpoint
-                .get()
-                .filter(manifest -> History.decode(manifest.history()).hasParts())
-                .isPresent();
     List<String> directories = new ArrayList<>();
-    if (!stagingNeeded && !record.job().output().isEmpty()) {
+    if (!needsStaging(record) && !record.job().output().isEmpty()) {
       directories.add(output().staging());
     }
-    record.events.flush(changes);
-    if (resumable) {
-      cluster.leftovers().tryRemovingAfter(changes, directories, onStopped);
-    } else {
+    if (!resumable) {
       PieceDirectory.shared(cluster.ports().files(), record.spec())
           .ifPresent(pieces -> directories.add(pieces.location()));
-      cluster.leftovers().removeAfter(changes, directories, onStopped);
     }
+    cluster.leftovers().removeAfter(record.events.flush(changes), directories, onStopped);
+  }
+
+  /** Whether going on with the job would need files that it has staged. */
+  static boolean needsStaging(JobRecord record) {
+    return record.publication.get().isPresent()
+        || record
+            .checkpoint
+            .get()
+            .filter(manifest -> History.decode(manifest.history()).hasParts())
+            .isPresent();
   }
 
   boolean isStopping() {
@@ -127,6 +127,6 @@ final class Conclusion {
 
   private OutputDirectory output() {
     return new OutputDirectory(
-        cluster.ports().files(), record.job().output(), record.spec().submission());
+        cluster.ports().files(), record.job().output(), record.job().staging());
   }
 }

@@ -107,6 +107,7 @@ final class Epoch implements Script.Progress {
         new Plan(
             record.id,
             record.spec(),
+            record.job().staging(),
             cluster.ports().network().address(),
             owners.members(),
             owners.owners(),

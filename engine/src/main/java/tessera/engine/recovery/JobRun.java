@@ -102,6 +102,11 @@ public final class JobRun {
     return conclusion != null && conclusion.isStopping();
   }
 
+  /** A staging directory that was given up is never used again: its removal may come late. */
+  public long stagingOnResume() {
+    return record.job().staging() + (Conclusion.needsStaging(record) ? 0 : 1);
+  }
+
   public void tick() {
     if (epoch != null) {
       epoch.tick();

@@ -38,7 +38,7 @@ public final class Leftovers {
         .forEach(
             (key, bytes) -> {
               if (key.startsWith(KEY)) {
-                removeForGood(key, Wire.decode(Listed.class, bytes).directories, () -> {});
+                remove(key, Wire.decode(Listed.class, bytes).directories, () -> {});
               }
             });
   }
@@ -51,28 +51,14 @@ public final class Leftovers {
   void removeAfter(Term.Changes changes, List<String> directories, Runnable tried) {
     String key = KEY + term.nextStamp();
     changes.put(key, Listed.class, new Listed(directories));
-    term.write(changes, () -> removeForGood(key, directories, tried));
-  }
-
-  /** Makes one attempt only: a removal cannot be fenced, and a resumed job would need these. */
-  void tryRemovingAfter(Term.Changes changes, List<String> directories, Runnable tried) {
-    term.write(changes, () -> remove(directories, tried, () -> {}, () -> {}));
+    term.write(changes, () -> remove(key, directories, tried));
   }
 
   public void close() {
     scope.abort();
   }
 
-  private void removeForGood(String key, List<String> directories, Runnable tried) {
-    Runnable again = () -> removeForGood(key, directories, () -> {});
-    remove(
-        directories,
-        tried,
-        () -> term.write(new Term.Changes().delete(key), () -> {}),
-        () -> ports.scheduler().schedule(RETRY_DELAY, again));
-  }
-
-  private void remove(List<String> directories, Runnable tried, Runnable gone, Runnable left) {
+  private void remove(String key, List<String> directories, Runnable tried) {
     scope.start(
         "tidy",
         () -> {
@@ -80,10 +66,10 @@ public final class Leftovers {
             for (String directory : directories) {
               ports.files().delete(directory);
             }
-            scope.post(gone);
+            scope.post(() -> term.write(new Term.Changes().delete(key), () -> {}));
           } catch (IOException | RuntimeException e) {
             LOG.warn("cannot remove {}: {}", directories, e.toString());
-            scope.post(left);
+            ports.scheduler().schedule(RETRY_DELAY, () -> remove(key, directories, () -> {}));
           }
           scope.post(tried);
         });

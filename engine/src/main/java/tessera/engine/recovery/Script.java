@@ -96,9 +96,7 @@ final class Script implements Rounds {
     job = Declarations.of(plan.spec(), ports.jobs());
     output =
         job.declaredOutput()
-            .map(
-                each ->
-                    new OutputDirectory(ports.files(), each.location(), plan.spec().submission()));
+            .map(each -> new OutputDirectory(ports.files(), each.location(), plan.staging()));
   }
 
   void run(Start start) throws IOException {

@@ -10,7 +10,6 @@ import tessera.engine.job.Declarations;
 import tessera.engine.output.OutputDirectory;
 import tessera.engine.port.Ports;
 import tessera.engine.step.InputTable;
-import tessera.engine.wire.JobSpec;
 import tessera.engine.wire.Plan;
 
 /**
@@ -26,21 +25,21 @@ public record Holdings(Declarations job, long loadEpoch, List<InputTable> inputs
     }
     Declarations job =
         earlier.map(Holdings::job).orElseGet(() -> Declarations.of(plan.spec(), ports.jobs()));
-    checkSameDirectories(job, plan.spec(), ports);
+    checkSameDirectories(job, plan, ports);
     return new Holdings(job, plan.loadEpoch(), InputTables.of(job, ports));
   }
 
   /** The controller made these at submit, under names that nothing else has. */
-  private static void checkSameDirectories(Declarations job, JobSpec spec, Ports ports)
+  private static void checkSameDirectories(Declarations job, Plan plan, Ports ports)
       throws IOException {
     List<String> made = new ArrayList<>();
     job.declaredOutput()
         .ifPresent(
             output ->
                 made.add(
-                    new OutputDirectory(ports.files(), output.location(), spec.submission())
+                    new OutputDirectory(ports.files(), output.location(), plan.staging())
                         .staging()));
-    PieceDirectory.shared(ports.files(), spec)
+    PieceDirectory.shared(ports.files(), plan.spec())
         .ifPresent(directory -> made.add(directory.location()));
     for (String location : made) {
       if (location.startsWith("/") && ports.files().describe(location).isEmpty()) {

@@ -6,6 +6,7 @@ import tessera.engine.step.Placement;
 /**
  * One epoch of a job: who takes part, and who owns what.
  *
+ * @param staging what the directory that output is staged in is named by
  * @param controller the leader's address
  * @param owners each partition's owner, as a place in {@code members}
  * @param loadEpoch the epoch that settled how the input is cut; input loaded otherwise is useless
@@ -15,6 +16,7 @@ import tessera.engine.step.Placement;
 public record Plan(
     long job,
     JobSpec spec,
+    long staging,
     String controller,
     List<Member> members,
     int[] owners,
