@@ -59,6 +59,7 @@ final class Copies implements Observer {
 
   boolean isIntact(Place place) {
     return reachable(place)
+        .filter(copy -> !copy.disk.wasCorrupted(place.location))
         .filter(copy -> Arrays.equals(copy.content, copy.disk.read(place.location).orElse(null)))
         .isPresent();
   }

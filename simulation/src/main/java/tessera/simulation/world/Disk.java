@@ -36,6 +36,7 @@ public final class Disk {
     byte[] bytes = new byte[0];
     int length;
     boolean durable;
+    boolean corrupted;
     long version;
 
     Content(boolean directory) {
@@ -48,6 +49,7 @@ public final class Disk {
       copy.bytes = Arrays.copyOf(bytes, length);
       copy.length = length;
       copy.durable = durable;
+      copy.corrupted = corrupted;
       copy.version = version;
       return copy;
     }
@@ -113,6 +115,7 @@ public final class Disk {
     entries.computeIfAbsent(location, _ -> new Content(false));
     Content file = open(location);
     file.length = 0;
+    file.corrupted = false;
     file.durable = false;
     file.version = ++versions;
     return file;
@@ -210,6 +213,7 @@ public final class Disk {
   public void corrupt(String location) {
     Content file = entries.get(location);
     if (file != null && file.length > 0) {
+      file.corrupted = true;
       int at = world.chance().below(file.length);
       if (world.chance().oneIn(4)) {
         file.length = at;
@@ -217,6 +221,11 @@ public final class Disk {
         file.bytes[at] ^= (byte) (1 << world.chance().below(Byte.SIZE));
       }
     }
+  }
+
+  public boolean wasCorrupted(String location) {
+    Content file = entries.get(location);
+    return file != null && file.corrupted;
   }
 
   public void erase() {
