@@ -36,6 +36,8 @@ No seed ever gave a wrong answer, a stale read or a lost update. I had expected 
 | Pieces stayed in shared storage for good | The leader died between recording the end and tidying; later, the store was down just then | `4bf4521`, `0cb521d` |
 | A serving job retried one restore for ever | The only good copy lay beyond a path that never healed. Another worker now fetches it | `fe8fc0c` |
 | A pause of everyone evicted a worker | The median counted workers with no partitions, and one stretched round counted as time lost | `4a43531` |
+| A resumed job failed, twice in 100,000 seeds | A deposed leader's late removal took its staging directory. I had seen the risk and left it | `628fd10` |
+| A watcher was shown an earlier job's events | The same name, and a deposed leader | `628fd10` |
 
 Following those up by reading, with no seed to show for them: a late removal by a deposed leader could
 take a resumed job's checkpoints (`4bf4521`) or a later job's staging directory, and it could call a job
@@ -44,7 +46,8 @@ repairs a missing `_SUCCESS`, and waking in the middle of a later job's publicat
 directory, would write that file early.
 
 **Mistakes of the simulator's own.** Its client never gave up on a silent connection; its clients did not
-retry once a failed job was resumed; and it drained workers that a job's `--min-workers` still needed.
+retry once a failed job was resumed; it took a piece that was
+corrupted before its commit for intact; and it drained workers that a job's `--min-workers` still needed.
 The runs that check that pauses evict nobody also had random slow kernels, and 2 of some 15,000 made a
 real straggler. I first blamed remote reads, which counted as computing, and changed that; they were 23 of
 that worker's 747 ms. Those runs now have steady kernels and equal workers, with the same pauses, and a
@@ -53,3 +56,14 @@ planted bug shows that the check still bites.
 **Passing is not reaching.** Line coverage of 2,000 passing seeds showed that none had ever filled a batch
 or waited for credit, although the windows were as small as one byte. One witness job in 25 now sends
 vectors of up to 56 KB. The test also requires 20 rare situations, and every kind of fault, to occur.
+
+## Results
+
+- **Seeds 1 to 100,000 pass** at `4ddcbf6`: 481,478 faults, 171,176 recoveries and 768,786 acknowledged updates,
+  in 232 s on 16 shared cores. The run before it had 7 failures, which are all above. A change to the
+  engine changes what a seed does, so an old seed is no regression test.
+- **14 planted bugs** are each caught by the invariant that they name, the slowest at seed 110.
+- **1,000 workers**, the ledger, one silent death: exact, with one recovery. No worker had more than 112
+  connections, and a round with its checkpoint cost the controller 5 messages. But heartbeats do not use
+  the tree: the controller has 1,001 connections, and answers about 1,200 heartbeats a second.
+- **Fuzzing**, a minute each, found nothing: 2.5M frames, 0.8M recorded values, 0.8M segments.
