@@ -19,6 +19,8 @@ record Command(Process process, Path outFile, Path errFile) {
   /** Only a hang takes this long. */
   static final Duration HANG = Duration.ofMinutes(1);
 
+  static final Path HOME = Path.of(System.getProperty("tessera.home"));
+
   static {
     // The tests then run what users do, start-up caches and all.
     try {
@@ -31,8 +33,13 @@ record Command(Process process, Path outFile, Path errFile) {
 
   /** Starts a command in the directory, which also takes its temporary files. */
   static Command start(Path directory, Object... words) {
+    return startFrom(HOME, directory, words);
+  }
+
+  /** The same, with the package at {@code home}. */
+  static Command startFrom(Path home, Path directory, Object... words) {
     List<String> line = new ArrayList<>();
-    line.addAll(List.of("bash", System.getProperty("tessera.home") + "/tessera"));
+    line.addAll(List.of("bash", home + "/tessera"));
     for (Object word : words) {
       if (word instanceof Collection<?> several) {
         several.forEach(each -> line.add(each.toString()));

@@ -1,5 +1,8 @@
 package tessera.cli;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -21,11 +24,15 @@ record Markdown(Path file) {
     return matches("]\\(([^):#]+)[)#]").stream().map(file::resolveSibling).toList();
   }
 
+  private String text() {
+    try {
+      return Files.readString(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private List<String> matches(String pattern) {
-    return Pattern.compile(pattern)
-        .matcher(Command.read(file))
-        .results()
-        .map(match -> match.group(1))
-        .toList();
+    return Pattern.compile(pattern).matcher(text()).results().map(match -> match.group(1)).toList();
   }
 }

@@ -8,8 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.spi.ToolProvider;
-import java.util.stream.Stream;
 import org.example.Labelled;
 import org.example.Trapped;
 import org.example.Trapped.Trap;
@@ -173,13 +171,10 @@ class SharedClusterIT {
 
   @Test
   void theReadmesJobCompilesAndRuns() throws IOException {
-    String job = Files.readString(Path.of("../README.md")).split("```java|```\\n", -1)[2];
-    Path classes = Files.createDirectory(work.resolve("readme"));
-    Path source =
-        Files.writeString(
-            work.resolve("InDegrees.java"), "package org.example; import tessera.api.*;" + job);
-    tool("javac", "-cp", System.getProperty("java.class.path"), "-d", classes, source);
-    tool("jar", "cf", work.resolve("degrees.jar"), "-C", classes, ".");
+    String job = Markdown.at("README.md").blocks("java").getFirst();
+    Path classes =
+        Tools.compile(work, "InDegrees", "package org.example; import tessera.api.*;" + job);
+    Tools.run("jar", "cf", work.resolve("degrees.jar"), "-C", classes, ".");
     Files.writeString(work.resolve("links"), "1 2\n3 2\n2 1\n");
 
     cluster
@@ -194,12 +189,6 @@ class SharedClusterIT {
             output)
         .succeeds();
     assertThat(Results.lines(output)).containsExactly("1 1", "2 2", "3 0");
-  }
-
-  private static void tool(String name, Object... arguments) {
-    String[] words = Stream.of(arguments).map(Object::toString).toArray(String[]::new);
-    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, words))
-        .isZero();
   }
 
   private static Command table(String verb, String... rest) {

@@ -1,0 +1,88 @@
+package tessera.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.cli.Command.eventually;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.engine.wire.Frames;
+
+/** This release beside another one, which is made by compiling one constant differently. */
+class VersionsIT {
+  private static final int OTHER = 9999;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path work;
+
+  @AfterEach
+  void stop() {
+    Results.processesUsing(work).forEach(ProcessHandle::destroyForcibly);
+  }
+
+  @Test
+  void nodesOfDifferentProtocolsRefuseEachOtherAndBothSayWhy() throws Exception {
+    Path other = releaseWithAnother("wire", "Frames", "VERSION");
+    String refusal = "version %d of Tessera's protocol and this node speaks %d; use one release";
+    List<Object> place = List.of("--cluster", work.resolve("cluster"));
+    try (TestCluster cluster = new TestCluster(work, 1, 1)) {
+      Command worker = Command.startFrom(other, work, "worker", place, "--state", "stranger");
+      Path log = work.resolve("cluster/console/controller-0.txt");
+      eventually().until(() -> worker.err().contains(refusal.formatted(Frames.VERSION, OTHER)));
+      eventually()
+          .until(() -> Command.read(log).contains(refusal.formatted(OTHER, Frames.VERSION)));
+      assertThat(cluster.client().status().workers()).hasSize(1);
+
+      Command status = Command.startFrom(other, work, "status", place);
+      eventually().until(() -> status.err().contains(refusal.formatted(Frames.VERSION, OTHER)));
+      assertThat(status.out()).isEmpty();
+    }
+  }
+
+  @Test
+  void aRecordOfAnotherFormatIsRefusedAndLeftAsItWas() throws Exception {
+    Path other = releaseWithAnother("record", "Term", "FORMAT");
+    try (TestCluster cluster = new TestCluster(work, 1, 1)) {
+      cluster.start("run", "counters", "--detach").succeeds();
+      cluster.start("table", "update", "counters", "counts", 7, 42).succeeds();
+      Command.start(work, "cluster", "down", "cluster").succeeds();
+
+      Command.startFrom(other, work, "cluster", "up", "cluster").succeeds();
+      assertThat(cluster.start("table", "get", "counters", "counts", 7).exitsWith(1).err())
+          .contains("this release reads " + OTHER, "the release that started them");
+      assertThat(cluster.start("run", "counters", "--name", "new", "--detach").exitsWith(1).err())
+          .contains("this release reads " + OTHER);
+      Command.start(work, "cluster", "down", "cluster").succeeds();
+
+      cluster.up();
+      assertThat(cluster.start("table", "get", "counters", "counts", 7).succeeds().out())
+          .isEqualTo("42\n");
+    }
+  }
+
+  private Path releaseWithAnother(String folder, String type, String constant) throws IOException {
+    Path lib = Files.createDirectories(work.resolve("other/lib"));
+    Files.copy(Command.HOME.resolve("tessera"), lib.resolveSibling("tessera"));
+    String source =
+        Files.readString(
+            Markdown.ROOT.resolve("engine/src/main/java/tessera/engine", folder, type + ".java"));
+    Path classes =
+        Tools.compile(
+            work, type, source.replaceFirst(constant + " = \\d+", constant + "=" + OTHER));
+    try (Stream<Path> files = Files.list(Command.HOME.resolve("lib"))) {
+      for (Path file : files.filter(each -> !each.toString().endsWith(".aot")).toList()) {
+        Path copy = Files.copy(file, lib.resolve(file.getFileName()));
+        if (copy.getFileName().toString().startsWith("tessera-engine")) {
+          Tools.run("jar", "uf", copy, "-C", classes, ".");
+        }
+      }
+    }
+    return lib.getParent();
+  }
+}
