@@ -21,9 +21,26 @@ reference server counts whole seconds, and so is up to a second late too.
 **Repeated completions.** "Fetch again at once", repeated after another crawler has leased or
 finished the URL, would free it. Making dates only ever move later would stop that, but it would also
 forbid bringing a fetch forward, which the API allows. Sequence numbers for each gateway would not
-cover a crawler that retries through another one. So a URL keeps 32-bit stamps of its last four
-completions, and ignores a repeat unless it postpones. The limit is real: a copy that arrives after
-four more fetches of that URL counts as new.
+cover a crawler that retries through another one. So a URL first kept 32-bit stamps of its last four
+completions, and ignored a repeat unless it postponed.
+
+That was wrong. An independent check saw 3 of about 280 late repeats undo a later completion, on URLs
+with at most three. A repeat that postponed was applied *and stamped again*, so one completion that
+the client library resent through an 8 to 10 s recovery filled all four places. The model test had
+repeated only completions that were already due, which are never applied twice.
+
+Now a completion takes one place however often it comes. For the limit itself, these were weighed:
+
+- Keep every stamp: exact, but 4 GB a day at the 12,300 completions a second that were measured.
+- Keep more stamps: moves the limit, and no more.
+- Chosen: a URL also keeps the latest date among the completions that it has forgotten. Any forgotten
+  one is at or below that date, and such a completion may not move the URL's date earlier. Stamps stay
+  until their date has passed (within 64), so that bound lies in the past, and a crawler that gives the
+  present or a later time is not in doubt.
+
+The price is 8 bytes a remembered completion, and that a new request with a long-past date cannot
+bring forward a URL that has had more than eight. A forgotten repeat can still postpone a URL, and can
+end a lease if the URL's dates have not grown since.
 
 **Repeated changes.** A second `DeleteQueue` could remove URLs that were acknowledged after the
 first. Each partition keeps the results of its last 16,384 changes by token, in a table.

@@ -105,7 +105,7 @@ final class Shard {
       Completion completion = item.completion().get();
       StoredUrl before = queue.stored(round, slot);
       if (!before.endangeredBy(completion, today)) {
-        StoredUrl after = before.completed(completion, item.url().metadata());
+        StoredUrl after = before.completed(completion, item.url().metadata(), today);
         queue.complete(round, slot, before, after, leases.end(round, queue, slot));
         changed(queue);
       }

@@ -1,6 +1,5 @@
 package tessera.jobs.frontier;
 
-import java.util.Arrays;
 import java.util.List;
 import tessera.jobs.frontier.Command.Completion;
 
@@ -10,13 +9,10 @@ import tessera.jobs.frontier.Command.Completion;
  * @param scheme which scheme, followed by the queue's key, was cut from the front; or {@link
  *     #WHOLE}
  * @param date that of its last completion
- * @param stamps those of its last few completions, newest last
  */
-record StoredUrl(int scheme, String rest, byte[] metadata, long date, int[] stamps) {
+record StoredUrl(int scheme, String rest, byte[] metadata, long date, Completions completions) {
   private static final int WHOLE = -1;
   private static final List<String> SCHEMES = List.of("https://", "http://");
-  private static final int REMEMBERED_STAMPS = 4;
-  private static final int[] NO_STAMPS = {};
 
   static StoredUrl discovered(Url url) {
     String text = url.text();
@@ -25,10 +21,10 @@ record StoredUrl(int scheme, String rest, byte[] metadata, long date, int[] stam
       int host = SCHEMES.get(scheme).length();
       if (text.startsWith(SCHEMES.get(scheme)) && text.startsWith(key, host)) {
         String rest = text.substring(host + key.length());
-        return new StoredUrl(scheme, rest, url.metadata(), 0, NO_STAMPS);
+        return new StoredUrl(scheme, rest, url.metadata(), 0, Completions.NONE);
       }
     }
-    return new StoredUrl(WHOLE, text, url.metadata(), 0, NO_STAMPS);
+    return new StoredUrl(WHOLE, text, url.metadata(), 0, Completions.NONE);
   }
 
   Url in(QueueName queue) {
@@ -41,7 +37,7 @@ record StoredUrl(int scheme, String rest, byte[] metadata, long date, int[] stam
   }
 
   boolean neverCompleted() {
-    return stamps.length == 0;
+    return completions.isEmpty();
   }
 
   boolean finished() {
@@ -49,22 +45,22 @@ record StoredUrl(int scheme, String rest, byte[] metadata, long date, int[] stam
   }
 
   /**
-   * Whether a completion was applied before, and applying it again could free the URL: from a later
-   * date, or from the lease of whoever has taken it since.
+   * Whether a completion may have been applied before, and applying it again could free the URL:
+   * from a later date, or from the lease of whoever has taken it since. One that is only in doubt
+   * may end a lease, or a crawler that always gives the same past date would never be heard.
    */
   boolean endangeredBy(Completion completion, long today) {
-    boolean postpones =
-        completion.date() == Completion.NEVER
-            || (!finished() && completion.date() > today && completion.date() >= date);
-    return !postpones
-        && Arrays.stream(stamps)
-            .anyMatch(stamp -> stamp == completion.stamp() || stamp == completion.content());
+    if (completion.date() == Completion.NEVER) {
+      return false;
+    }
+    boolean earlier = finished() || completion.date() < date;
+    return completions.includes(completion)
+        ? earlier || completion.date() <= today
+        : earlier && completions.mayHaveForgotten(completion);
   }
 
-  StoredUrl completed(Completion completion, byte[] newMetadata) {
-    int oldest = Math.max(0, stamps.length + 1 - REMEMBERED_STAMPS);
-    int[] newStamps = Arrays.copyOfRange(stamps, oldest, stamps.length + 1);
-    newStamps[newStamps.length - 1] = completion.stamp();
-    return new StoredUrl(scheme, rest, newMetadata, completion.date(), newStamps);
+  StoredUrl completed(Completion completion, byte[] newMetadata, long today) {
+    return new StoredUrl(
+        scheme, rest, newMetadata, completion.date(), completions.with(completion, today));
   }
 }
