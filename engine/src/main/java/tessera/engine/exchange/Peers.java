@@ -43,6 +43,7 @@ public final class Peers {
   private final Map<Connection, String> addresses = new HashMap<>();
   private final Set<Connection> unanswered = new HashSet<>();
   private final Map<String, String> vias = new TreeMap<>();
+  private final Set<String> unproven = new HashSet<>();
   private final Network.Receiver receiver = new Decoder();
 
   public Peers(Scheduler scheduler, Network network, Listener listener) {
@@ -81,6 +82,7 @@ public final class Peers {
   void detour(String address, String via) {
     LOG.debug("reaching {} through {}", address, via);
     vias.put(address, via);
+    unproven.add(address);
     listener.lost(address, false);
   }
 
@@ -131,9 +133,12 @@ public final class Peers {
       }
       return;
     }
-    if (!isOpen(detour.from()) && !isDetoured(detour.from())) {
+    // A way that has just worked beats one of this node's own choosing that has yet to.
+    boolean better = !isDetoured(detour.from()) || unproven.contains(detour.from());
+    if (!isOpen(detour.from()) && better && !detour.via().equals(vias.get(detour.from()))) {
       detour(detour.from(), detour.via());
     }
+    unproven.remove(detour.from());
     try {
       Frames.Frame frame = Frames.decode(ByteBuffer.wrap(detour.frame()));
       listener.received(
@@ -158,6 +163,7 @@ public final class Peers {
     String peer = addresses.get(connection);
     if (peer != null && isDetoured(peer) && isOpen(peer)) {
       vias.remove(peer);
+      unproven.remove(peer);
       listener.lost(peer, false);
     }
   }

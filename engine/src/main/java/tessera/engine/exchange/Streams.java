@@ -75,9 +75,9 @@ public final class Streams {
     }
   }
 
-  /** Connects ahead of need, so that handshakes overlap with loading. */
+  /** Connects ahead of need, so that handshakes and detours overlap with loading. */
   public void warm(int member) {
-    streamTo(member).keepAlive();
+    send(member, new EpochMessage.Greeting());
   }
 
   /** Takes an envelope of this job. One from another epoch falls on the floor. */
@@ -123,16 +123,24 @@ public final class Streams {
     return streams.computeIfAbsent(member, _ -> new Stream(member));
   }
 
-  /** Sends a stream through the next neighbour that is answering, if there is one. */
+  /**
+   * Sends a stream through the next neighbour that is answering, if there is one. Those that are
+   * the other end's neighbours too come first, since that half of the way is in use already.
+   */
   private void detour(Stream stream) {
     List<Stream> working =
         streams.tailMap(0).values().stream()
             .filter(other -> peers.isOpen(other.address) && other.stalledTicks < FIRST_DETOUR_TICKS)
             .toList();
-    if (!working.isEmpty()) {
-      peers.detour(
-          stream.address,
-          working.get(Math.floorMod(Partitioner.mix(self) + detours++, working.size())).address);
+    Grid grid = Grid.of(plan);
+    List<Stream> common =
+        working.stream()
+            .filter(other -> grid.next(other.member, stream.member) == stream.member)
+            .toList();
+    List<Stream> choice = common.isEmpty() ? working : common;
+    if (!choice.isEmpty()) {
+      int turn = Math.floorMod(Partitioner.mix(self) + detours++, choice.size());
+      peers.detour(stream.address, choice.get(turn).address);
     }
   }
 

@@ -82,7 +82,8 @@ final class Leader {
           .ifPresent(
               failure ->
                   jobs.withId(progress.job())
-                      .ifPresent(job -> job.reported(progress.epoch(), failure)));
+                      .ifPresent(
+                          job -> job.reported(heartbeat.worker(), progress.epoch(), failure)));
     }
     return Optional.of(
         new Message.Directive(

@@ -1,12 +1,16 @@
 package tessera.engine.recovery;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import tessera.engine.record.JobRecord.Owners;
@@ -23,6 +27,25 @@ final class Assignment {
   private static final int SPREADING_CLUSTER = 32;
 
   private Assignment() {}
+
+  /**
+   * Orders the members so that as many as can keep their numbers, and with them their neighbours in
+   * the grid and the tree. New paths cost handshakes, and on a large cluster some do not work.
+   */
+  static List<Member> seated(List<Member> before, List<Member> members) {
+    Set<Member> staying = new HashSet<>(before.subList(0, Math.min(before.size(), members.size())));
+    staying.retainAll(new HashSet<>(members));
+    Iterator<Member> others =
+        members.stream().filter(member -> !staying.contains(member)).iterator();
+    List<Member> seated = new ArrayList<>();
+    for (int seat = 0; seat < members.size(); seat++) {
+      seated.add(
+          seat < before.size() && staying.contains(before.get(seat))
+              ? before.get(seat)
+              : others.next());
+    }
+    return seated;
+  }
 
   /** Consecutive partitions for each worker, in equal numbers. */
   static Owners first(List<Member> members, int requestedPartitions) {

@@ -44,6 +44,7 @@ public final class JobRun {
   private static final int HOLDER_PATIENCE_TICKS = 12 * Ticks.PER_SECOND;
 
   private static final int MOST_STORAGE_FAILURES = 6;
+  private static final int WORKERS_WITH_ONE_TO_SPARE = 32;
 
   /** Why the job is between epochs, and since when. A move loses nothing, and a fault may. */
   private record Interruption(String cause, boolean fault, long sinceNanos) {}
@@ -128,8 +129,13 @@ public final class JobRun {
   }
 
   /** A worker's failure counts if it is of this epoch, or is a violation from any. */
-  public void reported(long failedEpoch, Failure failure) {
+  public void reported(Member worker, long failedEpoch, Failure failure) {
     if ((epoch != null && epoch.stamp == failedEpoch) || failure.kind() == Failure.Kind.VIOLATION) {
+      if (failure.kind() == Failure.Kind.STORAGE
+          && cluster.exclusions().eligible().size() >= WORKERS_WITH_ONE_TO_SPARE) {
+        // It may be this machine's paths to the store that are broken, and not the store.
+        cluster.exclusions().suspend(worker, "could not use the job's storage");
+      }
       fail(failure);
     }
   }
@@ -241,7 +247,13 @@ public final class JobRun {
     }
   }
 
-  private void begin(List<Member> members) {
+  private void begin(List<Member> eligible) {
+    List<Member> members =
+        record
+            .owners
+            .get()
+            .map(before -> Assignment.seated(before.members(), eligible))
+            .orElse(eligible);
     boolean even =
         interruption != null && !interruption.fault && !members.stream().allMatch(this::wasMember);
     // Before anything is loaded, nothing is lost by dealing the partitions out afresh.

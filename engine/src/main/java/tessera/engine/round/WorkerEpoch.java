@@ -158,6 +158,11 @@ public final class WorkerEpoch {
       }
       case EpochMessage.Order order -> {
         subtree.passDown(order);
+        if (order.step() == 1) {
+          // Not sooner: only now is every member sure to be in this epoch.
+          exchange.warm();
+          saver.warm();
+        }
         orders.add(_ -> carryOut(order));
       }
       case EpochMessage.Save save -> {
@@ -172,12 +177,11 @@ public final class WorkerEpoch {
       case EpochMessage.Append append -> saver.received(sender, append, payload);
       case EpochMessage.Appended appended -> saver.received(appended);
       case EpochMessage.Saved saved -> saver.received(saved);
+      case EpochMessage.Greeting _ -> {}
     }
   }
 
   private void begin() throws IOException {
-    scope.post(exchange::warm);
-    scope.post(saver::warm);
     holdings = Holdings.carriedInto(plan, scope.await(inherited), ports);
     report(new Report(0, new byte[0], 0, 0, 0), (own, _) -> own);
   }

@@ -51,6 +51,11 @@ public sealed interface EpochMessage {
   /** An append was written, and if it was the last, is durable; or else why not. */
   record Appended(long id, String problem) implements EpochMessage {}
 
+  /**
+   * Says nothing. Sent at the start of an epoch, so that paths are tried before they are needed.
+   */
+  record Greeting() implements EpochMessage {}
+
   /** What one worker saved, and who holds it. A piece with no holders is in shared storage. */
   record PieceReport(PieceName piece, List<String> holders, List<ChainChange> changes) {}
 

@@ -38,6 +38,16 @@ class AssignmentTest {
     assertThat(moved(before, after)).isEqualTo(6);
   }
 
+  @Test
+  void theLastWorkerTakesADeadOnesSeatAndNobodyElseChangesNumber() {
+    List<Member> before = workers(0, 6);
+    List<Member> alive = before.stream().filter(worker -> worker.incarnation() != 1).toList();
+
+    assertThat(Assignment.seated(before, alive))
+        .extracting(Member::name)
+        .containsExactly("w0", "w5", "w2", "w3", "w4");
+  }
+
   private static List<Member> workers(int from, int to) {
     return IntStream.range(from, to)
         .mapToObj(i -> new Member("w" + i, i, "h" + i + ":1", "", 1, 1 << 30))

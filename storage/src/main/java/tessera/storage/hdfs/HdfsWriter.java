@@ -17,7 +17,7 @@ import tessera.storage.remote.Call;
  */
 final class HdfsWriter extends FileStore.Writer {
   private static final int CHUNK_BYTES = 480 << 10;
-  private static final int ATTEMPTS = 12;
+  private static final int ATTEMPTS = 4;
 
   private final Connection hdfs;
   private final String path;
@@ -96,6 +96,11 @@ final class HdfsWriter extends FileStore.Writer {
       Call.await(writing(chunk, filled, last), this::checkPipeline);
       return true;
     } catch (Suspects.Silence e) {
+      if (attempts == ATTEMPTS) {
+        // So many silent DataNodes point at this machine, and another may do better.
+        throw new IOException(
+            path + ": " + ATTEMPTS + " pipelines in a row failed; " + e.getMessage());
+      }
       LoggerFactory.getLogger(HdfsWriter.class).warn("{}; writing {} again", e.getMessage(), path);
       return false;
     }
@@ -130,7 +135,7 @@ final class HdfsWriter extends FileStore.Writer {
   }
 
   private void checkPipeline() throws IOException {
-    if (spool.isWhole() && attempts < ATTEMPTS) {
+    if (spool.isWhole()) {
       Steering.Pipeline pipeline = hdfs.steering().pipeline(created.file());
       hdfs.suspects().check(pipeline.nodes(), pipeline.knownSuspects());
     }
