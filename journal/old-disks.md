@@ -17,7 +17,7 @@ know that its disk is old, so every start has to be treated as if it were.
 Until it has served once, a member acts on an election only if it has heard from all the others since
 it started, and the winner's history reaches as far as any of theirs. It also renews the highest
 promise that any of them has made. An empty disk is just a very old one, so first boot needs no rule
-of its own, and an unreadable disk is moved aside once the others are seen serving. This assumes that
+of its own, and an unreadable disk is moved aside once another member is seen to read its own. This assumes that
 a write's last copy is not lost: two old disks and a lagging third lose it whatever we do.
 
 ## One member is dead and another restarts
@@ -51,6 +51,13 @@ controller at its address with an empty state directory ends the wait.
   every member that joins takes a snapshot, which replaces all that it had. Takeover stayed at 0.4 to
   0.6 s (killed) and 2.3 s (paused) with a small record; it grows with the jars in it. The model could
   not have found this, since it assumes that catching up copies the leader's history.
+- **One loss of power killed the cluster for good**, in an independent check. Snapshots were forced at
+  start, but a new leader writes its snapshot again, in place and unforced, and that left 0 bytes. The
+  member could not start; its files were to be moved aside once the others served; and they were waiting
+  for it. Now every snapshot is forced and then renamed, and one readable member is enough to give up
+  unreadable files.
+- ZooKeeper's two epochs are bare digits. Flipped upwards, they make a stale history win, guard and all.
+  They now carry a checksum, and a damaged one counts as the epoch of the last write: an old disk.
 - The first version reported a member's promise as of its last election. Writing the model showed that
   a would-be leader must report the epoch that it is *proposing*, or the restarted member forgets a
   promise that is still being counted. No process test had hit it. It is now `STALE_PROMISE_REPORT`.

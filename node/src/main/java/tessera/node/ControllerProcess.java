@@ -50,7 +50,7 @@ public final class ControllerProcess extends NodeProcess {
     String name = "controller-" + options.id();
     StateDirectory state = StateDirectory.lock(options.state());
     state.claim(cluster.id(), "controller", name, () -> name);
-    Logs.toConsoleAnd(state.path());
+    state.startLog();
 
     // ZooKeeper and TLS each take a while to load, so they load side by side.
     Ensemble ensemble =

@@ -8,17 +8,27 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
-import java.util.Properties;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
 import tessera.node.cluster.DurableFiles;
 
-/** One node's disk: locked against a second process, and stamped with its cluster and its name. */
+/**
+ * One node's disk: locked against a second process, and stamped with its cluster and its name.
+ *
+ * <p>Checkpoints are looked for under a worker's name, so that must outlast damage. The stamp has a
+ * checksum, and is also the name of an empty file, which has no content to damage. With neither,
+ * the directory is stamped as a new one; nothing else in it is trusted without its own checksum.
+ */
 final class StateDirectory implements Closeable {
-  private static final String FORMAT = "1";
+  private static final String FORMAT = "2";
+  private static final String OWNER = "owner=";
 
   private final Path path;
   private final FileChannel lock;
+  private boolean repaired;
 
   private StateDirectory(Path path, FileChannel lock) {
     this.path = path;
@@ -61,24 +71,52 @@ final class StateDirectory implements Closeable {
   String claim(String cluster, String role, String wantedName, Supplier<String> freshName)
       throws IOException {
     Path stamp = path.resolve("node.properties");
-    if (!Files.exists(stamp)) {
-      String name = wantedName.isEmpty() ? freshName.get() : wantedName;
-      DurableFiles.write(
-          stamp,
-          "format=" + FORMAT + "\ncluster=" + cluster + "\nrole=" + role + "\nname=" + name + "\n");
-      DurableFiles.sync(Objects.requireNonNullElse(path.getParent(), path));
-      return name;
+    Optional<String> sealed = DurableFiles.readSealed(stamp);
+    Optional<String> known = sealed.isPresent() ? sealed : ownerByFileName();
+    String name;
+    if (known.isPresent()) {
+      name = nameOf(known.get(), cluster, role, wantedName);
+    } else {
+      name = wantedName.isEmpty() ? freshName.get() : wantedName;
     }
-    Properties owner = DurableFiles.readProperties(stamp);
-    String name = owner.getProperty("name", "");
-    if (!FORMAT.equals(owner.getProperty("format")) || name.isEmpty()) {
+    if (sealed.isEmpty()) {
+      repaired = Files.exists(stamp);
+      String owner = OWNER + String.join(",", FORMAT, cluster, role, name);
+      Files.write(path.resolve(owner), new byte[0]);
+      DurableFiles.writeSealed(stamp, owner);
+      DurableFiles.sync(Objects.requireNonNullElse(path.getParent(), path));
+    }
+    return name;
+  }
+
+  /** Starts the log here, once the directory is known to be this node's. */
+  void startLog() throws IOException {
+    Logs.toConsoleAnd(path);
+    if (repaired) {
+      LoggerFactory.getLogger(StateDirectory.class)
+          .warn("{}/node.properties was damaged, and is written again; check this disk", path);
+    }
+  }
+
+  private Optional<String> ownerByFileName() throws IOException {
+    try (Stream<Path> files = Files.list(path)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.startsWith(OWNER))
+          .findFirst();
+    }
+  }
+
+  private String nameOf(String owner, String cluster, String role, String wantedName) {
+    String[] fields = owner.split(",", -1);
+    if (fields.length != 4 || !fields[0].equals(OWNER + FORMAT)) {
       throw refusal("was written by another version of Tessera");
     }
-    if (!cluster.equals(owner.getProperty("cluster"))) {
+    if (!cluster.equals(fields[1])) {
       throw refusal("belongs to another cluster");
     }
-    if (!role.equals(owner.getProperty("role"))
-        || !(wantedName.isEmpty() || wantedName.equals(name))) {
+    String name = fields[3];
+    if (!role.equals(fields[2]) || !(wantedName.isEmpty() || wantedName.equals(name))) {
       throw refusal("belongs to " + name);
     }
     return name;

@@ -60,7 +60,7 @@ public final class WorkerProcess extends NodeProcess {
             "worker",
             options.name(),
             () -> "worker-" + HexFormat.of().toHexDigits(random.nextLong(), 12));
-    Logs.toConsoleAnd(state.path());
+    state.startLog();
 
     WorkerProcess process = new WorkerProcess(state, options);
     Ports ports = process.listen(local, host, jobs);

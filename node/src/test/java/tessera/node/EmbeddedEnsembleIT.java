@@ -136,6 +136,35 @@ class EmbeddedEnsembleIT {
   }
 
   @Test
+  void aDamagedDiskDoesNotHoldUpARestartOfAll() throws IOException {
+    try (Keepers keepers = new Keepers(directory, 3)) {
+      Keeper leader = keepers.leader();
+      leader.write("kept", 10);
+      keepers.all.forEach(Keeper::kill);
+      leader.corrupt();
+      keepers.all.forEach(Keeper::start);
+      assertThat(keepers.leader().keys()).containsExactly("kept");
+    }
+  }
+
+  @Test
+  void damagedEpochsDoNotLetAStaleHistoryWin() throws IOException {
+    try (Keepers keepers = new Keepers(directory, 3)) {
+      Keeper leader = keepers.leader();
+      Keeper stale = keepers.except(leader).get(0);
+      stale.kill();
+      leader.write("kept", 10);
+      keepers.all.forEach(Keeper::kill);
+      for (String name : List.of("currentEpoch", "acceptedEpoch")) {
+        Path file = stale.disk.resolve("version-2").resolve(name);
+        Files.writeString(file, "9" + Files.readString(file).substring(1));
+      }
+      keepers.all.forEach(Keeper::start);
+      assertThat(keepers.leader().keys()).containsExactly("kept");
+    }
+  }
+
+  @Test
   void catchingUpReplacesAMembersHistoryAndSurvivesACrashAtItsEnd() throws IOException {
     try (Keepers keepers = new Keepers(directory, 3)) {
       Keeper first = keepers.leader();

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -19,6 +22,37 @@ class StateDirectoryTest {
     try (StateDirectory state = StateDirectory.lock(directory)) {
       assertThat(state.claim("ours", "worker", "", () -> "second")).isEqualTo("first");
     }
+  }
+
+  @Test
+  void aDamagedStampIsWrittenAgainWithTheSameOwner() throws IOException {
+    Path stamp = directory.resolve("node.properties");
+    try (StateDirectory state = StateDirectory.lock(directory)) {
+      state.claim("ours", "worker", "", () -> "first");
+      byte[] whole = Files.readAllBytes(stamp);
+      for (int at = 0; at < whole.length; at++) {
+        byte[] flipped = whole.clone();
+        flipped[at] ^= (byte) (1 << at % 8);
+        byte[] cut = Arrays.copyOf(whole, at);
+        for (byte[] damaged : List.of(flipped, cut, Arrays.copyOf(cut, whole.length))) {
+          Files.write(stamp, damaged);
+          assertThatThrownBy(() -> state.claim("theirs", "worker", "", () -> "second"))
+              .hasMessageContaining("another cluster");
+          assertThat(state.claim("ours", "worker", "", () -> "second")).isEqualTo("first");
+          assertThat(stamp).hasBinaryContent(whole);
+        }
+      }
+    }
+  }
+
+  @Test
+  void withNoOwnerLeftItIsStampedAsNewAndKeepsItsFiles() throws IOException {
+    Files.writeString(directory.resolve("node.properties"), "what a failing disk returns");
+    Path pieces = Files.createDirectory(directory.resolve("pieces"));
+    try (StateDirectory state = StateDirectory.lock(directory)) {
+      assertThat(state.claim("ours", "worker", "given", () -> "")).isEqualTo("given");
+    }
+    assertThat(pieces).exists();
   }
 
   @Test

@@ -11,8 +11,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HexFormat;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
+import java.util.zip.CRC32C;
 import tessera.api.BadInputException;
 
 /** Small files that say who a cluster or a node is. Only their owner can read them. */
@@ -29,6 +32,26 @@ public final class DurableFiles {
     sync(draft);
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+  }
+
+  /** Writes one line, and after it a line with its checksum. */
+  public static void writeSealed(Path file, String line) throws IOException {
+    write(file, sealed(line));
+  }
+
+  /** The line that {@link #writeSealed} wrote; empty if the file is missing or damaged. */
+  public static Optional<String> readSealed(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    String text = new String(Files.readAllBytes(file), UTF_8);
+    return text.lines().findFirst().filter(line -> sealed(line).equals(text));
+  }
+
+  private static String sealed(String line) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(line.getBytes(UTF_8));
+    return line + "\nchecksum=" + HexFormat.of().toHexDigits((int) checksum.getValue()) + "\n";
   }
 
   /** Forces a file's content, or a directory's names, to the disk. */

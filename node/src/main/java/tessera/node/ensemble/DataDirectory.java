@@ -22,12 +22,16 @@ import tessera.node.cluster.DurableFiles;
  * <p>Left to itself, a member that catches up by a snapshot keeps its old log, which then has a
  * gap; as a leader it later passes that log on as if it were whole. So every member that joins a
  * leader takes a snapshot from it, which replaces all that the member had.
+ *
+ * <p>ZooKeeper also writes its own snapshots in place and unforced, over the last one if nothing
+ * has changed, though it cannot read its logs without one. Here each is whole on disk before it has
+ * its name.
  */
 final class DataDirectory {
   /** The fewest that ZooKeeper agrees to keep. */
   private static final int SNAPSHOTS_KEPT = 3;
 
-  private static final String DRAFT = "receiving";
+  private static final String DRAFT = "draft";
   private static final long ROOM_BYTES = 16 << 20;
 
   private final Path state;
@@ -43,23 +47,29 @@ final class DataDirectory {
 
   FileTxnSnapLog open() throws IOException {
     Files.createDirectories(files);
+    DurableFiles.sync(path);
+    DurableFiles.sync(state);
     install();
     return new FileTxnSnapLog(path.toFile(), path.toFile()) {
       @Override
       public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean forced)
           throws IOException {
         synchronized (DataDirectory.this) {
-          // ZooKeeper forces only a snapshot that came from the leader.
-          if (!forced) {
-            return super.save(tree, sessions, false);
-          }
           String name = Util.makeSnapshotName(tree.lastProcessedZxid);
           Path draft = path.resolve(DRAFT);
-          new FileSnap(path.toFile()).serialize(tree, sessions, draft.toFile(), true);
-          Files.move(draft, path.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-          DurableFiles.sync(path);
-          rollLog();
-          install();
+          try {
+            new FileSnap(path.toFile()).serialize(tree, sessions, draft.toFile(), true);
+            // ZooKeeper forces only a snapshot that came from the leader.
+            Path place = forced ? path : files;
+            Files.move(draft, place.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.sync(place);
+          } finally {
+            Files.deleteIfExists(draft);
+          }
+          if (forced) {
+            rollLog();
+            install();
+          }
           return files.resolve(name).toFile();
         }
       }
@@ -79,21 +89,10 @@ final class DataDirectory {
     }
   }
 
-  /** ZooKeeper forces its logs but not its snapshots, without which it cannot read the logs. */
-  void syncSnapshots() throws IOException {
-    for (Path snapshot : snapshots()) {
-      DurableFiles.sync(snapshot);
-    }
-    DurableFiles.sync(files);
-    DurableFiles.sync(path);
-    DurableFiles.sync(state);
-  }
-
   /** Deletes the snapshots and logs that later snapshots have made needless. */
   synchronized void purge() throws IOException {
     Set<Path> snapshots = snapshots();
     if (snapshots.size() > SNAPSHOTS_KEPT && !snapshots.equals(lastPurged)) {
-      syncSnapshots();
       PurgeTxnLog.purge(path.toFile(), path.toFile(), SNAPSHOTS_KEPT);
       lastPurged = snapshots();
     }

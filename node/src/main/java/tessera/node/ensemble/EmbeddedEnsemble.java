@@ -35,6 +35,9 @@ public final class EmbeddedEnsemble implements Ensemble {
   private volatile @Nullable Member member;
   private volatile boolean exitRequested;
 
+  /** Whether the last life ended before it had read the disk. */
+  private boolean unreadable;
+
   private EmbeddedEnsemble(ClusterDirectory cluster, int id, String listenHost, Path state) {
     this.cluster = cluster;
     this.id = id;
@@ -114,6 +117,7 @@ public final class EmbeddedEnsemble implements Ensemble {
 
   private void runOneLife() throws IOException, InterruptedException {
     exitRequested = false;
+    unreadable = false;
     Member life =
         cluster.ports().size() == 1
             ? new LoneMember()
@@ -127,6 +131,7 @@ public final class EmbeddedEnsemble implements Ensemble {
       }
     } finally {
       member = null;
+      unreadable = guard.standing().isEmpty();
       life.end();
     }
   }
@@ -139,10 +144,14 @@ public final class EmbeddedEnsemble implements Ensemble {
     }
   }
 
-  /** A disk that cannot be read is as good as an empty one, provided that the others serve. */
+  /**
+   * A disk that cannot be read is as good as an empty one, if another member can read its own. The
+   * others need not serve: after a restart of all, they are waiting for this one.
+   */
   private boolean replaceDamagedFiles() {
     try {
-      if (guard.othersServe() && data.hasRoom()) {
+      boolean dispensable = guard.othersServe() || (unreadable && guard.heardAnyone());
+      if (dispensable && data.hasRoom()) {
         LOG.warn("moved ZooKeeper's files to {}; catching up from the others", data.setAside());
         return true;
       }

@@ -94,6 +94,11 @@ final class Guard {
         : heard.values().stream().mapToLong(Standing::promisedEpoch).max().orElse(0);
   }
 
+  /** Whether another member has answered, which it does only if it can read its disk. */
+  synchronized boolean heardAnyone() {
+    return !heard.isEmpty();
+  }
+
   /** Whether a majority of the others is serving in one epoch, and so holds every write. */
   synchronized boolean othersServe() {
     long latest = heard.values().stream().mapToLong(Standing::promisedEpoch).max().orElse(0);

@@ -13,7 +13,6 @@ final class LoneMember extends ZooKeeperServer implements Member {
     setZKDatabase(new Database(getTxnLogFactory()));
     setTickTime(DEFAULT_TICK_TIME);
     startdata();
-    data.syncSnapshots();
     startup();
   }
 

@@ -1,13 +1,14 @@
 package tessera.node.ensemble;
 
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.zookeeper.server.ZooKeeperServer;
@@ -17,6 +18,7 @@ import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 import org.apache.zookeeper.server.util.ZxidUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.node.cluster.Address;
@@ -44,6 +46,8 @@ final class QuorumMember extends QuorumPeer implements Member {
   private static final Duration REDIAL_PERIOD = Duration.ofSeconds(3);
 
   private final Guard guard;
+  private volatile @Nullable EpochFile current;
+  private volatile @Nullable EpochFile accepted;
   private volatile Position settled = Position.START;
   private volatile Ensemble.Seat seat = Ensemble.Seat.UNKNOWN;
   private volatile long lookingSinceNanos = System.nanoTime();
@@ -82,7 +86,6 @@ final class QuorumMember extends QuorumPeer implements Member {
     setZKDatabase(database);
     noteEpochs(ZxidUtils.getEpochFromZxid(database.loadDataBase()));
     settle();
-    data.syncSnapshots();
     if (getQuorumSize() > 3) {
       // A member that does not answer may still be counting a promise from this one's last life.
       guard.awaitEveryone(LONGEST_CANDIDACY);
@@ -103,16 +106,28 @@ final class QuorumMember extends QuorumPeer implements Member {
    * for damage. An empty disk has no epochs yet, and gets them here too.
    */
   private void noteEpochs(long epoch) throws IOException {
-    File directory = getTxnFactory().getSnapDir();
-    if (!new File(directory, ACCEPTED_EPOCH_FILENAME).exists()) {
-      super.setAcceptedEpoch(epoch);
-    }
-    if (!new File(directory, CURRENT_EPOCH_FILENAME).exists() || getCurrentEpoch() < epoch) {
-      setCurrentEpoch(epoch);
-    }
+    Path directory = getTxnFactory().getSnapDir().toPath();
+    EpochFile followed = new EpochFile(directory.resolve(CURRENT_EPOCH_FILENAME), epoch);
+    accepted = new EpochFile(directory.resolve(ACCEPTED_EPOCH_FILENAME), followed.get());
+    current = followed;
   }
 
-  private void settle() throws IOException {
+  @Override
+  public long getCurrentEpoch() {
+    return Objects.requireNonNull(current).get();
+  }
+
+  @Override
+  public void setCurrentEpoch(long epoch) throws IOException {
+    Objects.requireNonNull(current).set(epoch);
+  }
+
+  @Override
+  public long getAcceptedEpoch() {
+    return Objects.requireNonNull(accepted).get();
+  }
+
+  private void settle() {
     long zxid = getLastLoggedZxid();
     settled = new Position(getCurrentEpoch(), zxid);
     guard.stand(Standing.atRest(getAcceptedEpoch(), settled));
@@ -161,7 +176,7 @@ final class QuorumMember extends QuorumPeer implements Member {
   /** A would-be leader sets this before it asks for promises, which their givers may forget. */
   @Override
   public void setAcceptedEpoch(long epoch) throws IOException {
-    super.setAcceptedEpoch(epoch);
+    Objects.requireNonNull(accepted).set(epoch);
     guard.stand(Standing.atRest(epoch, settled));
   }
 
@@ -175,17 +190,13 @@ final class QuorumMember extends QuorumPeer implements Member {
     }
     boolean leading = getPeerState() == ServerState.LEADING;
     boolean serving = phase == ZabState.BROADCAST;
-    try {
-      long epoch = getAcceptedEpoch();
-      guard.watchProposals(getActiveServer()::getZxid);
-      Position all = Position.allOf(epoch);
-      guard.stand(new Standing(epoch, leading ? all : settled, all, serving));
-      if (serving) {
-        seat = leading ? Ensemble.Seat.MINE : Ensemble.Seat.ANOTHERS;
-        LOG.info("ZooKeeper is {} in epoch {}", leading ? "leading" : "following", epoch);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    long epoch = getAcceptedEpoch();
+    guard.watchProposals(getActiveServer()::getZxid);
+    Position all = Position.allOf(epoch);
+    guard.stand(new Standing(epoch, leading ? all : settled, all, serving));
+    if (serving) {
+      seat = leading ? Ensemble.Seat.MINE : Ensemble.Seat.ANOTHERS;
+      LOG.info("ZooKeeper is {} in epoch {}", leading ? "leading" : "following", epoch);
     }
   }
 
