@@ -15,6 +15,7 @@ import tessera.cli.operate.DrainCommand;
 import tessera.cli.operate.LogsCommand;
 import tessera.cli.operate.StatusCommand;
 import tessera.cli.operate.TableCommand;
+import tessera.cli.plan.PlanCommand;
 import tessera.cli.run.DemoCommand;
 import tessera.cli.run.ResumeCommand;
 import tessera.cli.run.RunCommand;
@@ -55,6 +56,7 @@ final class TesseraCommand {
     commands.put("demo", DemoCommand::new);
     commands.put("new", NewCommand::new);
     commands.put("run", RunCommand::parser);
+    commands.put("plan", PlanCommand::parser);
     commands.put("generate", GenerateCommand::new);
     commands.put("cluster", ClusterCommand::new);
     commands.put("controller", ControllerCommand::new);

@@ -13,6 +13,9 @@ import tessera.engine.wire.Status;
 public final class StatusText {
   private static final int MOST_NAMED = 3;
 
+  /** In a younger step, most workers have not yet had a heartbeat in which to speak of it. */
+  private static final long LEAST_WAIT_MILLIS = 500;
+
   private StatusText() {}
 
   static String of(Status status) {
@@ -60,7 +63,7 @@ public final class StatusText {
     StringJoiner reasons = new StringJoiner("; ");
     job.detail().lines().findFirst().ifPresent(reasons::add);
     List<Status.Waiting> awaited = job.waitingFor();
-    if (!awaited.isEmpty()) {
+    if (!awaited.isEmpty() && awaited.getFirst().millis() >= LEAST_WAIT_MILLIS) {
       StringJoiner named = new StringJoiner(", ");
       awaited.stream()
           .limit(MOST_NAMED)

@@ -7,7 +7,7 @@ import java.util.List;
 
 /** A page that about this many of a bundle's links point at. */
 record Popular(long id, long links) {
-  private static final int LEAST_SIGHTINGS = 3;
+  private static final int LEAST_SIGHTINGS = 5;
   private static final int MOST = 8;
 
   /** The most popular in an even sample of the targets of so many links. */

@@ -15,7 +15,7 @@ import tessera.engine.step.HotKey;
  */
 public final class KeySample {
   private static final int SIZE = 2048;
-  private static final int LEAST_SIGHTINGS = 3;
+  private static final int LEAST_SIGHTINGS = 5;
 
   private final long[] keys = new long[SIZE];
   private final int[] weights = new int[SIZE];

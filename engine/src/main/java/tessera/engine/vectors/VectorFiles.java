@@ -17,7 +17,7 @@ import tessera.engine.port.FileStore;
 public record VectorFiles(int dimensions, List<FileStore.Entry> files) {
   static final int MAX_DIMENSIONS = 1 << 20;
 
-  static VectorFiles list(FileStore store, String location) throws IOException {
+  public static VectorFiles list(FileStore store, String location) throws IOException {
     FileStore.Entry input =
         store
             .describe(location)
@@ -67,7 +67,7 @@ public record VectorFiles(int dimensions, List<FileStore.Entry> files) {
     return Math.ceilDiv(file.bytes(), recordBytes());
   }
 
-  long count() {
+  public long count() {
     return files.stream().mapToLong(this::countIn).sum();
   }
 

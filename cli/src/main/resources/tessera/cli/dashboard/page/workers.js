@@ -52,8 +52,8 @@ export function showWorkers(workers, job) {
   const top = 3 * usual || working[0]?.[measure] || 1;
   const named = workers.length <= MOST_NAMED;
   const fitting = Math.sqrt(workers.length * byId('workers').clientWidth / HEIGHT / (named ? 2 : 1));
-  const columns = Math.max(1, Math.ceil(fitting));
-  const grid = `repeat(${Math.max(2, Math.ceil(workers.length / columns))}, 1fr) / repeat(${columns}, 1fr)`;
+  const rows = Math.max(2, Math.round(workers.length / fitting) || 0);
+  const grid = `repeat(${rows}, 1fr) / repeat(${Math.max(2, Math.ceil(workers.length / rows))}, 1fr)`;
   const late = new Set(awaited(job).map(each => each.worker));
   show('workers',
     html('div', { class: named ? 'heat named' : 'heat', style: { gridTemplate: grid } },

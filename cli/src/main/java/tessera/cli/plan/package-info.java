@@ -1,0 +1,2 @@
+/** Sizing a cluster for a job before it runs. */
+package tessera.cli.plan;
