@@ -1,0 +1,35 @@
+# Seeing what happens, without paying for it
+
+**The dashboard is a client.** It asks the leader what `status` asks, and follows a job's events as `resume` does. So
+a standby shows the same, history outlasts a leader with no store of its own, and nothing runs while nobody looks.
+One status is shared by all viewers for half a second, or 2 ms for each worker. For 1,000 made-up workers it is 129 kB;
+encoding it, decoding it and writing the page's JSON took 61 ms cold and 9 ms warm on one core. No real cluster of that
+size was watched.
+
+On the way I found that every controller already fetched a full status four times a second, to learn of frontier
+jobs, and that building one took time quadratic in the workers. Both are gone.
+
+**Libraries.** The JDK's HTTP server, and no Micrometer: every metric is a number in a status that exists anyway, so
+a registry would only have to be filled and emptied again. The charts are a hundred lines of SVG. A throw-away
+cluster's controller takes a port at once and loads the server 1.5 s later.
+
+**Hot keys.** Counting every update would add a hash lookup to the hottest path. Instead one key of each batch of 512
+goes into a ring of 2,048, which is counted every two seconds. Links never pass that way, so theirs come from the
+sample of targets that loading takes anyway. Three sightings proved too few: the list ended in a row of equal counts,
+all at the threshold. It now takes five. The README's picture is from before that change.
+
+**Starting ranks** are read by a kernel (`Values`) into a table on `links.ranges()`, which takes ids that are no
+longer pages; a second pass copies those that are. On 50M `web` links with a hundredth of them removed, a tolerance of
+1e-6 took 17 rounds in place of 38, with equal bits on 3 and 4 workers. But at that size the run was slower, 4.0 s
+against 2.8: the two passes take 1.6 s in cold JVMs and 0.4 s in warm ones, more than the saved rounds. It pays
+where rounds are dear, which I have not measured.
+
+**Cost**, before and after, alternating, on 16 cores of a machine at load 30 (least, median, most):
+
+| | Before | After |
+|---|---|---|
+| A throw-away run of one link, 7 runs | 1.12, 1.49, 1.62 s | 1.31, 1.40, 1.59 s |
+| A ledger round of 80M plain updates, 4 runs | 549, 579, 624 ms | 506, 544, 604 ms |
+| A PageRank round of 100M `web` links, 4 runs | 51, 60, 78 ms | 58, 63, 70 ms |
+
+The noise is about 10%, and no difference is outside it.

@@ -1,0 +1,32 @@
+# Foreseeing memory
+
+**Problem.** Bytes for each link are not a constant: `rmat` holds about 8 and `web` 9.5, with 25 and 13 links a page, and
+the peak of loading is half as much again for one and no higher for the other. Pages, and each worker's distinct
+targets, are counts of distinct values, which no sample gives directly.
+
+**Choice.** Read 64 stretches, 4M links in all. If links come in no order, extrapolate the curve of distinct ids
+(`Variety`). If they come source by source, scale up each stretch's own pages and extrapolate only the targets
+elsewhere. Then apply the layout's bytes for each link, key and page. Reading everything would be exact, but costs as
+much as the load; I did not build that.
+
+**Wrong guesses**, each found by `bench/plan`:
+
+- I packed links by bits, where loading packs whole bytes. The planned heap for 500M `rmat` links ran out.
+- I took the greater of the local pages and the extrapolated far targets. Local pages seen once looked like endless
+  novelty: `web` had 45% too many pages. Sorted input now uses each stretch's range of sources, and is within 1%.
+- I counted every link of unordered input as ferried. The busiest sources are not: 12M `rmat` links were 40% too high.
+- The live heap of `web` seemed 19% above the plan. Nearly all of that was filler at the end of the collector's regions.
+
+**Results**, on a seed not used for the fitting, with 2 threads a worker. "Needed" is the heap that `plan` names.
+
+| Input | Workers | Pages | Tables | Live heap | With the needed heap | With 75% of it |
+|---|---|---|---|---|---|---|
+| `rmat`, 400M | 4 | -21% | -4% | -3% of 3.6 GB | runs | refused |
+| `web`, 400M | 4 | 0% | +7% | +8% of 4.1 GB | runs | out of heap |
+| `rmat`, 100M | 8 | -7% | +2% | -2% of 1.5 GB | runs | out of heap |
+| `web`, 100M, random ids | 4 | +51% | +36% | **+29%** of 1.7 GB | runs | out of heap |
+
+The last misses the target of 25%: with no order among the ids, the rest of a large site cannot be told from pages
+that were never crawled. Only generated graphs were tried, and none on more than 8 workers. The margin for lost
+workers (a third more, and at least two) is judgement, not measurement. `PlanIT` fails if the layout drifts from the
+forecast by more than 25%; its components case is 18% low, from buffers of updates that are not counted.
