@@ -27,4 +27,5 @@ can take the freed room first. With a loop that allocates without pause, ten fil
 and eight such processes on eight busy cores, 4 of 24 processes survived. Pausing before taking the
 block back, with a block of 16 MB in place of 4, raised that to 21 and 20 of 24. No size makes it
 certain, so the test claims only what always holds: an action that falls due while the heap is full
-waits, and then runs. If an action does run out of memory, the process halts and the cluster recovers.
+waits, and then runs. If an action does run out of memory, the process
+[starts afresh](full-heap.md).

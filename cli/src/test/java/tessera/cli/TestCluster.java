@@ -15,8 +15,13 @@ final class TestCluster implements AutoCloseable {
 
   /** Commands run in {@code work}, and the cluster's directory is "cluster" within it. */
   TestCluster(Path work, int workers, int controllers) throws IOException {
+    this(work, workers, 1, controllers);
+  }
+
+  TestCluster(Path work, int workers, int threads, int controllers) throws IOException {
     this.work = work;
-    List<Object> size = List.of("--workers", workers, "--threads", 1, "--controllers", controllers);
+    List<Object> size =
+        List.of("--workers", workers, "--threads", threads, "--controllers", controllers);
     Command.start(work, "cluster", "up", "cluster", size).succeeds();
     client = Client.connect(work.resolve("cluster"));
   }

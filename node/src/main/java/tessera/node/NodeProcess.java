@@ -29,6 +29,7 @@ public abstract sealed class NodeProcess permits ControllerProcess, WorkerProces
       throws IOException {
     this.state = state;
     scheduler = LoopScheduler.sheltered(NodeProcess::halt);
+    scheduler.start("prepare-restart", Restart::prepare);
     network = new NettyNetwork(scheduler, new Tls(credentials), networkThreads);
   }
 
@@ -63,12 +64,20 @@ public abstract sealed class NodeProcess permits ControllerProcess, WorkerProces
     return new Ports(scheduler, network, files, Storage.links(files), Storage.parquet(), jobs);
   }
 
-  /** A broken invariant could give a wrong answer, whereas the cluster recovers from a death. */
+  /**
+   * A broken invariant could give a wrong answer, whereas the cluster recovers from a death. Lack
+   * of memory is a job's doing and must not cost the cluster a node, so then the process starts
+   * again.
+   */
   static void halt(Throwable failure) {
     try {
       LoggerFactory.getLogger(NodeProcess.class).error("stopping this process", failure);
     } finally {
-      Runtime.getRuntime().halt(1);
+      try {
+        Restart.ifOutOfMemory(failure);
+      } finally {
+        Runtime.getRuntime().halt(1);
+      }
     }
   }
 }

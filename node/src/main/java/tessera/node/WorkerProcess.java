@@ -74,7 +74,11 @@ public final class WorkerProcess extends NodeProcess {
             Runtime.getRuntime().maxMemory());
     WorkerSettings settings =
         new WorkerSettings(
-            member, ProcessHandle.current().pid(), state.path().toString(), cluster.controllers());
+            member,
+            ProcessHandle.current().pid(),
+            state.path().toString(),
+            Restart.happened(),
+            cluster.controllers());
     process.scheduler().post(() -> new WorkerNode(ports, settings).start());
     LOG.info("{} listens at {} with {} threads", name, process.address(), options.threads());
     return process;

@@ -129,7 +129,9 @@ public final class Scope {
     return ended;
   }
 
-  /** Reports what a task threw. After an abort only a violation counts: the rest is fallout. */
+  /**
+   * Reports what a task threw. After an abort, all but violations and lack of memory is fallout.
+   */
   public void fail(Throwable thrown) {
     if (thrown instanceof Aborted) {
       return;
@@ -137,7 +139,9 @@ public final class Scope {
     Failure failure = Failure.of(thrown);
     scheduler.post(
         () -> {
-          if (!aborted || failure.kind() == Failure.Kind.VIOLATION) {
+          if (!aborted
+              || failure.kind() == Failure.Kind.VIOLATION
+              || failure.kind() == Failure.Kind.MEMORY) {
             onFailure.accept(failure);
           }
         });

@@ -82,6 +82,7 @@ final class Round implements Step {
     KernelPartition partition = new KernelPartition(holdings, index, lane, tally, lines);
     busy.add(index);
     try (lines) {
+      Headroom.hold();
       body.accept(partition);
       if (lines.commit()) {
         tally.addPart(index);
@@ -89,6 +90,7 @@ final class Round implements Step {
     } catch (Aborted e) {
       throw e;
     } catch (Throwable e) {
+      Headroom.release();
       String where = ", partition " + index;
       throw lines.failure().map(cause -> at(where, cause)).orElseGet(() -> blame(where, e));
     } finally {
@@ -141,6 +143,7 @@ final class Round implements Step {
         table.commit(partition);
       }
     } catch (RuntimeException | OutOfMemoryError e) {
+      Headroom.release();
       throw blame(", partition " + partition, e);
     } finally {
       busy.remove(partition);

@@ -38,6 +38,8 @@ final class Leader {
   /** Workers whose marks have been checked. From then on they carry this term's own. */
   private final Set<String> vetted = new HashSet<>();
 
+  private final Set<Member> starved = new HashSet<>();
+
   /** Why this leader must do nothing at all, if so. */
   private Optional<String> halted;
 
@@ -75,6 +77,9 @@ final class Leader {
     vet(heartbeat);
     if (halted.isPresent()) {
       return Optional.empty();
+    }
+    if (heartbeat.starved() && starved.add(heartbeat.worker())) {
+      jobs.all().forEach(job -> job.starved(heartbeat.worker().name()));
     }
     for (Message.JobProgress progress : heartbeat.jobs()) {
       progress

@@ -33,6 +33,7 @@ final class WorkerJob {
   private @Nullable WorkerEpoch current;
   private CompletableFuture<Optional<Holdings>> holdings =
       CompletableFuture.completedFuture(Optional.empty());
+  private CompletableFuture<?> tasksEnded = holdings.thenRun(() -> {});
   private Optional<Failure> failure = Optional.empty();
 
   WorkerJob(Ports ports, Peers peers, PieceStore store, long id, Runnable onFailure) {
@@ -43,8 +44,12 @@ final class WorkerJob {
     this.onFailure = onFailure;
   }
 
-  /** Leaves the present epoch for a higher one. */
-  void begin(Plan plan, long nextEpoch, int self) {
+  /**
+   * Leaves the present epoch for a higher one.
+   *
+   * @param crowded whether another job {@link #lingers}, and so may be to blame for a full heap
+   */
+  void begin(Plan plan, long nextEpoch, int self, boolean crowded) {
     if (nextEpoch <= epoch) {
       return;
     }
@@ -54,7 +59,21 @@ final class WorkerJob {
         "{}: epoch {} with {} workers", name, Long.toHexString(nextEpoch), plan.members().size());
     epoch = nextEpoch;
     failure = failure.filter(WorkerJob::isViolation);
-    current = new WorkerEpoch(ports, peers, store, plan, epoch, self, holdings, this::failed);
+    current =
+        new WorkerEpoch(
+            ports,
+            peers,
+            store,
+            plan,
+            epoch,
+            self,
+            holdings,
+            cause -> failed(crowded ? excused(cause) : cause));
+  }
+
+  /** Whether it has left its epoch, but a kernel, which nothing can stop, is still running. */
+  boolean lingers() {
+    return current == null && !tasksEnded.isDone();
   }
 
   /** Stops work that the leader has given up, and frees the job's memory if it is not wanted. */
@@ -70,6 +89,7 @@ final class WorkerJob {
   void leave() {
     if (current != null) {
       holdings = current.close();
+      tasksEnded = holdings.thenRun(() -> {});
       current = null;
     }
   }
@@ -115,6 +135,15 @@ final class WorkerJob {
     }
     leave();
     onFailure.run();
+  }
+
+  private static Failure excused(Failure cause) {
+    return cause.kind() == Failure.Kind.MEMORY
+        ? new Failure(
+            Failure.Kind.STORAGE,
+            cause.message() + ", beside the kernels of a job that has stopped",
+            cause.stack())
+        : cause;
   }
 
   private static boolean isViolation(Failure failure) {

@@ -77,6 +77,7 @@ public final class WorkerNode {
             settings.member(),
             settings.pid(),
             settings.stateDirectory(),
+            settings.starved(),
             mark.seen(),
             jobs.values().stream().map(WorkerJob::progress).toList());
     settings.controllers().forEach(controller -> peers.send(controller, heartbeat));
@@ -104,9 +105,12 @@ public final class WorkerNode {
       if (self < 0 || Term.of(envelope.epoch()) < mark.seen().term()) {
         return;
       }
+      boolean crowded =
+          jobs.entrySet().stream()
+              .anyMatch(other -> other.getKey() != plan.job() && other.getValue().lingers());
       jobs.computeIfAbsent(
               plan.job(), id -> new WorkerJob(ports, peers, store, id, this::heartbeat))
-          .begin(plan, envelope.epoch(), self);
+          .begin(plan, envelope.epoch(), self, crowded);
     }
     WorkerJob job = jobs.get(envelope.job());
     if (job != null) {

@@ -53,7 +53,9 @@ public final class JobRun {
   private final JobRecord record;
   private final Calls calls = new Calls();
   private final Stragglers stragglers = new Stragglers();
+  private final Starvations starvations = new Starvations();
   private final Saving saving;
+  private final long firstStamp;
   private @Nullable Epoch epoch;
   private @Nullable Conclusion conclusion;
   private @Nullable Interruption interruption;
@@ -72,7 +74,8 @@ public final class JobRun {
     this.cluster = cluster;
     this.record = record;
     saving = new Saving(cluster, record, calls, this::checkpointRecorded);
-    endedBefore = cluster.term().nextStamp();
+    firstStamp = cluster.term().nextStamp();
+    endedBefore = firstStamp;
     saving.epochEnded(endedBefore);
     round =
         record
@@ -128,15 +131,29 @@ public final class JobRun {
     }
   }
 
-  /** A worker's failure counts if it is of this epoch, or is a violation from any. */
+  /** A worker's failure counts if it is of this epoch, or is of a kind that outlasts its own. */
   public void reported(Member worker, long failedEpoch, Failure failure) {
-    if ((epoch != null && epoch.stamp == failedEpoch) || failure.kind() == Failure.Kind.VIOLATION) {
+    if ((epoch != null && epoch.stamp == failedEpoch)
+        || failure.kind() == Failure.Kind.VIOLATION
+        || (failure.kind() == Failure.Kind.MEMORY && failedEpoch > firstStamp)) {
       if (failure.kind() == Failure.Kind.STORAGE
           && cluster.exclusions().eligible().size() >= WORKERS_WITH_ONE_TO_SPARE) {
         // It may be this machine's paths to the store that are broken, and not the store.
         cluster.exclusions().suspend(worker, "could not use the job's storage");
       }
       fail(failure);
+    }
+  }
+
+  /** A worker has started afresh for lack of memory. A job that serves keeps trying. */
+  public void starved(String worker) {
+    if (begun
+        && !record.job().serves()
+        && starvations.add(worker, epoch != null ? epoch.round() : round)) {
+      String message =
+          "round %d: %s ran out of memory twice, too completely to say where (OutOfMemoryError)"
+              .formatted(starvations.furthestRound() + 1, worker);
+      fail(new Failure(Failure.Kind.MEMORY, message, ""));
     }
   }
 

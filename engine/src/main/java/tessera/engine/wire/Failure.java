@@ -18,8 +18,16 @@ public record Failure(Kind kind, String message, String stack) {
     ERROR,
     /** The job stops and cannot be resumed. */
     VIOLATION,
-    /** A disk or store failed. The job recovers, and stops only if this keeps happening. */
-    STORAGE
+    /**
+     * A disk or store failed, or a stopped job still had the memory. The job recovers, and stops
+     * only if this keeps happening.
+     */
+    STORAGE,
+    /**
+     * As an error, but it counts even if its epoch has ended: a filling heap silences its worker,
+     * so the epoch often ends first, and so would every later one.
+     */
+    MEMORY
   }
 
   /** Adds a place, such as a round and partition, to whatever was thrown there. */
@@ -43,12 +51,17 @@ public record Failure(Kind kind, String message, String stack) {
     }
     StringWriter stack = new StringWriter();
     thrown.printStackTrace(new PrintWriter(stack));
+    if (thrown instanceof OutOfMemoryError && thrown.getStackTrace().length == 0) {
+      stack.append(
+          "(A JVM keeps stacks for its first four of these. Restart the worker for more.)");
+    }
     String message = String.valueOf(thrown.getMessage());
     return switch (thrown) {
       case BadInputException _ -> new Failure(Kind.BAD_INPUT, message, "");
       case Violation _ -> new Failure(Kind.VIOLATION, message, stack.toString());
       case IOException _, UncheckedIOException _ ->
           new Failure(Kind.STORAGE, thrown.toString(), stack.toString());
+      case OutOfMemoryError _ -> new Failure(Kind.MEMORY, thrown.toString(), stack.toString());
       default -> new Failure(Kind.ERROR, thrown.toString(), stack.toString());
     };
   }

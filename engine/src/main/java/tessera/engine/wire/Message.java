@@ -26,9 +26,18 @@ public sealed interface Message {
       long job, long epoch, int sender, long sequence, long received, Optional<EpochMessage> body)
       implements Message {}
 
-  /** From a worker to every controller, several times a second. */
+  /**
+   * From a worker to every controller, several times a second.
+   *
+   * @param starved whether it began because its previous incarnation ran out of memory
+   */
   record Heartbeat(
-      Member worker, long pid, String stateDirectory, Mark seen, List<JobProgress> jobs)
+      Member worker,
+      long pid,
+      String stateDirectory,
+      boolean starved,
+      Mark seen,
+      List<JobProgress> jobs)
       implements Message {}
 
   /**

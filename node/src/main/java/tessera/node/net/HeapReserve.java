@@ -10,11 +10,13 @@ import java.util.concurrent.locks.LockSupport;
  * <p>An action that runs out of memory half way cannot be resumed. So an action starts only while a
  * softly held block exists; without it, the loop waits for the kernel to fail and drop what it
  * held. The collector gives the block up before it fails any allocation, which gives an action that
- * is under way a head start on the kernel. If it loses even so, the process halts.
+ * is under way a head start on the kernel. If it loses even so, the process starts afresh.
  */
 final class HeapReserve {
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final int ATTEMPTS = 50;
+
+  /** Few, or the worker would be evicted for silence before it can say that a kernel failed. */
+  private static final int ATTEMPTS = 5;
 
   /** A heap that stays full holds a large job, not a runaway one, and the loop has to go on. */
   private static final long RESPITE_NANOS = TimeUnit.SECONDS.toNanos(60);

@@ -1,6 +1,7 @@
 package tessera.node.net;
 
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -41,12 +42,26 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   private LoopScheduler(Consumer<Throwable> broken, @Nullable HeapReserve reserve) {
     this.broken = broken;
     this.reserve = reserve;
+    watch(loop);
   }
 
   /** For a process that runs users' code: the loop pauses while a task has the heap full. */
   public static LoopScheduler sheltered(Consumer<Throwable> broken) {
     long bytes = Math.min(MOST_RESERVE_BYTES, Runtime.getRuntime().maxMemory() / 8);
     return new LoopScheduler(broken, new HeapReserve((int) bytes));
+  }
+
+  /** Netty's own code can run out of memory too, and its thread then ends with only a warning. */
+  void watch(EventExecutor thread) {
+    var _ =
+        thread
+            .terminationFuture()
+            .addListener(
+                end -> {
+                  if (!end.isSuccess()) {
+                    broken.accept(end.cause());
+                  }
+                });
   }
 
   EventLoop loop() {

@@ -44,6 +44,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     this.scheduler = scheduler;
     this.tls = tls;
     loops = threads == 0 ? scheduler.loop() : Transport.threads("network", threads);
+    loops.forEach(scheduler::watch);
   }
 
   /** Binds the port, any free one if it is 0. Others are told to reach it at the given host. */

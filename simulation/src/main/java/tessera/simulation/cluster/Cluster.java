@@ -162,7 +162,7 @@ public final class Cluster {
               identity.rack(),
               identity.lanes(),
               4L << 30);
-      WorkerSettings settings = new WorkerSettings(member, 1, STATE, addresses);
+      WorkerSettings settings = new WorkerSettings(member, 1, STATE, false, addresses);
       life.post(() -> new WorkerNode(ports, settings).start());
     } else {
       ControllerSettings settings = new ControllerSettings(machine.name(), 1, STATE, "", addresses);
