@@ -33,7 +33,8 @@ class BadInputIT {
           run pagerank --input missing --output out --workers 1      | missing
           run pagerank --input blank --output out --workers 1        | blank
           run pagerank --input hollow --output out --workers 1       | hollow
-          run pagerank --input comments --output out --workers 1     | comments
+          run pagerank --input comments --output out --workers 1     | comments: holds no links
+          run components --input comments --output out --workers 2   | comments: holds no links
           run pagerank --input good --output occupied --workers 1    | --overwrite
           run pagerank --input good --output out --iteration 3       | did you mean --iterations?
           run pagerank --input good --output out --damping -1        | --damping

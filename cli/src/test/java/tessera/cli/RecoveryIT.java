@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +112,23 @@ class RecoveryIT {
     finishesUndisturbed(Work.PAGERANK, cluster.start("resume", name, "--events", events));
     assertThat(Results.events(events).stream().map(Results::kind))
         .containsSubsequence("fault", "loaded");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aWorkerKilledInTheMiddleOfParsingChangesNothing() throws Exception {
+    SlowInput input = SlowInput.write(work.resolve("links"), work.resolve("slow.gz"));
+    Command run =
+        cluster.start(
+            List.of("run", "pagerank", "--input", input.file(), "--iterations", 12),
+            List.of("--name", name, "--output", name, "--events", events));
+    List<Long> workers =
+        cluster.client().status().workers().stream().map(Status.Worker::pid).toList();
+    TestCluster.kill(input.pauseItsReader(workers));
+    finishesUndisturbed(Work.PAGERANK, run);
+    assertThat(Results.events(events).stream().map(Results::kind))
+        .containsSubsequence("fault", "loaded")
+        .containsOnlyOnce("loaded");
   }
 
   @ParameterizedTest
