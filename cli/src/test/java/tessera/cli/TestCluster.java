@@ -18,11 +18,12 @@ final class TestCluster implements AutoCloseable {
     this(work, workers, 1, controllers);
   }
 
-  TestCluster(Path work, int workers, int threads, int controllers) throws IOException {
+  TestCluster(Path work, int workers, int threads, int controllers, String... options)
+      throws IOException {
     this.work = work;
     List<Object> size =
         List.of("--workers", workers, "--threads", threads, "--controllers", controllers);
-    Command.start(work, "cluster", "up", "cluster", size).succeeds();
+    Command.start(work, "cluster", "up", "cluster", size, List.of(options)).succeeds();
     client = Client.connect(work.resolve("cluster"));
   }
 

@@ -20,7 +20,8 @@ import tessera.node.cluster.ClusterDirectory;
       "  tessera worker --cluster prod --state /var/lib/tessera/worker                  # on each"
     })
 final class InitCommand implements Action {
-  static final String ZOOKEEPER = "Uses this ZooKeeper ensemble, not one inside the controllers.";
+  static final String ZOOKEEPER =
+      "Uses this ZooKeeper ensemble, not one inside the controllers. Beyond loopback it needs TLS, set up in DIR/zookeeper.properties; see docs/operations.md.";
 
   @Parameters(paramLabel = "DIR", description = "A new directory.")
   Path directory;
@@ -39,6 +40,9 @@ final class InitCommand implements Action {
   @Override
   public void perform() throws IOException {
     ClusterDirectory.create(directory, controllers, zookeeper);
+    if (!zookeeper.isEmpty()) {
+      System.err.println("Set up TLS to ZooKeeper in " + directory.resolve("zookeeper.properties"));
+    }
     System.err.println("Copy " + directory + " to every machine, keeping its permissions.");
   }
 }

@@ -61,6 +61,10 @@ final class UpCommand implements Action {
     Path home = Files.createDirectories(directory).toRealPath();
     try (FileChannel _ = lock(home)) {
       ClusterDirectory cluster = openOrCreate(home);
+      if (!cluster.zooKeeper().isEmpty()) {
+        // Refused here, and not by each controller in turn.
+        var _ = cluster.zooKeeperSettings();
+      }
       ClusterSize size = size(home);
       size.write(home);
       LocalCluster local = new LocalCluster(home, cluster.controllers().size(), size, false);
@@ -93,6 +97,10 @@ final class UpCommand implements Action {
       throw new BadInputException(
           "%s was made with --controllers %d, and that cannot change"
               .formatted(directory, cluster.controllers().size()));
+    }
+    if (!zookeeper.isEmpty() && !zookeeper.equals(cluster.zooKeeper())) {
+      throw new BadInputException(
+          directory + " was not made with --zookeeper " + zookeeper + ", and that cannot change");
     }
     return cluster;
   }

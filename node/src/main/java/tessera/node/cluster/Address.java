@@ -45,7 +45,7 @@ public record Address(String host, int port) {
 
   /** Whether the host plainly names the loopback interface. */
   public boolean loopback() {
-    return host.equals("localhost") || host.equals("::1") || host.startsWith("127.");
+    return host.equals("localhost") || host.equals("::1") || host.matches("127(\\.[0-9]+){1,3}");
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Properties;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import tessera.api.BadInputException;
 
 /**
@@ -21,6 +22,8 @@ import tessera.api.BadInputException;
 public record ClusterDirectory(
     Path path, String id, boolean local, List<ControllerPorts> ports, String zooKeeper) {
   private static final String SETTINGS = "cluster.properties";
+  private static final String ZOOKEEPER_SETTINGS = "zookeeper.properties";
+  private static final String ZOOKEEPER_SECURE = "zookeeper.client.secure";
   private static final String CREDENTIALS = "credentials";
   private static final String FORMAT = "1";
 
@@ -81,6 +84,24 @@ public record ClusterDirectory(
     return Credentials.read(path.resolve(CREDENTIALS));
   }
 
+  /**
+   * ZooKeeper's own client properties for an existing ensemble. The record holds jars that nodes
+   * will run, so it leaves the machine without TLS only if these say so outright.
+   */
+  public Properties zooKeeperSettings() throws IOException {
+    Path file = path.resolve(ZOOKEEPER_SETTINGS);
+    Properties settings = Files.exists(file) ? DurableFiles.readProperties(file) : new Properties();
+    String secure = settings.getProperty(ZOOKEEPER_SECURE, "").strip();
+    boolean nearby = servers(zooKeeper).stream().allMatch(Address::loopback);
+    if (!secure.matches(nearby ? "true|false|" : "true|false")) {
+      throw new BadInputException(
+          "%s would be reached without TLS; in %s, set %s=true and its key stores, or =false to allow plain text"
+              .formatted(zooKeeper, file, ZOOKEEPER_SECURE));
+    }
+    settings.setProperty(ZOOKEEPER_SECURE, String.valueOf(secure.equals("true")));
+    return settings;
+  }
+
   private static ClusterDirectory parse(Path directory, Properties settings) {
     String format = take(settings, "format");
     if (!format.equals(FORMAT)) {
@@ -119,11 +140,10 @@ public record ClusterDirectory(
     }
   }
 
-  private static void checkConnectString(String zooKeeper) {
+  private static List<Address> servers(String zooKeeper) {
     int root = zooKeeper.indexOf('/');
-    for (String server : (root < 0 ? zooKeeper : zooKeeper.substring(0, root)).split(",", -1)) {
-      Address.parse(server);
-    }
+    String list = root < 0 ? zooKeeper : zooKeeper.substring(0, root);
+    return Stream.of(list.split(",", -1)).map(Address::parse).toList();
   }
 
   private static ClusterDirectory write(
@@ -131,7 +151,7 @@ public record ClusterDirectory(
       throws IOException {
     checkCount(ports.size(), zooKeeper);
     if (!zooKeeper.isEmpty()) {
-      checkConnectString(zooKeeper);
+      var _ = servers(zooKeeper);
     }
     if (exists(directory)) {
       throw new BadInputException(directory + " already holds a cluster; choose another directory");

@@ -3,34 +3,31 @@ package tessera.node.record;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.HexFormat;
-import java.util.Properties;
 import java.util.function.Consumer;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.common.ClientX509Util;
+import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.data.Stat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.api.BadInputException;
 import tessera.node.cluster.ClusterDirectory;
-import tessera.node.cluster.DurableFiles;
 
 /**
  * An ensemble that the user runs. The seat is an ephemeral node, so a takeover waits for the
  * shortest session that the ensemble allows. Only holders of the cluster's key can touch its nodes.
- * The file {@value #CLIENT_SETTINGS} in the cluster directory may set up ZooKeeper's client, TLS
- * included, with ZooKeeper's own properties.
+ * {@link ClusterDirectory#zooKeeperSettings} set up the client, TLS included.
  */
 public final class ExistingEnsemble implements Ensemble {
   private static final Logger LOG = LoggerFactory.getLogger(ExistingEnsemble.class);
-  private static final String CLIENT_SETTINGS = "zookeeper.properties";
   private static final int SEAT_TIMEOUT_MILLIS = 2_500;
   private static final int RECORD_TIMEOUT_MILLIS = 6_000;
   private static final Duration POLL = Duration.ofMillis(100);
@@ -45,17 +42,27 @@ public final class ExistingEnsemble implements Ensemble {
     seat = cluster.ports().size() == 1 ? Seat.MINE : Seat.UNKNOWN;
     password =
         ("tessera:" + fingerprint(cluster.credentials().key().getEncoded())).getBytes(US_ASCII);
-    Path file = cluster.path().resolve(CLIENT_SETTINGS);
-    if (Files.exists(file)) {
-      Properties settings = DurableFiles.readProperties(file);
-      settings.forEach((name, value) -> config.setProperty((String) name, (String) value));
-    }
+    cluster
+        .zooKeeperSettings()
+        .forEach((name, value) -> config.setProperty((String) name, (String) value));
     if (config.getBoolean(ZKClientConfig.SECURE_CLIENT)) {
+      checkKeyStores();
       config.setProperty(
           ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET,
           "org.apache.zookeeper.ClientCnxnSocketNetty");
     } else {
-      LOG.warn("talking to {} without TLS; set it up in {}", cluster.zooKeeper(), file);
+      LOG.warn("talking to {} without TLS", cluster.zooKeeper());
+    }
+  }
+
+  /** The client would find out only as it connects, and then try again for ever. */
+  private void checkKeyStores() {
+    try (ClientX509Util tls = new ClientX509Util()) {
+      var _ = tls.createNettySslContextForClient(config);
+    } catch (X509Exception | IOException | IllegalArgumentException e) {
+      throw new BadInputException(
+          "the key stores in %s/zookeeper.properties cannot be used: %s"
+              .formatted(cluster.path(), e.getMessage()));
     }
   }
 
