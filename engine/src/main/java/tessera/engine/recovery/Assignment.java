@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import tessera.engine.record.JobRecord;
 import tessera.engine.record.JobRecord.Owners;
 import tessera.engine.wire.Member;
 
@@ -27,6 +28,24 @@ final class Assignment {
   private static final int SPREADING_CLUSTER = 32;
 
   private Assignment() {}
+
+  /**
+   * The owners for a job's next epoch.
+   *
+   * @param moving whether the last epoch ended by choice, so that newcomers may take a full share
+   */
+  static Owners of(
+      JobRecord record, List<Member> eligible, boolean moving, ToDoubleFunction<Member> pace) {
+    if (record.owners.get().isEmpty()) {
+      return first(eligible, record.spec().partitions());
+    }
+    Owners before = record.owners.get().get();
+    List<Member> members = seated(before.members(), eligible);
+    // Before anything is loaded, nothing is lost by dealing the partitions out afresh.
+    return record.inputs.get().isEmpty()
+        ? first(members, record.spec().partitions())
+        : next(before, members, moving && !before.members().containsAll(members), pace);
+  }
 
   /**
    * Orders the members so that as many as can keep their numbers, and with them their neighbours in

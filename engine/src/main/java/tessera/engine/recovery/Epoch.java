@@ -11,15 +11,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-import tessera.engine.checkpoint.CopyGroups;
 import tessera.engine.checkpoint.Manifest;
 import tessera.engine.checkpoint.Renewals;
 import tessera.engine.checkpoint.Restoration;
 import tessera.engine.exchange.Scope;
-import tessera.engine.exchange.Ticks;
 import tessera.engine.membership.BrokenPaths;
-import tessera.engine.membership.Exclusions;
 import tessera.engine.membership.Stragglers;
 import tessera.engine.output.Publication;
 import tessera.engine.port.Network.Connection;
@@ -30,7 +26,6 @@ import tessera.engine.round.Barrier;
 import tessera.engine.step.InputTable;
 import tessera.engine.wire.Event.Field;
 import tessera.engine.wire.Failure;
-import tessera.engine.wire.JobSpec;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Plan;
@@ -40,15 +35,9 @@ import tessera.engine.wire.Status;
 /**
  * One epoch of a job, on the leader. It runs the {@link Script}, and watches for a reason to end:
  * at once if a member is dead or out of reach, and at a saved barrier if the members could merely
- * be better chosen. Lives on the loop.
+ * be better chosen ({@link Moves}). Lives on the loop.
  */
 final class Epoch implements Script.Progress {
-  /** A move that cannot get its checkpoint gives up, so that a full disk does not stop rounds. */
-  private static final int MOVE_PATIENCE_TICKS = 20 * Ticks.PER_SECOND;
-
-  /** Newcomers are worth a move if they add one worker to this many. */
-  private static final int WORKERS_PER_NEWCOMER = 20;
-
   /** How an epoch ends, or gets under way. */
   interface Outcome {
     void restored(Restoration.Result result);
@@ -63,8 +52,6 @@ final class Epoch implements Script.Progress {
     void finished(Optional<Publication> publication);
   }
 
-  private record Move(String cause, long sinceTick) {}
-
   final long stamp;
   final Plan plan;
 
@@ -72,20 +59,15 @@ final class Epoch implements Script.Progress {
   private final JobRecord record;
   private final Saving saving;
   private final Calls calls;
-  private final Stragglers stragglers;
   private final Outcome outcome;
   private final Scope scope;
   private final Barrier barrier;
   private final BrokenPaths paths;
+  private final Moves moves;
   private final Set<Member> members;
   private final Map<Member, Integer> partitionCounts = new HashMap<>();
   private final long begunNanos;
-  private long setUpNanos;
-  private long firstRoundStep = Long.MAX_VALUE;
   private long round;
-  private @Nullable Move move;
-  private @Nullable CompletableFuture<Boolean> heldRound;
-  private long noMoveBeforeTick;
 
   Epoch(
       Cluster cluster,
@@ -98,7 +80,6 @@ final class Epoch implements Script.Progress {
     this.record = record;
     this.saving = saving;
     this.calls = calls;
-    this.stragglers = stragglers;
     this.outcome = outcome;
     stamp = cluster.term().nextStamp();
     JobRecord.Owners owners = record.owners.get().orElseThrow();
@@ -122,6 +103,7 @@ final class Epoch implements Script.Progress {
     scope = new Scope(cluster.ports().scheduler(), outcome::failed);
     barrier = new Barrier(scope, cluster.peers(), plan, stamp, saving::saved);
     paths = new BrokenPaths(cluster.roster(), cluster.exclusions(), plan.members(), stamp);
+    moves = new Moves(cluster, record, saving, stragglers, this, outcome::outgrown);
     begunNanos = scope.nowNanos();
     round = record.checkpoint.get().map(Manifest::round).orElse(0L);
   }
@@ -186,8 +168,8 @@ final class Epoch implements Script.Progress {
       String reason = "could not be reached by all its peers";
       culprits.forEach(culprit -> cluster.exclusions().suspend(culprit, reason));
       outcome.broken(names(culprits) + " " + reason);
-    } else if (firstRoundStep != Long.MAX_VALUE) {
-      considerMoving();
+    } else {
+      moves.tick();
     }
   }
 
@@ -203,9 +185,7 @@ final class Epoch implements Script.Progress {
 
   /** Makes the move that was waiting for a checkpoint, if it has that now. */
   void moveIfSaved() {
-    if (move != null && saving.isAllSaved()) {
-      outcome.outgrown(move.cause);
-    }
+    moves.moveIfSaved();
   }
 
   @Override
@@ -230,8 +210,7 @@ final class Epoch implements Script.Progress {
   @Override
   public void restored(Restoration.Result result) {
     if (result.lost().isEmpty() && result.unavailable().isEmpty()) {
-      setUpNanos = scope.nowNanos() - begunNanos;
-      firstRoundStep = barrier.step() + 1;
+      moves.restored(scope.nowNanos() - begunNanos, barrier.step() + 1);
       saving.restored(barrier, new Renewals(plan, stamp, record.job().serves()));
     }
     outcome.restored(result);
@@ -244,12 +223,7 @@ final class Epoch implements Script.Progress {
 
   @Override
   public void leavingBarrier(CompletableFuture<Boolean> allowed) {
-    if (move != null) {
-      heldRound = allowed;
-    } else {
-      saving.leavingBarrier();
-      allowed.complete(true);
-    }
+    moves.leavingBarrier(allowed);
   }
 
   @Override
@@ -270,66 +244,7 @@ final class Epoch implements Script.Progress {
     outcome.finished(publication);
   }
 
-  private void considerMoving() {
-    long now = cluster.roster().now();
-    if (move == null && now >= noMoveBeforeTick) {
-      reasonToMove().ifPresent(cause -> move = new Move(cause, now));
-    }
-    if (move != null
-        && now - move.sinceTick > MOVE_PATIENCE_TICKS
-        && heldRound != null
-        && !saveProblem().isEmpty()) {
-      CompletableFuture<Boolean> held = heldRound;
-      move = null;
-      heldRound = null;
-      noMoveBeforeTick = now + 3L * MOVE_PATIENCE_TICKS;
-      leavingBarrier(held);
-    } else if (move != null) {
-      saving.want();
-      moveIfSaved();
-    } else {
-      saving.renew();
-    }
-  }
-
-  private Optional<String> reasonToMove() {
-    Exclusions exclusions = cluster.exclusions();
-    boolean mayCheckpoint =
-        record.spec().checkpointEvery() != JobSpec.NEVER || record.job().serves();
-    List<Member> eligible = exclusions.eligible();
-    if (mayCheckpoint && eligible.size() > CopyGroups.COPIES - (record.job().serves() ? 0 : 1)) {
-      stragglers
-          .tick(cluster.roster(), plan, stamp, firstRoundStep, setUpNanos / 4000)
-          .forEach(straggler -> exclusions.suspend(straggler, "is slow"));
-    }
-    if (eligible.size() < Readiness.leastWorkers(record)) {
-      return Optional.empty();
-    }
-    List<Member> leaving =
-        plan.members().stream()
-            .filter(
-                member ->
-                    exclusions.reason(member).isPresent()
-                        && (mayCheckpoint || exclusions.isDrained(member)))
-            .toList();
-    if (!leaving.isEmpty()) {
-      return Optional.of(
-          names(leaving) + " " + exclusions.reason(leaving.getFirst()).orElseThrow());
-    }
-    // Taking a newcomer in costs a reload, so it first shows that it is here to stay.
-    boolean shortOfCopies = members.size() < CopyGroups.COPIES && record.job().serves();
-    long provenTicks =
-        Ticks.PER_SECOND + (shortOfCopies ? 0 : 4 * setUpNanos / Ticks.LENGTH.toNanos());
-    List<Member> newcomers = eligible.stream().filter(worker -> !has(worker)).toList();
-    return mayCheckpoint
-            && newcomers.size() * WORKERS_PER_NEWCOMER >= members.size()
-            && newcomers.stream()
-                .anyMatch(worker -> cluster.roster().ticksAlive(worker) >= provenTicks)
-        ? Optional.of(names(newcomers) + " joined")
-        : Optional.empty();
-  }
-
-  private static String names(List<Member> workers) {
+  static String names(List<Member> workers) {
     String first = workers.stream().limit(3).map(Member::name).collect(Collectors.joining(", "));
     return workers.size() <= 3 ? first : first + " and " + (workers.size() - 3) + " more";
   }

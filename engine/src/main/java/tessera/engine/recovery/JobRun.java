@@ -40,14 +40,7 @@ import tessera.engine.wire.Status;
 public final class JobRun {
   private static final Logger LOG = LoggerFactory.getLogger(JobRun.class);
 
-  /** How long a batch job waits for a checkpoint's holders before it recomputes instead. */
-  private static final int HOLDER_PATIENCE_TICKS = 12 * Ticks.PER_SECOND;
-
-  private static final int MOST_STORAGE_FAILURES = 6;
   private static final int WORKERS_WITH_ONE_TO_SPARE = 32;
-
-  /** Why the job is between epochs, and since when. A move loses nothing, and a fault may. */
-  private record Interruption(String cause, boolean fault, long sinceNanos) {}
 
   private final Cluster cluster;
   private final JobRecord record;
@@ -55,25 +48,26 @@ public final class JobRun {
   private final Stragglers stragglers = new Stragglers();
   private final Starvations starvations = new Starvations();
   private final Saving saving;
+  private final Downtime downtime;
+  private final MissingPieces missingPieces;
+  private final Backoff backoff;
   private final long firstStamp;
   private @Nullable Epoch epoch;
   private @Nullable Conclusion conclusion;
-  private @Nullable Interruption interruption;
   private JobState state = JobState.WAITING;
   private String waitingFor = "";
   private boolean begun;
   private long endedBefore;
   private long round;
-  private long notBeforeTick;
-  private long holdersMissedSinceTick = -1;
-  private int storageFailures;
-  private long storageFailureRound;
 
   /** The cause is why the job is not running already, should it have run before. */
   public JobRun(Cluster cluster, JobRecord record, String cause) {
     this.cluster = cluster;
     this.record = record;
     saving = new Saving(cluster, record, calls, this::checkpointRecorded);
+    downtime = new Downtime(cluster.ports().scheduler(), record);
+    missingPieces = new MissingPieces(cluster, record, saving.checkpoints(), downtime);
+    backoff = new Backoff(cluster.roster());
     firstStamp = cluster.term().nextStamp();
     endedBefore = firstStamp;
     saving.epochEnded(endedBefore);
@@ -86,9 +80,8 @@ public final class JobRun {
             .orElse(0L);
     if (record.ending.get().isPresent()) {
       state = record.ending.get().get().state();
-
     } else if (record.owners.get().isPresent()) {
-      interruption = new Interruption(cause, true, nowNanos());
+      downtime.blame(cause);
     }
   }
 
@@ -252,39 +245,24 @@ public final class JobRun {
     }
     List<Member> members = cluster.exclusions().eligible();
     Optional<String> lack =
-        Readiness.lack(record, cluster.roster(), members.size(), !begun).or(this::missingHolders);
+        Readiness.lack(record, cluster.roster(), members.size(), !begun).or(missingPieces::awaited);
     if (lack.isPresent()) {
       state = JobState.WAITING;
       if (!lack.get().equals(waitingFor)) {
         record.events.add("waiting", Field.of("message", lack.get()));
       }
       waitingFor = lack.get();
-    } else if (cluster.roster().now() >= notBeforeTick) {
+    } else if (backoff.isOver()) {
       begin(members);
     }
   }
 
   private void begin(List<Member> eligible) {
-    List<Member> members =
-        record
-            .owners
-            .get()
-            .map(before -> Assignment.seated(before.members(), eligible))
-            .orElse(eligible);
-    boolean even =
-        interruption != null && !interruption.fault && !members.stream().allMatch(this::wasMember);
-    // Before anything is loaded, nothing is lost by dealing the partitions out afresh.
-    JobRecord.Owners owners =
-        record
-            .inputs
-            .get()
-            .flatMap(_ -> record.owners.get())
-            .map(before -> Assignment.next(before, members, even, stragglers::pace))
-            .orElseGet(() -> Assignment.first(members, record.spec().partitions()));
     Term.Changes changes = new Term.Changes();
-    record.owners.set(owners, changes);
+    record.owners.set(
+        Assignment.of(record, eligible, downtime.isMove(), stragglers::pace), changes);
     cluster.term().write(changes, () -> {});
-    state = interruption == null ? JobState.RUNNING : JobState.RECOVERING;
+    state = downtime.isOn() ? JobState.RECOVERING : JobState.RUNNING;
     waitingFor = "";
     begun = true;
     epoch = new Epoch(cluster, record, saving, calls, stragglers, new EpochOutcome());
@@ -292,54 +270,10 @@ public final class JobRun {
     epoch.start();
   }
 
-  private Optional<String> missingHolders() {
-    Optional<Manifest.Piece> missing =
-        record
-            .checkpoint
-            .get()
-            .flatMap(manifest -> Restoration.outOfReach(manifest, cluster.roster().names()));
-    if (missing.isEmpty()
-        || !waitForHolders("none of " + missing.get().holders() + " is answering")) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        "waiting for any of " + missing.get().holders() + ", which hold part of its checkpoint");
-  }
-
-  /** Returns whether to go on waiting. What can be recomputed is not waited for long. */
-  private boolean waitForHolders(String why) {
-    long now = cluster.roster().now();
-    holdersMissedSinceTick = holdersMissedSinceTick < 0 ? now : holdersMissedSinceTick;
-    if (record.job().serves() || now - holdersMissedSinceTick < HOLDER_PATIENCE_TICKS) {
-      return true;
-    }
-    startAgain(why);
-    return false;
-  }
-
-  private void startAgain(String why) {
-    String message =
-        "the checkpoint cannot be restored, because " + why + "; recomputing from the input";
-    LOG.warn("{}: {}", record.spec().name(), message);
-    record.events.add("checkpoint_lost", Field.of("message", message));
-    interruption =
-        new Interruption(
-            message, true, interruption == null ? nowNanos() : interruption.sinceNanos);
-    Term.Changes changes = new Term.Changes();
-    record.checkpoint.clear(changes);
-    cluster.term().write(record.events.flush(changes), saving.checkpoints()::erased);
-  }
-
   private void interrupt(String cause, boolean fault) {
-
     endEpoch();
     state = JobState.RECOVERING;
-    if (fault) {
-      record.events.add("fault", Field.of("cause", cause));
-    }
-    if (interruption == null || (fault && !interruption.fault)) {
-      interruption = new Interruption(cause, fault, nowNanos());
-    }
+    downtime.interrupted(cause, fault);
     advance();
   }
 
@@ -357,14 +291,11 @@ public final class JobRun {
     if (conclusion != null || state.stopped()) {
       return;
     }
-    if (failure.kind() == Failure.Kind.STORAGE && epoch != null) {
-      storageFailures = epoch.round() > storageFailureRound ? 1 : storageFailures + 1;
-      storageFailureRound = Math.max(storageFailureRound, epoch.round());
-      if (storageFailures < MOST_STORAGE_FAILURES) {
-        notBeforeTick = cluster.roster().now() + (1L << (storageFailures + 1));
-        interrupt(failure.message(), true);
-        return;
-      }
+    if (failure.kind() == Failure.Kind.STORAGE
+        && epoch != null
+        && backoff.retryStorage(epoch.round())) {
+      interrupt(failure.message(), true);
+      return;
     }
     LOG.warn("{}: failed: {}", record.spec().name(), failure.message());
     conclude().stop(JobState.FAILED, Optional.of(failure));
@@ -402,10 +333,6 @@ public final class JobRun {
         new Failure(Failure.Kind.ERROR, record.spec().name() + " is not running", ""));
   }
 
-  private long nowNanos() {
-    return cluster.ports().scheduler().nowNanos();
-  }
-
   private final class EpochOutcome implements Epoch.Outcome {
     @Override
     public void restored(Restoration.Result result) {
@@ -426,7 +353,7 @@ public final class JobRun {
                 + result.unavailable().getFirst().fileName()
                 + " is within reach";
         endEpoch();
-        notBeforeTick = cluster.roster().now() + (waitForHolders(why) ? 2 * Ticks.PER_SECOND : 0);
+        backoff.pause(missingPieces.keepWaiting(why) ? 2 * Ticks.PER_SECOND : 0);
         interrupt(why, true);
       } else {
         resume();
@@ -463,22 +390,14 @@ public final class JobRun {
         fail(new Failure(Failure.Kind.ERROR, message, ""));
       } else {
         endEpoch();
-        startAgain(why);
+        missingPieces.giveUp(why);
         advance();
       }
     }
 
     private void resume() {
-      if (interruption != null) {
-        record.events.add(
-            interruption.fault ? "recovery" : "moved",
-            Field.of("from_round", record.checkpoint.get().map(Manifest::round).orElse(0L)),
-            Field.seconds("seconds", nowNanos() - interruption.sinceNanos),
-            Field.of("cause", interruption.cause),
-            Field.of("workers", record.owners.get().orElseThrow().members().size()));
-      }
-      interruption = null;
-      holdersMissedSinceTick = -1;
+      downtime.ended();
+      missingPieces.found();
       state = JobState.RUNNING;
     }
   }

@@ -112,8 +112,8 @@ scheduler.schedule(LENGTH, () -> {
               "OldPiecesAreRemoved"),
           new PlantedBug(
               "no copies on a worker that replaces a lost one",
-              "engine/recovery/Epoch",
-              "newcomers.size() * WORKERS_PER_NEWCOMER >= members.size()",
+              "engine/recovery/Moves",
+              "newcomers.size() * WORKERS_PER_NEWCOMER >= members",
               "false",
               "LostCopiesAreMadeAgain"));
 

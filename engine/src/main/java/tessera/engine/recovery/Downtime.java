@@ -1,0 +1,59 @@
+package tessera.engine.recovery;
+
+import org.jspecify.annotations.Nullable;
+import tessera.engine.checkpoint.Manifest;
+import tessera.engine.port.Scheduler;
+import tessera.engine.record.JobRecord;
+import tessera.engine.wire.Event.Field;
+
+/** Why a job that has run before is not running now, and since when. Lives on the loop. */
+final class Downtime {
+  /** A move loses nothing, and a fault may. */
+  private record Interruption(String cause, boolean fault, long sinceNanos) {}
+
+  private final Scheduler scheduler;
+  private final JobRecord record;
+  private @Nullable Interruption interruption;
+
+  Downtime(Scheduler scheduler, JobRecord record) {
+    this.scheduler = scheduler;
+    this.record = record;
+  }
+
+  boolean isOn() {
+    return interruption != null;
+  }
+
+  boolean isMove() {
+    return interruption != null && !interruption.fault;
+  }
+
+  /** An epoch has ended early. The first cause stands, unless a fault follows a move. */
+  void interrupted(String cause, boolean fault) {
+    if (fault) {
+      record.events.add("fault", Field.of("cause", cause));
+    }
+    if (interruption == null || (fault && !interruption.fault)) {
+      interruption = new Interruption(cause, fault, scheduler.nowNanos());
+    }
+  }
+
+  /** Puts all of the time down to this fault, whatever began it. */
+  void blame(String cause) {
+    long sinceNanos = interruption == null ? scheduler.nowNanos() : interruption.sinceNanos;
+    interruption = new Interruption(cause, true, sinceNanos);
+  }
+
+  /** Rounds can go on. Tells the job's watchers how long they could not. */
+  void ended() {
+    if (interruption != null) {
+      record.events.add(
+          interruption.fault ? "recovery" : "moved",
+          Field.of("from_round", record.checkpoint.get().map(Manifest::round).orElse(0L)),
+          Field.seconds("seconds", scheduler.nowNanos() - interruption.sinceNanos),
+          Field.of("cause", interruption.cause),
+          Field.of("workers", record.owners.get().orElseThrow().members().size()));
+    }
+    interruption = null;
+  }
+}

@@ -1,0 +1,78 @@
+package tessera.engine.recovery;
+
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.engine.checkpoint.Checkpoints;
+import tessera.engine.checkpoint.Manifest;
+import tessera.engine.checkpoint.Restoration;
+import tessera.engine.exchange.Ticks;
+import tessera.engine.record.JobRecord;
+import tessera.engine.record.Term;
+import tessera.engine.wire.Event.Field;
+
+/**
+ * What a job does when part of its checkpoint is out of reach: one that has acknowledged outside
+ * updates waits for as long as it takes, and any other soon recomputes. Lives on the loop.
+ */
+final class MissingPieces {
+  private static final Logger LOG = LoggerFactory.getLogger(MissingPieces.class);
+
+  /** How long a batch job waits for a checkpoint's holders before it recomputes instead. */
+  private static final int PATIENCE_TICKS = 12 * Ticks.PER_SECOND;
+
+  private final Cluster cluster;
+  private final JobRecord record;
+  private final Checkpoints checkpoints;
+  private final Downtime downtime;
+  private long missedSinceTick = -1;
+
+  MissingPieces(Cluster cluster, JobRecord record, Checkpoints checkpoints, Downtime downtime) {
+    this.cluster = cluster;
+    this.record = record;
+    this.checkpoints = checkpoints;
+    this.downtime = downtime;
+  }
+
+  /** Whom the next epoch must wait for, if anyone. */
+  Optional<String> awaited() {
+    Optional<Manifest.Piece> missing =
+        record
+            .checkpoint
+            .get()
+            .flatMap(manifest -> Restoration.outOfReach(manifest, cluster.roster().names()));
+    if (missing.isEmpty() || !keepWaiting("none of " + missing.get().holders() + " is answering")) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "waiting for any of " + missing.get().holders() + ", which hold part of its checkpoint");
+  }
+
+  /** Returns whether to go on waiting. What can be recomputed is not waited for long. */
+  boolean keepWaiting(String why) {
+    long now = cluster.roster().now();
+    missedSinceTick = missedSinceTick < 0 ? now : missedSinceTick;
+    if (record.job().serves() || now - missedSinceTick < PATIENCE_TICKS) {
+      return true;
+    }
+    giveUp(why);
+    return false;
+  }
+
+  /** Erases the checkpoint, so that the next epoch starts from the input. */
+  void giveUp(String why) {
+    String message =
+        "the checkpoint cannot be restored, because " + why + "; recomputing from the input";
+    LOG.warn("{}: {}", record.spec().name(), message);
+    record.events.add("checkpoint_lost", Field.of("message", message));
+    downtime.blame(message);
+    Term.Changes changes = new Term.Changes();
+    record.checkpoint.clear(changes);
+    cluster.term().write(record.events.flush(changes), checkpoints::erased);
+  }
+
+  /** The tables are restored, so a later loss gets the full patience again. */
+  void found() {
+    missedSinceTick = -1;
+  }
+}

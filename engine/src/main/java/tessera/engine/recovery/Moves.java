@@ -1,0 +1,142 @@
+package tessera.engine.recovery;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.engine.checkpoint.CopyGroups;
+import tessera.engine.exchange.Ticks;
+import tessera.engine.membership.Exclusions;
+import tessera.engine.membership.Stragglers;
+import tessera.engine.record.JobRecord;
+import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.Member;
+
+/**
+ * Ends a healthy epoch when its members could be better chosen: one is slow or drained, or others
+ * have joined. Rounds are held at a barrier until it is saved, so no work is lost. Lives on the
+ * loop.
+ */
+final class Moves {
+  /** A move that cannot get its checkpoint gives up, so that a full disk does not stop rounds. */
+  private static final int MOVE_PATIENCE_TICKS = 20 * Ticks.PER_SECOND;
+
+  /** Newcomers are worth a move if they add one worker to this many. */
+  private static final int WORKERS_PER_NEWCOMER = 20;
+
+  private record Move(String cause, long sinceTick) {}
+
+  private final Cluster cluster;
+  private final JobRecord record;
+  private final Saving saving;
+  private final Stragglers stragglers;
+  private final Epoch epoch;
+  private final Consumer<String> outgrown;
+  private long setUpNanos;
+  private long firstRoundStep = Long.MAX_VALUE;
+  private @Nullable Move move;
+  private @Nullable CompletableFuture<Boolean> heldRound;
+  private long noMoveBeforeTick;
+
+  Moves(
+      Cluster cluster,
+      JobRecord record,
+      Saving saving,
+      Stragglers stragglers,
+      Epoch epoch,
+      Consumer<String> outgrown) {
+    this.cluster = cluster;
+    this.record = record;
+    this.saving = saving;
+    this.stragglers = stragglers;
+    this.epoch = epoch;
+    this.outgrown = outgrown;
+  }
+
+  /** The tables are ready. What that took is the estimate of what a move would cost. */
+  void restored(long setUpNanos, long firstRoundStep) {
+    this.setUpNanos = setUpNanos;
+    this.firstRoundStep = firstRoundStep;
+  }
+
+  void tick() {
+    if (firstRoundStep == Long.MAX_VALUE) {
+      return;
+    }
+    long now = cluster.roster().now();
+    if (move == null && now >= noMoveBeforeTick) {
+      reasonToMove().ifPresent(cause -> move = new Move(cause, now));
+    }
+    if (move != null
+        && now - move.sinceTick > MOVE_PATIENCE_TICKS
+        && heldRound != null
+        && !epoch.saveProblem().isEmpty()) {
+      CompletableFuture<Boolean> held = heldRound;
+      move = null;
+      heldRound = null;
+      noMoveBeforeTick = now + 3L * MOVE_PATIENCE_TICKS;
+      leavingBarrier(held);
+    } else if (move != null) {
+      saving.want();
+      moveIfSaved();
+    } else {
+      saving.renew();
+    }
+  }
+
+  /** Lets the next round begin, unless a move is waiting for this barrier to be saved. */
+  void leavingBarrier(CompletableFuture<Boolean> allowed) {
+    if (move != null) {
+      heldRound = allowed;
+    } else {
+      saving.leavingBarrier();
+      allowed.complete(true);
+    }
+  }
+
+  /** Makes the move that was waiting for a checkpoint, if it has that now. */
+  void moveIfSaved() {
+    if (move != null && saving.isAllSaved()) {
+      outgrown.accept(move.cause);
+    }
+  }
+
+  private Optional<String> reasonToMove() {
+    Exclusions exclusions = cluster.exclusions();
+    boolean mayCheckpoint =
+        record.spec().checkpointEvery() != JobSpec.NEVER || record.job().serves();
+    List<Member> eligible = exclusions.eligible();
+    if (mayCheckpoint && eligible.size() > CopyGroups.COPIES - (record.job().serves() ? 0 : 1)) {
+      stragglers
+          .tick(cluster.roster(), epoch.plan, epoch.stamp, firstRoundStep, setUpNanos / 4000)
+          .forEach(straggler -> exclusions.suspend(straggler, "is slow"));
+    }
+    if (eligible.size() < Readiness.leastWorkers(record)) {
+      return Optional.empty();
+    }
+    List<Member> leaving =
+        epoch.plan.members().stream()
+            .filter(
+                member ->
+                    exclusions.reason(member).isPresent()
+                        && (mayCheckpoint || exclusions.isDrained(member)))
+            .toList();
+    if (!leaving.isEmpty()) {
+      return Optional.of(
+          Epoch.names(leaving) + " " + exclusions.reason(leaving.getFirst()).orElseThrow());
+    }
+    int members = epoch.plan.members().size();
+    // Taking a newcomer in costs a reload, so it first shows that it is here to stay.
+    boolean shortOfCopies = members < CopyGroups.COPIES && record.job().serves();
+    long provenTicks =
+        Ticks.PER_SECOND + (shortOfCopies ? 0 : 4 * setUpNanos / Ticks.LENGTH.toNanos());
+    List<Member> newcomers = eligible.stream().filter(worker -> !epoch.has(worker)).toList();
+    return mayCheckpoint
+            && newcomers.size() * WORKERS_PER_NEWCOMER >= members
+            && newcomers.stream()
+                .anyMatch(worker -> cluster.roster().ticksAlive(worker) >= provenTicks)
+        ? Optional.of(Epoch.names(newcomers) + " joined")
+        : Optional.empty();
+  }
+}
