@@ -15,7 +15,7 @@ bytes that its values share. A stage frees 32 KB blocks as it reads them and the
 stages together need what the largest does. Blocks are cut from 32 MB arrays, which the collector never copies.
 
 **Counting sorts only.** Sources are numbered by counting them, and links are sorted by dealing them into
-buckets of 256K and counting within each. `Tally` indexes by offset where ids are dense and hashes where they
+buckets of 256K and counting within each. `IdCounts` indexes by offset where ids are dense and hashes where they
 are not; nothing else knows which. With random 64-bit ids the whole job took 23 and 28 s, between runs of 17 and
 18 s with dense ones. Their text is also more than twice as long.
 

@@ -34,12 +34,12 @@ import tessera.node.cluster.ClusterDirectory;
 public final class Client implements AutoCloseable {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
 
-  private final Leader leader;
+  private final LeaderLine leader;
   private final Executor callbacks;
   private final Runnable release;
   private final Duration timeout;
 
-  private Client(Leader leader, Executor callbacks, Runnable release, Duration timeout) {
+  private Client(LeaderLine leader, Executor callbacks, Runnable release, Duration timeout) {
     this.leader = leader;
     this.callbacks = callbacks;
     this.release = release;
@@ -73,7 +73,7 @@ public final class Client implements AutoCloseable {
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name("tessera-client").daemon().factory());
-    Leader leader = new Leader(cluster.controllers(), scheduler, network);
+    LeaderLine leader = new LeaderLine(cluster.controllers(), scheduler, network);
     return new Client(leader, callbacks, release, DEFAULT_TIMEOUT);
   }
 

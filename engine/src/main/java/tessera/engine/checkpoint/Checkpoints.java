@@ -30,12 +30,12 @@ public final class Checkpoints {
   /** The automatic interval, in checkpoint durations: saving takes at most 4% of the time. */
   private static final int INTERVAL_FACTOR = 25;
 
-  private record Saving(long id, long round, byte[] history) {}
+  private record Begun(long id, long round, byte[] history) {}
 
   private final int every;
   private Optional<Manifest> recorded;
   private Optional<Manifest> recording = Optional.empty();
-  private Optional<Saving> saving = Optional.empty();
+  private Optional<Begun> saving = Optional.empty();
   private Manifest base = Manifest.EMPTY;
   private Map<String, List<PieceName>> needed = Map.of();
   private long settled;
@@ -91,13 +91,13 @@ public final class Checkpoints {
   }
 
   public void begin(long id, long round, byte[] history, long nowNanos) {
-    saving = Optional.of(new Saving(id, round, history));
+    saving = Optional.of(new Begun(id, round, history));
     begunNanos = nowNanos;
   }
 
   /** Every copy is durable: returns the manifest to record. */
   public Manifest saved(EpochMessage.Saved saved) {
-    Saving cut = saving.filter(each -> each.id == saved.checkpoint()).orElseThrow();
+    Begun cut = saving.filter(each -> each.id == saved.checkpoint()).orElseThrow();
     saving = Optional.empty();
     base = base.next(cut.id, cut.round, cut.history, saved.pieces());
     recording = Optional.of(base);

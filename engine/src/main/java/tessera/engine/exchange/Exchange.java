@@ -39,8 +39,8 @@ public final class Exchange {
   private final int[][] targets = new int[Grid.HOPS][];
   private final Inlet[] inlets = new Inlet[Grid.HOPS];
   private final Outlet[] outlets;
-  private final List<Outbox> laneOutboxes = new ArrayList<>();
-  private final List<Outbox> relayOutboxes = new ArrayList<>();
+  private final List<OpenBatches> laneBatches = new ArrayList<>();
+  private final List<OpenBatches> relayBatches = new ArrayList<>();
   private final StepLanes lanes;
 
   public Exchange(Scope scope, Streams streams, Questions questions, Plan plan, int self) {
@@ -58,10 +58,10 @@ public final class Exchange {
       }
     }
     for (int i = 0; i < threads; i++) {
-      laneOutboxes.add(new Outbox(grid, self, outlets));
-      relayOutboxes.add(new Outbox(grid, self, outlets));
+      laneBatches.add(new OpenBatches(grid, self, outlets));
+      relayBatches.add(new OpenBatches(grid, self, outlets));
     }
-    lanes = new StepLanes(scope, questions, self, laneOutboxes);
+    lanes = new StepLanes(scope, questions, self, laneBatches);
   }
 
   public Lanes lanes() {
@@ -93,7 +93,7 @@ public final class Exchange {
   public Traffic run(long number, Step step, Runnable sent) throws IOException {
     CompletableFuture<Long> relayed = new CompletableFuture<>();
     CompletableFuture<Long> merged = new CompletableFuture<>();
-    Inlet.Handler handler = (batch, slot) -> unpack(number, step, batch, relayOutboxes.get(slot));
+    Inlet.Handler handler = (batch, slot) -> unpack(number, step, batch, relayBatches.get(slot));
     scope.post(
         () -> {
           inlets[Grid.TO_RELAY].open(handler, relayed);
@@ -104,22 +104,20 @@ public final class Exchange {
     sent.run();
     long received = 0;
     if (targets[Grid.TO_RELAY].length > 0) {
-      finish(number, Grid.TO_RELAY, laneOutboxes);
+      finish(number, Grid.TO_RELAY, laneBatches);
       received += scope.await(relayed);
     }
     finish(
-        number,
-        Grid.TO_OWNER,
-        Stream.concat(laneOutboxes.stream(), relayOutboxes.stream()).toList());
+        number, Grid.TO_OWNER, Stream.concat(laneBatches.stream(), relayBatches.stream()).toList());
     received += scope.await(merged);
     return new Traffic(lanes.bytesSent(), received, lanes.waitedNanos());
   }
 
-  private void finish(long number, int hop, List<Outbox> outboxes) {
+  private void finish(long number, int hop, List<OpenBatches> openBatches) {
     List<List<Payload>> remaining = new ArrayList<>();
     for (int target : targets[hop]) {
       remaining.add(
-          outboxes.stream().map(box -> box.take(target)).filter(Objects::nonNull).toList());
+          openBatches.stream().map(each -> each.take(target)).filter(Objects::nonNull).toList());
     }
     scope.post(
         () -> {
@@ -131,13 +129,13 @@ public final class Exchange {
         });
   }
 
-  private void unpack(long number, Step step, Payload batch, Outbox onward) {
+  private void unpack(long number, Step step, Payload batch, OpenBatches onward) {
     ByteBuffer parcel = batch.contents();
     for (int at = 0; at < batch.length(); ) {
       parcel.limit(batch.length());
       int destination = parcel.getInt(at);
       int length = parcel.getInt(at + Integer.BYTES);
-      int start = at + Outbox.HEADER_BYTES;
+      int start = at + OpenBatches.HEADER_BYTES;
       at = start + length;
       if (destination == self) {
         step.receive(parcel.limit(at).position(start));

@@ -25,11 +25,11 @@ final class StepLanes implements Lanes {
   private Consumer<ByteBuffer> local = _ -> {};
   private long step;
 
-  StepLanes(Scope scope, Questions questions, int self, List<Outbox> outboxes) {
+  StepLanes(Scope scope, Questions questions, int self, List<OpenBatches> openBatches) {
     this.scope = scope;
     this.questions = questions;
     this.self = self;
-    outboxes.forEach(outbox -> lanes.add(new StepLane(lanes.size(), outbox)));
+    openBatches.forEach(batches -> lanes.add(new StepLane(lanes.size(), batches)));
   }
 
   /** Turns to the next step, whose parcels for this worker go straight to {@code receiver}. */
@@ -83,15 +83,15 @@ final class StepLanes implements Lanes {
 
   private final class StepLane implements Lane {
     private final int index;
-    private final Outbox outbox;
+    private final OpenBatches batches;
     private final ByteBuffer own = ByteBuffer.allocate(MAX_PARCEL_BYTES);
     private boolean toSelf;
     private long bytesSent;
     private long waitedNanos;
 
-    StepLane(int index, Outbox outbox) {
+    StepLane(int index, OpenBatches batches) {
       this.index = index;
-      this.outbox = outbox;
+      this.batches = batches;
     }
 
     void work(Work work, AtomicInteger next, int items) {
@@ -123,7 +123,7 @@ final class StepLanes implements Lanes {
       toSelf = worker == self;
       return toSelf
           ? own.clear().order(ByteOrder.LITTLE_ENDIAN)
-          : outbox.begin(step, worker, maxBytes);
+          : batches.begin(step, worker, maxBytes);
     }
 
     @Override
@@ -131,7 +131,7 @@ final class StepLanes implements Lanes {
       if (toSelf) {
         local.accept(own.flip());
       } else {
-        bytesSent += outbox.end();
+        bytesSent += batches.end();
       }
     }
 

@@ -18,7 +18,7 @@ import tessera.api.VectorTable;
 import tessera.engine.job.Declarations;
 import tessera.engine.port.FileStore;
 import tessera.engine.port.LinkSource;
-import tessera.engine.vectors.VectorFiles;
+import tessera.engine.vectors.PointFiles;
 
 /**
  * The memory that a job's tables will take. The bytes for each link, key and page mirror how {@code
@@ -47,7 +47,7 @@ public final class Forecast {
 
   private final Declarations job;
   private final List<Census> censuses = new ArrayList<>();
-  private final List<VectorFiles> vectors = new ArrayList<>();
+  private final List<PointFiles> vectors = new ArrayList<>();
 
   /** Samples the job's inputs. */
   public Forecast(Declarations job, FileStore files, LinkSource source) throws IOException {
@@ -56,7 +56,7 @@ public final class Forecast {
       censuses.add(Census.take(source, links.input()));
     }
     for (Points points : job.allPoints()) {
-      vectors.add(VectorFiles.list(files, points.location()));
+      vectors.add(PointFiles.list(files, points.location()));
     }
   }
 
@@ -83,7 +83,7 @@ public final class Forecast {
       bytes.put(links.name(), (long) held(links.input(), censuses.get(links.index()), workers));
     }
     for (Points points : job.allPoints()) {
-      VectorFiles files = vectors.get(points.index());
+      PointFiles files = vectors.get(points.index());
       bytes.put(points.name(), files.count() * files.dimensions() * Float.BYTES);
     }
     for (Table table : job.allTables()) {

@@ -20,7 +20,7 @@ import tessera.engine.table.HeldTables;
 
 /** One partition, as one run of a kernel sees it. */
 final class KernelPartition implements Partition {
-  private final Holdings holdings;
+  private final Workshop workshop;
   private final int index;
   private final Lane lane;
   private final Workbench bench;
@@ -33,16 +33,16 @@ final class KernelPartition implements Partition {
 
   private boolean ended;
 
-  KernelPartition(Holdings holdings, int index, Lane lane, Tally tally, Part lines) {
-    this.holdings = holdings;
+  KernelPartition(Workshop workshop, int index, Lane lane, Tally tally, Part lines) {
+    this.workshop = workshop;
     this.index = index;
     this.lane = lane;
     this.tally = tally;
     this.lines = lines;
-    bench = holdings.bench(lane.index());
+    bench = workshop.bench(lane.index());
     bench.attach(lane);
-    tableViews = new Object[holdings.tables().all().size()];
-    linkViews = new Links.View[holdings.links().size()];
+    tableViews = new Object[workshop.tables().all().size()];
+    linkViews = new Links.View[workshop.links().size()];
   }
 
   Lane lane() {
@@ -54,7 +54,7 @@ final class KernelPartition implements Partition {
   }
 
   HeldTables tables() {
-    return holdings.tables();
+    return workshop.tables();
   }
 
   void end() {
@@ -81,7 +81,7 @@ final class KernelPartition implements Partition {
 
   @Override
   public int count() {
-    return holdings.placement().partitions();
+    return workshop.placement().partitions();
   }
 
   @Override
@@ -124,7 +124,7 @@ final class KernelPartition implements Partition {
     checkRunning();
     Links.View view = linkViews[links.index()];
     if (view == null) {
-      view = holdings.links().get(links.index()).view(this);
+      view = workshop.links().get(links.index()).view(this);
       linkViews[links.index()] = view;
     }
     return view;
@@ -133,13 +133,13 @@ final class KernelPartition implements Partition {
   @Override
   public Points.View of(Points points) {
     checkRunning();
-    return holdings.points(points).view(index, lane);
+    return workshop.points(points).view(index, lane);
   }
 
   @Override
   public Values.View of(Values values) {
     checkRunning();
-    return holdings.values(values).view(index, lane);
+    return workshop.values(values).view(index, lane);
   }
 
   @Override
@@ -150,13 +150,13 @@ final class KernelPartition implements Partition {
 
   @Override
   public <T> T get(Shared<T> shared) {
-    return holdings.get(shared);
+    return workshop.get(shared);
   }
 
   @Override
   public <T> T get(Derived<T> derived) {
     checkRunning();
-    return holdings.get(derived, this);
+    return workshop.get(derived, this);
   }
 
   @Override

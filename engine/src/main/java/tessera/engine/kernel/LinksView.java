@@ -8,7 +8,7 @@ import tessera.api.LinkInput;
 import tessera.api.Links;
 import tessera.api.LongTable;
 import tessera.api.Table;
-import tessera.engine.links.Member;
+import tessera.engine.links.LinkPartition;
 import tessera.engine.links.Pages;
 import tessera.engine.table.Fold;
 
@@ -24,12 +24,12 @@ final class LinksView implements Links.View {
 
   private final LoadedLinks loaded;
   private final Links links;
-  private final Member member;
+  private final LinkPartition member;
   private final Pages pages;
   private final KernelPartition partition;
   private final int[] sendsByTable;
 
-  LinksView(LoadedLinks loaded, Links links, Member member, KernelPartition partition) {
+  LinksView(LoadedLinks loaded, Links links, LinkPartition member, KernelPartition partition) {
     this.loaded = loaded;
     this.links = links;
     this.member = member;

@@ -6,19 +6,19 @@ import tessera.api.Keys;
 import tessera.api.Links;
 import tessera.api.LongTable;
 import tessera.api.Table;
-import tessera.engine.links.Member;
+import tessera.engine.links.LinkPartition;
 import tessera.engine.links.Pages;
 
 /** The page that a visit of one partition has reached. Closing it merges the visit's updates. */
 final class PageCursor implements Links.Page, AutoCloseable {
   private final Links links;
-  private final Member member;
+  private final LinkPartition member;
   private final Pages pages;
   private final KernelPartition partition;
   private final @Nullable PageValues[] byTable;
   private int page;
 
-  PageCursor(Links links, Member member, KernelPartition partition) {
+  PageCursor(Links links, LinkPartition member, KernelPartition partition) {
     this.links = links;
     this.member = member;
     this.partition = partition;

@@ -30,39 +30,39 @@ import tessera.engine.wire.Wire;
  * those.
  */
 final class Round implements Step {
-  private final Holdings holdings;
+  private final Workshop workshop;
   private final RoundOrder order;
-  private final Calls calls;
+  private final ServiceCalls calls;
   private final Parts parts;
   private final Fragments fragments = new Fragments();
   private final Map<Integer, Tally> tallyByLane = new ConcurrentSkipListMap<>();
   private final Set<Integer> busy = new ConcurrentSkipListSet<>();
   private volatile String phase = "starting";
 
-  Round(Holdings holdings, RoundOrder order, List<RoundOrder.Call> calls, Parts parts) {
-    this.holdings = holdings;
+  Round(Workshop workshop, RoundOrder order, List<RoundOrder.Call> calls, Parts parts) {
+    this.workshop = workshop;
     this.order = order;
-    this.calls = new Calls(holdings.job(), calls);
+    this.calls = new ServiceCalls(workshop.job(), calls);
     this.parts = parts;
   }
 
   @Override
   public void send(Lanes lanes) throws IOException {
     try {
-      order.shared().forEach(holdings::setShared);
+      order.shared().forEach(workshop::setShared);
       boolean serving = order.kernel() == RoundOrder.SERVE;
-      int[] partitions = serving ? calls.partitions() : holdings.partitions();
+      int[] partitions = serving ? calls.partitions() : workshop.partitions();
       Consumer<Partition> body =
-          serving ? calls::handle : bodyOf(holdings.job().allKernels().get(order.kernel()));
+          serving ? calls::handle : bodyOf(workshop.job().allKernels().get(order.kernel()));
       phase =
           serving
               ? "serving"
-              : "in kernel " + holdings.job().allKernels().get(order.kernel()).name();
+              : "in kernel " + workshop.job().allKernels().get(order.kernel()).name();
       lanes.forEach(partitions.length, (lane, item) -> runKernel(body, partitions[item], lane));
       phase = "sending updates";
       List<Integer> used = List.copyOf(tallyByLane.keySet());
-      lanes.forEach(used.size(), (lane, item) -> holdings.bench(used.get(item)).endRound(lane));
-      for (LoadedLinks links : holdings.links()) {
+      lanes.forEach(used.size(), (lane, item) -> workshop.bench(used.get(item)).endRound(lane));
+      for (LoadedLinks links : workshop.links()) {
         links.send(lanes);
       }
     } catch (RuntimeException e) {
@@ -77,9 +77,9 @@ final class Round implements Step {
   }
 
   private void runKernel(Consumer<Partition> body, int index, Lane lane) {
-    Tally tally = tallyByLane.computeIfAbsent(lane.index(), _ -> new Tally(holdings.job()));
+    Tally tally = tallyByLane.computeIfAbsent(lane.index(), _ -> new Tally(workshop.job()));
     Part lines = parts.of(order, index, lane);
-    KernelPartition partition = new KernelPartition(holdings, index, lane, tally, lines);
+    KernelPartition partition = new KernelPartition(workshop, index, lane, tally, lines);
     busy.add(index);
     try (lines) {
       Headroom.hold();
@@ -104,8 +104,8 @@ final class Round implements Step {
     try {
       Parcels.Kind kind = Parcels.readKind(parcel);
       switch (kind) {
-        case UPDATES, REMOVALS -> addressee(holdings.tables().all(), parcel).receive(kind, parcel);
-        case LINKS -> addressee(holdings.links(), parcel).receive(parcel);
+        case UPDATES, REMOVALS -> addressee(workshop.tables().all(), parcel).receive(kind, parcel);
+        case LINKS -> addressee(workshop.links(), parcel).receive(parcel);
         case FRAGMENT -> fragments.receive(parcel).ifPresent(this::receive);
       }
     } catch (RuntimeException e) {
@@ -120,13 +120,13 @@ final class Round implements Step {
   @Override
   public byte[] finish(Lanes lanes) throws IOException {
     try {
-      int[] partitions = holdings.partitions();
+      int[] partitions = workshop.partitions();
       phase = "committing";
       lanes.forEach(partitions.length, (lane, item) -> commit(partitions[item], lane));
-      Tally total = new Tally(holdings.job());
+      Tally total = new Tally(workshop.job());
       tallyByLane.values().forEach(total::add);
       total.addReplies(calls.replies());
-      for (HeldTable<?> table : holdings.tables().all()) {
+      for (HeldTable<?> table : workshop.tables().all()) {
         total.addTableMagnitude(table.index(), table.takeMagnitude());
       }
       return Wire.encode(RoundReport.class, total.report());
@@ -138,7 +138,7 @@ final class Round implements Step {
   private void commit(int partition, Lane lane) {
     busy.add(partition);
     try {
-      for (HeldTable<?> table : holdings.tables().all()) {
+      for (HeldTable<?> table : workshop.tables().all()) {
         lane.checkAborted();
         table.commit(partition);
       }
@@ -158,7 +158,7 @@ final class Round implements Step {
   @Override
   public byte[] combine(byte[] report, byte[] other) {
     try {
-      Tally total = new Tally(holdings.job());
+      Tally total = new Tally(workshop.job());
       total.add(Wire.decode(RoundReport.class, report));
       total.add(Wire.decode(RoundReport.class, other));
       return Wire.encode(RoundReport.class, total.report());

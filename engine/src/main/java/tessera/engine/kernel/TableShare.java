@@ -24,7 +24,7 @@ import tessera.engine.wire.Wire;
 
 /** A worker's share of a job's tables, and the rounds that change them, for one epoch. */
 public final class TableShare implements Share {
-  private final Holdings holdings;
+  private final Workshop workshop;
   private final Parts parts;
   private final AtomicLong rounds = new AtomicLong();
 
@@ -32,18 +32,18 @@ public final class TableShare implements Share {
   public TableShare(
       Declarations job, Placement placement, int worker, List<InputTable> inputs, Ports ports) {
     this(
-        new Holdings(job, placement, worker, inputs),
+        new Workshop(job, placement, worker, inputs),
         new Parts(ports.files(), job.outputFormat(), ports.parquet()));
   }
 
-  TableShare(Holdings holdings, Parts parts) {
-    this.holdings = holdings;
+  TableShare(Workshop workshop, Parts parts) {
+    this.workshop = workshop;
     this.parts = parts;
   }
 
   @Override
   public void restore(int table, int partition, InputStream segment) throws IOException {
-    holdings.tables().all().get(table).partition(partition).restore(segment);
+    workshop.tables().all().get(table).partition(partition).restore(segment);
   }
 
   @Override
@@ -52,21 +52,21 @@ public final class TableShare implements Share {
     List<RoundOrder.Call> calls =
         own.length == 0 ? List.of() : Wire.decode(RoundOrder.Calls.class, own).calls();
     rounds.incrementAndGet();
-    return new Round(holdings, order, calls, parts);
+    return new Round(workshop, order, calls, parts);
   }
 
   @Override
   public byte[] answer(byte[] question) {
     ByteBuffer in = ByteBuffer.wrap(question).order(ByteOrder.LITTLE_ENDIAN);
-    List<HeldTable<?>> tables = holdings.tables().all();
+    List<HeldTable<?>> tables = workshop.tables().all();
     return tables.get(Parcels.readBelow(in, tables.size())).answer(in);
   }
 
   @Override
   public List<Snapshot> snapshot() {
     List<Snapshot> snapshots = new ArrayList<>();
-    for (HeldTable<?> table : holdings.tables().all()) {
-      for (int partition : holdings.partitions()) {
+    for (HeldTable<?> table : workshop.tables().all()) {
+      for (int partition : workshop.partitions()) {
         snapshots.add(table.partition(partition).snapshot(table.index(), partition));
       }
     }
@@ -75,7 +75,7 @@ public final class TableShare implements Share {
 
   @Override
   public Snapshot renew(int table, int partition, int position) {
-    return holdings
+    return workshop
         .tables()
         .all()
         .get(table)
@@ -86,20 +86,20 @@ public final class TableShare implements Share {
   @Override
   public Map<String, Long> bytes() {
     Map<String, Long> bytes = new LinkedHashMap<>();
-    for (HeldTable<?> table : holdings.tables().all()) {
-      long total = holdings.bytesInLanes(table.index());
-      for (int partition : holdings.partitions()) {
+    for (HeldTable<?> table : workshop.tables().all()) {
+      long total = workshop.bytesInLanes(table.index());
+      for (int partition : workshop.partitions()) {
         total += table.partition(partition).bytes();
       }
       bytes.put(table.name(), total);
     }
-    holdings.links().forEach(links -> bytes.put(links.name(), links.bytesInWaves()));
+    workshop.links().forEach(links -> bytes.put(links.name(), links.bytesInWaves()));
     return bytes;
   }
 
   @Override
   public List<HotKey> hotKeys() {
-    return holdings.tables().all().stream()
+    return workshop.tables().all().stream()
         .flatMap(table -> table.sample().hotKeys(table.name(), rounds.get()).stream())
         .toList();
   }

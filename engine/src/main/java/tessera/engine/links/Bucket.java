@@ -47,17 +47,17 @@ final class Bucket {
   }
 
   /** A counting sort by target. */
-  void sort(Tally tally, byte[] scratch, Ranges ranges, Lane lane) {
+  void sort(IdCounts counts, byte[] scratch, Ranges ranges, Lane lane) {
     long[] batch = new long[Run.MAX_LINKS];
-    tally.reset(least, most, pile.links());
+    counts.reset(least, most, pile.links());
     pile.read(
         lane,
         run -> {
           run.unpack(Run.TARGET, batch);
-          tally.count(batch, run.count());
+          counts.count(batch, run.count());
         });
-    long[] targets = tally.ascending();
-    int[] ends = links == null ? new int[0] : sortLinks(links, targets, tally, lane);
+    long[] targets = counts.ascending();
+    int[] ends = links == null ? new int[0] : sortLinks(links, targets, counts, lane);
     for (int from = 0; from < targets.length; ) {
       int range = ranges.rangeOf(targets[from]);
       int to = from + 1;
@@ -77,13 +77,13 @@ final class Bucket {
   }
 
   /** Returns where each target's links end. */
-  private int[] sortLinks(int[] sorted, long[] targets, Tally tally, Lane lane) {
+  private int[] sortLinks(int[] sorted, long[] targets, IdCounts counts, Lane lane) {
     int[] ends = new int[targets.length];
-    tally.cellsOf(targets, targets.length, ends);
-    int[] cursors = tally.cells();
+    counts.cellsOf(targets, targets.length, ends);
+    int[] cursors = counts.cells();
     for (int key = 0, next = start; key < ends.length; key++) {
       int cell = ends[key];
-      ends[key] = next + tally.countIn(cell);
+      ends[key] = next + counts.countIn(cell);
       cursors[cell] = next;
       next = ends[key];
     }
@@ -95,7 +95,7 @@ final class Bucket {
         lane,
         run -> {
           run.unpack(Run.TARGET, batch);
-          tally.cellsOf(batch, run.count(), places);
+          counts.cellsOf(batch, run.count(), places);
           run.unpack(Run.SOURCE, batch);
           scatter(batch, run.count(), cursors, places, sorted);
           if (weights != null) {

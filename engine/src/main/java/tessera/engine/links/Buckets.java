@@ -99,14 +99,15 @@ final class Buckets {
   void sort(Ranges ranges, Lanes lanes) throws IOException {
     List<Bucket> largestFirst =
         buckets.stream().sorted(Comparator.comparingInt(bucket -> -bucket.pile().links())).toList();
-    List<Tally> tallies = IntStream.range(0, lanes.count()).mapToObj(_ -> new Tally()).toList();
+    List<IdCounts> laneCounts =
+        IntStream.range(0, lanes.count()).mapToObj(_ -> new IdCounts()).toList();
     byte[][] scratch = new byte[lanes.count()][KeyBlock.SCRATCH_BYTES];
     lanes.forEach(
         buckets.size(),
         (lane, item) ->
             largestFirst
                 .get(item)
-                .sort(tallies.get(lane.index()), scratch[lane.index()], ranges, lane));
+                .sort(laneCounts.get(lane.index()), scratch[lane.index()], ranges, lane));
   }
 
   List<KeyBlock> keys() {

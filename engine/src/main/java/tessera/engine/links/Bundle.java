@@ -14,24 +14,25 @@ import java.util.function.IntPredicate;
  */
 record Bundle(
     long identity,
-    List<Member> members,
+    List<LinkPartition> members,
     long links,
     Route route,
     List<Fan> fans,
     List<KeyBlock> keys,
     List<Popular> popular) {
   static Bundle of(
-      List<Member> members,
+      List<LinkPartition> members,
       Route route,
       List<Fan> fans,
       List<KeyBlock> keys,
       List<Popular> popular) {
-    long identity = members.stream().mapToLong(Member::partition).reduce(0, Bits::fold);
+    long identity = members.stream().mapToLong(LinkPartition::partition).reduce(0, Bits::fold);
     return new Bundle(identity, members, linksOf(members), route, fans, keys, popular);
   }
 
   Bundle keeping(IntPredicate partitions) {
-    List<Member> kept = members.stream().filter(each -> partitions.test(each.partition())).toList();
+    List<LinkPartition> kept =
+        members.stream().filter(each -> partitions.test(each.partition())).toList();
     return new Bundle(identity, kept, links, route, fans, keys, popular);
   }
 
@@ -44,12 +45,12 @@ record Bundle(
   }
 
   long bytes() {
-    return members.stream().mapToLong(Member::bytes).sum()
+    return members.stream().mapToLong(LinkPartition::bytes).sum()
         + keys.stream().mapToLong(block -> block.runs().length).sum()
         + route.bytes();
   }
 
-  private static long linksOf(List<Member> members) {
-    return members.stream().mapToLong(Member::links).sum();
+  private static long linksOf(List<LinkPartition> members) {
+    return members.stream().mapToLong(LinkPartition::links).sum();
   }
 }

@@ -100,7 +100,7 @@ final class BundleBuilder {
     /** The targets of each fan, by slot. */
     private final List<Pile> fans = new ArrayList<>();
 
-    private Tally tally = new Tally();
+    private IdCounts counts = new IdCounts();
     private @Nullable Sources sources;
     private @Nullable Adjacency adjacency;
     private int firstSlot;
@@ -115,14 +115,14 @@ final class BundleBuilder {
       return Objects.requireNonNull(sources);
     }
 
-    Member member() {
-      return new Member(inbox.partition(), links, firstSlot, sources(), adjacency);
+    LinkPartition member() {
+      return new LinkPartition(inbox.partition(), links, firstSlot, sources(), adjacency);
     }
 
     void number(long bundleLinks, Lane lane) {
       int range = ranges.rangeOfPartition(inbox.partition());
-      cut.reset(tally, ranges, range, (long) links + inbox.lonePages().links());
-      sources = Sources.number(inbox, tally, input.weighted(), lane);
+      cut.reset(counts, ranges, range, (long) links + inbox.lonePages().links());
+      sources = Sources.number(inbox, counts, input.weighted(), lane);
       long linksEach = Buckets.linksEachSample(bundleLinks);
       inbox
           .links()
@@ -159,7 +159,7 @@ final class BundleBuilder {
                 for (int column = 0; column < columns; column++) {
                   run.unpack(column, batch[column]);
                 }
-                tally.lookUp(batch[Run.SOURCE], count, slots);
+                counts.lookUp(batch[Run.SOURCE], count, slots);
                 if (adjacency != null) {
                   adjacency.add(slots, batch, count);
                 }
@@ -168,7 +168,7 @@ final class BundleBuilder {
                 buckets.deal(batch, kept);
               });
       fanBins.flush(toFan);
-      tally = new Tally();
+      counts = new IdCounts();
     }
 
     /**

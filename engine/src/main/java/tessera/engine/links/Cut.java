@@ -48,12 +48,12 @@ record Cut(long input, long least, long most, long[] starts, int[] partitions) {
     return new Ranges(starts, partitions);
   }
 
-  /** Empties the tally for about so many ids of one range; -1 stands for a range without ids. */
-  void reset(Tally tally, Ranges of, int range, long count) {
+  /** Empties the counts for about so many ids of one range; -1 stands for a range without ids. */
+  void reset(IdCounts counts, Ranges of, int range, long count) {
     if (range < 0) {
-      tally.reset(0, 0, 0);
+      counts.reset(0, 0, 0);
     } else {
-      tally.reset(
+      counts.reset(
           Bits.maxUnsigned(least, of.first(range)), Bits.minUnsigned(most, of.last(range)), count);
     }
   }

@@ -27,7 +27,7 @@ final class IntroduceStep implements Step {
   /** Blocks of one bundle for one partition. One lane sends them, so they tend to stay in order. */
   private record Delivery(long bundle, List<KeyBlock> blocks) {}
 
-  private final Holdings holdings;
+  private final HeldLinks heldLinks;
   private final Placement placement;
   private final int worker;
   private final Order.Introduce order;
@@ -35,8 +35,8 @@ final class IntroduceStep implements Step {
   /** By partition, then by bundle. */
   private final Map<Integer, Map<Long, List<KeyBlock>>> received = new TreeMap<>();
 
-  IntroduceStep(Holdings holdings, Placement placement, int worker, Order.Introduce order) {
-    this.holdings = holdings;
+  IntroduceStep(HeldLinks heldLinks, Placement placement, int worker, Order.Introduce order) {
+    this.heldLinks = heldLinks;
     this.placement = placement;
     this.worker = worker;
     this.order = order;
@@ -47,7 +47,7 @@ final class IntroduceStep implements Step {
     BitSet bare = new BitSet();
     Arrays.stream(order.bare()).forEach(bare::set);
     List<Delivery> deliveries = new ArrayList<>();
-    for (Bundle bundle : holdings.bundles()) {
+    for (Bundle bundle : heldLinks.bundles()) {
       boolean stranger = Arrays.binarySearch(order.strangers(), bundle.identity()) >= 0;
       Map<Integer, List<KeyBlock>> byPartition = new TreeMap<>();
       for (KeyBlock block : bundle.keys()) {
@@ -94,20 +94,20 @@ final class IntroduceStep implements Step {
 
   @Override
   public byte[] finish(Lanes lanes) throws IOException {
-    List<Member> members = holdings.members();
-    Member.Settled[] states = new Member.Settled[members.size()];
+    List<LinkPartition> members = heldLinks.members();
+    LinkPartition.Settled[] states = new LinkPartition.Settled[members.size()];
     lanes.forEach(members.size(), (lane, item) -> states[item] = settle(members.get(item), lane));
-    holdings.settle(List.of(states), order.bundles());
+    heldLinks.settle(List.of(states), order.bundles());
     return Wire.encode(
         Report.class,
         new Report(
             Arrays.stream(states).mapToLong(state -> state.pages().count()).sum(),
-            members.stream().mapToLong(Member::links).sum()));
+            members.stream().mapToLong(LinkPartition::links).sum()));
   }
 
-  private Member.Settled settle(Member member, Lane lane) {
+  private LinkPartition.Settled settle(LinkPartition member, Lane lane) {
     Map<Long, List<KeyBlock>> keys = received.getOrDefault(member.partition(), Map.of());
-    Member.Settled state =
+    LinkPartition.Settled state =
         member.isBare() ? member.withPages(union(member, keys, lane)) : member.settled();
     Map<Long, int[][]> added = new TreeMap<>();
     if (!keys.isEmpty()) {
@@ -117,20 +117,20 @@ final class IntroduceStep implements Step {
     return state.with(state.inflow().with(added, order.bundles()));
   }
 
-  private long[] union(Member member, Map<Long, List<KeyBlock>> keys, Lane lane) {
+  private long[] union(LinkPartition member, Map<Long, List<KeyBlock>> keys, Lane lane) {
     List<KeyBlock> blocks = keys.values().stream().flatMap(List::stream).toList();
     long[] sources = member.sources().ids();
     long count = sources.length + blocks.stream().mapToLong(KeyBlock::count).sum();
-    Ranges ranges = holdings.ranges();
-    Tally tally = new Tally();
-    holdings.cut().reset(tally, ranges, ranges.rangeOfPartition(member.partition()), 2 * count);
-    tally.mention(sources, sources.length);
+    Ranges ranges = heldLinks.ranges();
+    IdCounts counts = new IdCounts();
+    heldLinks.cut().reset(counts, ranges, ranges.rangeOfPartition(member.partition()), 2 * count);
+    counts.mention(sources, sources.length);
     long[] batch = new long[Run.MAX_LINKS];
     for (KeyBlock block : blocks) {
       lane.checkAborted();
-      block.read(batch, tally::mention);
+      block.read(batch, counts::mention);
     }
-    return tally.ascending();
+    return counts.ascending();
   }
 
   /** The pages of one bundle's keys, by channel. */

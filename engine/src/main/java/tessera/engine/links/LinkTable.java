@@ -24,7 +24,7 @@ public final class LinkTable implements InputTable {
 
   private final Links links;
   private final LinkSource source;
-  private volatile @Nullable Holdings holdings;
+  private volatile @Nullable HeldLinks heldLinks;
 
   /** What one step parsed for the very next to shuffle. */
   private volatile @Nullable Parsed parsed;
@@ -40,7 +40,7 @@ public final class LinkTable implements InputTable {
 
   /** The partition where a page with this id is or would be. */
   public int partitionOf(long id) {
-    return holdings().ranges().partitionOf(id);
+    return heldLinks().ranges().partitionOf(id);
   }
 
   /** The pages of a partition that this worker owns. */
@@ -49,12 +49,12 @@ public final class LinkTable implements InputTable {
   }
 
   /** A partition that this worker owns. */
-  public Member member(int partition) {
-    return holdings().member(partition);
+  public LinkPartition member(int partition) {
+    return heldLinks().member(partition);
   }
 
-  Holdings holdings() {
-    return Objects.requireNonNull(holdings, "the links have not been loaded");
+  HeldLinks heldLinks() {
+    return Objects.requireNonNull(heldLinks, "the links have not been loaded");
   }
 
   @Override
@@ -73,7 +73,7 @@ public final class LinkTable implements InputTable {
     parsed = null;
     return switch (Wire.decode(Order.class, common)) {
       case Order.Parse parse -> {
-        holdings = null;
+        heldLinks = null;
         Parsed fresh = nothingParsed(parse.links(), placement, worker);
         parsed = fresh;
         yield new ParseStep(links.input(), source, parse, Reading.decode(own), fresh);
@@ -89,7 +89,8 @@ public final class LinkTable implements InputTable {
               Reading.decode(own),
               under(shuffle.cut(), placement),
               before != null ? before : nothingParsed(shuffle.links(), placement, worker));
-      case Order.Introduce introduce -> new IntroduceStep(holdings(), placement, worker, introduce);
+      case Order.Introduce introduce ->
+          new IntroduceStep(heldLinks(), placement, worker, introduce);
     };
   }
 
@@ -100,7 +101,7 @@ public final class LinkTable implements InputTable {
 
   @Override
   public List<HotKey> hotKeys() {
-    Holdings held = holdings;
+    HeldLinks held = heldLinks;
     return held == null
         ? List.of()
         : held.popular().stream()
@@ -110,17 +111,17 @@ public final class LinkTable implements InputTable {
 
   @Override
   public long bytes() {
-    Holdings held = holdings;
+    HeldLinks held = heldLinks;
     Parsed loading = parsed;
     return (held == null ? 0 : held.bytes()) + (loading == null ? 0 : loading.blocks().bytes());
   }
 
   /** A worker that missed epochs may hold links from a load that was never recorded. */
-  private Holdings under(Cut cut, Placement placement) {
-    Holdings held = holdings;
+  private HeldLinks under(Cut cut, Placement placement) {
+    HeldLinks held = heldLinks;
     if (held == null || !held.cut().sameAs(cut)) {
-      held = new Holdings(cut, placement.partitions());
-      holdings = held;
+      held = new HeldLinks(cut, placement.partitions());
+      heldLinks = held;
     }
     return held;
   }

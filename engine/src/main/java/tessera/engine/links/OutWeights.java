@@ -15,8 +15,8 @@ final class OutWeights {
 
   private OutWeights() {}
 
-  /** The sum for each of the slots, which the tally holds. */
-  static double[] of(Pile links, Tally tally, int[] slots, Lane lane) {
+  /** The sum for each of the slots, which the counts hold. */
+  static double[] of(Pile links, IdCounts counts, int[] slots, Lane lane) {
     // For each slot: the bits of its largest weight, then the upper and lower halves of its sum.
     long[] sums = new long[Math.multiplyExact(3, slots.length)];
     long[] sources = new long[Run.MAX_LINKS];
@@ -28,7 +28,7 @@ final class OutWeights {
           run -> {
             run.unpack(Run.SOURCE, sources);
             run.unpack(Run.WEIGHT, weights);
-            tally.lookUp(sources, run.count(), slotOf);
+            counts.lookUp(sources, run.count(), slotOf);
             if (adding) {
               add(sums, slotOf, weights, run.count());
             } else {

@@ -69,7 +69,7 @@ record Sample(long linksEach, long[] sources, long pagesEach, long[] pages) {
     private final long pagesEach;
     private final long limit;
     private final LongStream.Builder sources = LongStream.builder();
-    private final Tally pages = new Tally();
+    private final IdCounts pages = new IdCounts();
     private long seen;
     private long drawn;
     private long next;

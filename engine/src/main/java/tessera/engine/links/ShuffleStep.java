@@ -28,7 +28,7 @@ final class ShuffleStep implements Step {
   private final Placement placement;
   private final Order.Shuffle order;
   private final List<Reading> readings;
-  private final Holdings holdings;
+  private final HeldLinks heldLinks;
   private final Parsed parsed;
   private final Ranges ranges;
   private final int linkColumns;
@@ -46,16 +46,16 @@ final class ShuffleStep implements Step {
       int worker,
       Order.Shuffle order,
       List<Reading> readings,
-      Holdings holdings,
+      HeldLinks heldLinks,
       Parsed parsed) {
     this.input = input;
     this.source = source;
     this.placement = placement;
     this.order = order;
     this.readings = readings;
-    this.holdings = holdings;
+    this.heldLinks = heldLinks;
     this.parsed = parsed;
-    ranges = holdings.ranges();
+    ranges = heldLinks.ranges();
     linkColumns = Reading.linkColumns(input);
     inboxes = new Inbox[placement.partitions()];
     BitSet partitions = new BitSet();
@@ -143,7 +143,7 @@ final class ShuffleStep implements Step {
     }
     Bundle bundle =
         new BundleBuilder(input, order.cut(), ranges, parsed.blocks()).build(owned, lanes);
-    holdings.add(bundle);
+    heldLinks.add(bundle);
     return Wire.encode(long[].class, new long[] {bundle.identity()});
   }
 

@@ -13,8 +13,8 @@ import tessera.engine.step.Lane;
  * @param slots from 0, each used once
  */
 record Sources(long[] ids, int[] degrees, double @Nullable [] outWeights, int[] slots) {
-  /** Numbers the inbox's sources, and leaves each one's slot in its cell of the tally. */
-  static Sources number(Inbox inbox, Tally tally, boolean weighted, Lane lane) {
+  /** Numbers the inbox's sources, and leaves each one's slot in its cell of the counts. */
+  static Sources number(Inbox inbox, IdCounts counts, boolean weighted, Lane lane) {
     long[] batch = new long[Run.MAX_LINKS];
     inbox
         .links()
@@ -22,7 +22,7 @@ record Sources(long[] ids, int[] degrees, double @Nullable [] outWeights, int[] 
             lane,
             run -> {
               run.unpack(Run.SOURCE, batch);
-              tally.count(batch, run.count());
+              counts.count(batch, run.count());
             });
     inbox
         .lonePages()
@@ -30,18 +30,18 @@ record Sources(long[] ids, int[] degrees, double @Nullable [] outWeights, int[] 
             lane,
             run -> {
               run.unpack(Run.SOURCE, batch);
-              tally.mention(batch, run.count());
+              counts.mention(batch, run.count());
             });
-    long[] ids = tally.ascending();
+    long[] ids = counts.ascending();
     int[] cells = new int[ids.length];
-    tally.cellsOf(ids, ids.length, cells);
+    counts.cellsOf(ids, ids.length, cells);
     int[] degrees = new int[ids.length];
-    Arrays.setAll(degrees, source -> tally.countIn(cells[source]));
+    Arrays.setAll(degrees, source -> counts.countIn(cells[source]));
     int[] slots = busiestFirst(degrees);
     for (int source = 0; source < ids.length; source++) {
-      tally.cells()[cells[source]] = slots[source];
+      counts.cells()[cells[source]] = slots[source];
     }
-    double[] outWeights = weighted ? OutWeights.of(inbox.links(), tally, slots, lane) : null;
+    double[] outWeights = weighted ? OutWeights.of(inbox.links(), counts, slots, lane) : null;
     return new Sources(ids, degrees, outWeights, slots);
   }
 

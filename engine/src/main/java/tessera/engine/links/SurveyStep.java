@@ -11,7 +11,7 @@ import tessera.engine.step.Step;
 import tessera.engine.wire.Wire;
 
 /** At the start of a later epoch: drops what a worker no longer owns, and says what it lacks. */
-record SurveyStep(Holdings holdings, Placement placement, int worker) implements Step {
+record SurveyStep(HeldLinks heldLinks, Placement placement, int worker) implements Step {
   /**
    * What workers hold.
    *
@@ -45,20 +45,20 @@ record SurveyStep(Holdings holdings, Placement placement, int worker) implements
 
   @Override
   public byte[] finish(Lanes lanes) {
-    holdings.keepOnly(partition -> placement.ownerOf(partition) == worker);
+    heldLinks.keepOnly(partition -> placement.ownerOf(partition) == worker);
     int[] owned = placement.partitionsOf(worker);
-    List<Member> members = holdings.members();
+    List<LinkPartition> members = heldLinks.members();
     return Wire.encode(
         Report.class,
         new Report(
-            Arrays.stream(owned).filter(partition -> !holdings.holds(partition)).toArray(),
+            Arrays.stream(owned).filter(partition -> !heldLinks.holds(partition)).toArray(),
             Arrays.stream(owned)
-                .filter(each -> !holdings.holds(each) || holdings.member(each).isBare())
+                .filter(each -> !heldLinks.holds(each) || heldLinks.member(each).isBare())
                 .toArray(),
-            holdings.bundles().stream().mapToLong(Bundle::identity).toArray(),
-            members.stream().allMatch(Member::isBare)
+            heldLinks.bundles().stream().mapToLong(Bundle::identity).toArray(),
+            members.stream().allMatch(LinkPartition::isBare)
                 ? Optional.empty()
-                : Optional.of(holdings.heard())));
+                : Optional.of(heldLinks.heard())));
   }
 
   @Override

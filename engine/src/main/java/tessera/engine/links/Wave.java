@@ -69,7 +69,7 @@ public final class Wave {
     this.silence = silence;
     this.header = header;
     this.combiner = combiner;
-    bundles = List.copyOf(table.holdings().bundles());
+    bundles = List.copyOf(table.heldLinks().bundles());
     filled = new boolean[placement.partitions()];
     for (Bundle bundle : bundles) {
       long[] slots = new long[bundle.route().slots()];
@@ -85,7 +85,7 @@ public final class Wave {
   }
 
   /** The array in which the caller must now set every one of the member's slots. */
-  public long[] fill(Member member) {
+  public long[] fill(LinkPartition member) {
     filled[member.partition()] = true;
     int bundle = 0;
     while (!bundles.get(bundle).members().contains(member)) {
@@ -100,7 +100,7 @@ public final class Wave {
       return;
     }
     for (int i = 0; i < bundles.size(); i++) {
-      for (Member member : bundles.get(i).members()) {
+      for (LinkPartition member : bundles.get(i).members()) {
         if (!isFilled(member)) {
           Arrays.fill(values.get(i), member.firstSlot(), member.endSlot(), silence);
         }
@@ -117,7 +117,7 @@ public final class Wave {
 
   /** Takes a parcel from just after its header. */
   public static void receive(LinkTable table, ByteBuffer parcel, Destination destination) {
-    Member member = table.member(parcel.getInt());
+    LinkPartition member = table.member(parcel.getInt());
     long bundle = parcel.getLong();
     int channel = parcel.getInt();
     int firstKey = parcel.getInt();
@@ -129,7 +129,7 @@ public final class Wave {
     }
   }
 
-  private boolean isFilled(Member member) {
+  private boolean isFilled(LinkPartition member) {
     return filled[member.partition()];
   }
 
@@ -192,7 +192,7 @@ public final class Wave {
   }
 
   private static void deliver(
-      Member member,
+      LinkPartition member,
       long bundle,
       int channel,
       int firstKey,

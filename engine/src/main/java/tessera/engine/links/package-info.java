@@ -8,7 +8,7 @@
  * are for ({@code IntroduceStep}). After a fault, {@code SurveyStep} finds what must be done again.
  *
  * <p><b>A worker holds</b> {@code Bundle}s: partitions that it loaded together, its {@code
- * Member}s, with one {@code Route} for all of their links.
+ * LinkPartition}s, with one {@code Route} for all of their links.
  *
  * <p><b>In a round</b> kernels give each page's slot in a {@code Wave} a value. Each {@code Ferry}
  * then gathers the values that its {@code Strip}s need, a {@code Scan} merges them by target, and

@@ -12,7 +12,7 @@ public final class NumberReads implements TableAccess {
 
   private final NumberTable table;
   private final Outbox outbox;
-  private final Questions questions;
+  private final OpenQuestions questions;
   private final int maxEntries;
 
   /** After each key: whether it is present, then its value. */
@@ -21,7 +21,7 @@ public final class NumberReads implements TableAccess {
   public NumberReads(NumberTable table, Outbox outbox, long maxBytes) {
     this.table = table;
     this.outbox = outbox;
-    questions = new Questions(outbox);
+    questions = new OpenQuestions(outbox);
     maxEntries = LongMap.entriesWithin(maxBytes, 1 + table.width());
     cache = new LongMap(LongMap.Use.CACHING, 1 + table.width());
   }
@@ -90,7 +90,7 @@ public final class NumberReads implements TableAccess {
   }
 
   private void ask(int owner, LongList keys, int from, int to) {
-    ByteBuffer question = Questions.about(table, (to - from) * Long.BYTES);
+    ByteBuffer question = OpenQuestions.about(table, (to - from) * Long.BYTES);
     for (int i = from; i < to; i++) {
       question.putLong(keys.get(i));
     }

@@ -20,7 +20,7 @@ public final class ObjectReads<K, V> implements TableAccess {
 
   private final EncodedTable<K, V> table;
   private final Outbox outbox;
-  private final Questions questions;
+  private final OpenQuestions questions;
   private final long maxBytes;
   private Map<EncodedKey, Optional<byte[]>> cache = new HashMap<>();
   private long bytes;
@@ -29,7 +29,7 @@ public final class ObjectReads<K, V> implements TableAccess {
     this.table = table;
     this.outbox = outbox;
     this.maxBytes = maxBytes;
-    questions = new Questions(outbox);
+    questions = new OpenQuestions(outbox);
   }
 
   public Optional<V> get(K key) {
@@ -72,7 +72,7 @@ public final class ObjectReads<K, V> implements TableAccess {
   private void ask(int owner, List<EncodedKey> keys) {
     int length =
         keys.stream().mapToInt(key -> EncodedTable.ENTRY_HEADER_BYTES + key.bytes.length).sum();
-    ByteBuffer question = Questions.about(table, length);
+    ByteBuffer question = OpenQuestions.about(table, length);
     keys.forEach(key -> EncodedTable.writeEntry(question, key.partition, key.bytes, NO_VALUE));
     questions.ask(owner, question, answer -> keys.forEach(key -> remember(key, answer)));
   }

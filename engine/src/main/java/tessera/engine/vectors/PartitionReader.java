@@ -16,13 +16,13 @@ final class PartitionReader {
   private static final int READ_BYTES = 256 << 10;
 
   private final FileStore store;
-  private final VectorFiles input;
+  private final PointFiles input;
   private final PointPartition partition;
   private final ByteBuffer bytes;
   private final FloatBuffer floats;
   private final CRC32C checksum = new CRC32C();
 
-  PartitionReader(FileStore store, VectorFiles input, PointPartition partition) {
+  PartitionReader(FileStore store, PointFiles input, PointPartition partition) {
     this.store = store;
     this.input = input;
     this.partition = partition;

@@ -34,14 +34,14 @@ public final class PointTable implements InputTable {
   private final Map<Integer, Held> held = new ConcurrentHashMap<>();
 
   /** A partition that was read whole, what it was read from, and the checksum of those bytes. */
-  private record Held(PointPartition partition, VectorFiles input, int checksum) {}
+  private record Held(PointPartition partition, PointFiles input, int checksum) {}
 
   /**
    * What a load settles, and what workers are told.
    *
    * @param checksums of each partition's bytes; empty until a load has been recorded
    */
-  public record Layout(VectorFiles input, Map<Integer, Integer> checksums) {
+  public record Layout(PointFiles input, Map<Integer, Integer> checksums) {
     /** Rules out what a load that was never recorded left behind. */
     private boolean describes(int partition, Held held) {
       return input.equals(held.input) && Objects.equals(checksums.get(partition), held.checksum);
@@ -76,8 +76,8 @@ public final class PointTable implements InputTable {
     Layout layout =
         recorded.isPresent()
             ? Wire.decode(Layout.class, recorded.get().layout())
-            : new Layout(VectorFiles.list(store, points.location()), Map.of());
-    VectorFiles input = layout.input();
+            : new Layout(PointFiles.list(store, points.location()), Map.of());
+    PointFiles input = layout.input();
     refuseIfTooLarge(input, steps.placement());
     Report report =
         Wire.decode(Report.class, steps.run(Wire.encode(Layout.class, layout), Map.of()));
@@ -93,7 +93,7 @@ public final class PointTable implements InputTable {
     return new Loaded(counts, Wire.encode(Layout.class, new Layout(input, report.checksums())));
   }
 
-  private void refuseIfTooLarge(VectorFiles input, Placement placement) {
+  private void refuseIfTooLarge(PointFiles input, Placement placement) {
     long perPartition = Math.ceilDiv(input.count(), placement.partitions());
     for (int worker = 0; worker < placement.workers(); worker++) {
       Placement.Machine machine = placement.machines().get(worker);
@@ -151,7 +151,7 @@ public final class PointTable implements InputTable {
     }
 
     private void read(Lane lane, int index) throws IOException {
-      VectorFiles input = layout.input();
+      PointFiles input = layout.input();
       long first = input.firstOf(index, partitions);
       int size = Math.toIntExact(input.firstOf(index + 1, partitions) - first);
       PointPartition partition = new PointPartition(input.dimensions(), first, size);

@@ -74,7 +74,7 @@ final class FakeWorkers {
     for (int worker = 0; worker < workers; worker++) {
       shares.add(
           new TableShare(
-              new Holdings(job, placement, worker, _ -> new Thirds()),
+              new Workshop(job, placement, worker, _ -> new Thirds()),
               new Parts(files, Output.Format.TEXT, null)));
     }
   }

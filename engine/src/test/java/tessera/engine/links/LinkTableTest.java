@@ -70,7 +70,7 @@ class LinkTableTest {
     List<LinkTable> workers = workers(3);
     FakeSteps steps = new FakeSteps(workers, evenly(12, 3), random);
     Loaded loaded = table().load(steps, Optional.empty());
-    assertThat(workers.stream().flatMap(each -> each.holdings().bundles().stream()))
+    assertThat(workers.stream().flatMap(each -> each.heldLinks().bundles().stream()))
         .anyMatch(bundle -> bundle.fans().size() == 1);
     probe.check(steps);
 
@@ -88,7 +88,7 @@ class LinkTableTest {
     }
     FakeSteps steps = new FakeSteps(workers(1), evenly(3, 1), random);
     table().load(steps, Optional.empty());
-    assertThat(steps.workers.getFirst().holdings().bundles().getFirst().route().legs())
+    assertThat(steps.workers.getFirst().heldLinks().bundles().getFirst().route().legs())
         .hasSizeGreaterThan(1);
     new Probe(source, input).check(steps);
   }
@@ -105,7 +105,7 @@ class LinkTableTest {
     assertThat(workers)
         .allSatisfy(
             each ->
-                assertThat(each.holdings().bundles().getFirst().links())
+                assertThat(each.heldLinks().bundles().getFirst().links())
                     .isBetween(48_000L, 52_000L));
 
     source.linksRead = 0;

@@ -50,7 +50,7 @@ final class Probe {
     long pages = 0;
     for (int partition = 0; partition < placement.partitions(); partition++) {
       LinkTable table = steps.workers.get(placement.ownerOf(partition));
-      Member member = table.member(partition);
+      LinkPartition member = table.member(partition);
       for (int page = 0; page < member.pages().count(); page++, pages++) {
         long id = member.pages().id(page);
         assertThat(table.partitionOf(id)).isEqualTo(partition);
@@ -60,7 +60,7 @@ final class Probe {
     assertThat(pages).isEqualTo(pages());
   }
 
-  private void check(Member member, int page, long received) {
+  private void check(LinkPartition member, int page, long received) {
     Pages pages = member.pages();
     Page wanted = expected.get(pages.id(page));
     assertThat(pages.indexOf(pages.id(page))).isEqualTo(page);
@@ -109,7 +109,7 @@ final class Probe {
               : Scan::sum;
       Wave wave = new Wave(table, placement, worker, 0, new byte[0], combiner, this);
       for (int partition : placement.partitionsOf(worker)) {
-        Member member = table.member(partition);
+        LinkPartition member = table.member(partition);
         long[] values = wave.fill(member);
         for (int page = 0; page < member.pages().count(); page++) {
           values[member.firstSlot() + member.slots()[page]] = valueOf(member.pages().id(page));

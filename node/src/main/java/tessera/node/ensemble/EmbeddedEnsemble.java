@@ -32,7 +32,7 @@ public final class EmbeddedEnsemble implements Ensemble {
   private final String listenHost;
   private final DataDirectory data;
   private final Guard guard;
-  private volatile @Nullable Member member;
+  private volatile @Nullable EnsembleMember member;
   private volatile boolean exitRequested;
 
   /** Whether the last life ended before it had read the disk. */
@@ -76,14 +76,14 @@ public final class EmbeddedEnsemble implements Ensemble {
 
   @Override
   public Seat seat() {
-    Member current = member;
+    EnsembleMember current = member;
     return current == null ? Seat.UNKNOWN : current.seat();
   }
 
   @Override
   public Session connect() throws IOException {
     return Optional.ofNullable(member)
-        .flatMap(Member::leadingServer)
+        .flatMap(EnsembleMember::leadingServer)
         .map(LocalSession::new)
         .orElseThrow(() -> new IOException("this controller's ZooKeeper does not lead"));
   }
@@ -118,7 +118,7 @@ public final class EmbeddedEnsemble implements Ensemble {
   private void runOneLife() throws IOException, InterruptedException {
     exitRequested = false;
     unreadable = false;
-    Member life =
+    EnsembleMember life =
         cluster.ports().size() == 1
             ? new LoneMember()
             : new QuorumMember(id, cluster.ports(), listenHost, guard);

@@ -6,7 +6,7 @@ import org.apache.zookeeper.server.ZooKeeperServer;
 import tessera.node.record.Ensemble;
 
 /** The server of a cluster with one controller, which leads whenever its disk works. */
-final class LoneMember extends ZooKeeperServer implements Member {
+final class LoneMember extends ZooKeeperServer implements EnsembleMember {
   @Override
   public void begin(DataDirectory data) throws IOException, InterruptedException {
     setTxnLogFactory(data.open());

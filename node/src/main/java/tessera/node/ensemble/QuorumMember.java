@@ -30,7 +30,7 @@ import tessera.node.record.Ensemble;
  * The controller of the server that leads has the seat: one election serves both, and the writer
  * sits beside the server that orders its writes.
  */
-final class QuorumMember extends QuorumPeer implements Member {
+final class QuorumMember extends QuorumPeer implements EnsembleMember {
   private static final Logger LOG = LoggerFactory.getLogger(QuorumMember.class);
   private static final int FAST_LEADER_ELECTION = 3;
   private static final Duration CONSENT_PATIENCE = Duration.ofSeconds(1);

@@ -24,14 +24,14 @@ import tessera.engine.port.Network;
 final class FramedConnection extends ChannelInboundHandlerAdapter implements Network.Connection {
   private static final Logger LOG = LoggerFactory.getLogger(FramedConnection.class);
 
-  /** Lets a sender that keeps the outbox full share the loop with reads and timers. */
+  /** Lets a sender that keeps the queue full share the loop with reads and timers. */
   private static final int DRAIN_BYTES = 1 << 20;
 
   private final EventLoop loop;
   private final String peer;
   private final Network.Receiver receiver;
   private final Consumer<String> refusals;
-  private final Outbox outbox = new Outbox();
+  private final OutgoingFrames outgoing = new OutgoingFrames();
   private final FrameAssembler assembler = new FrameAssembler(this::deliver);
   private final Runnable drain = this::drain;
   private @Nullable Channel channel;
@@ -60,12 +60,12 @@ final class FramedConnection extends ChannelInboundHandlerAdapter implements Net
       throw new IllegalArgumentException("a frame for " + peer + " is too long");
     }
     try {
-      if (outbox.add(head, body)) {
+      if (outgoing.add(head, body)) {
         onLoop(drain);
       }
     } catch (OutOfMemoryError e) {
       // Half a frame may be queued. The engine recovers from a broken connection by resending.
-      outbox.close();
+      outgoing.close();
       close();
       LOG.warn("no memory for a frame to {}", peer);
     }
@@ -81,7 +81,7 @@ final class FramedConnection extends ChannelInboundHandlerAdapter implements Net
     try {
       loop.execute(action);
     } catch (RejectedExecutionException e) {
-      outbox.close();
+      outgoing.close();
     }
   }
 
@@ -172,7 +172,7 @@ final class FramedConnection extends ChannelInboundHandlerAdapter implements Net
       return false;
     }
     long bytes = 0;
-    for (ByteBuf segment; bytes < limitBytes && (segment = outbox.poll()) != null; ) {
+    for (ByteBuf segment; bytes < limitBytes && (segment = outgoing.poll()) != null; ) {
       bytes += segment.readableBytes();
       var _ = channel.write(segment, channel.voidPromise());
     }
@@ -185,7 +185,7 @@ final class FramedConnection extends ChannelInboundHandlerAdapter implements Net
       return;
     }
     closed = true;
-    outbox.close();
+    outgoing.close();
     if (channel != null) {
       var _ = channel.close();
     }

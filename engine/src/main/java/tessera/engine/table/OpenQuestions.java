@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** One lane's questions to other workers, of which a bounded number are unanswered at once. */
-final class Questions {
+final class OpenQuestions {
   private static final int MAX_UNANSWERED = 64;
 
   private record Asked(CompletableFuture<byte[]> answer, Consumer<ByteBuffer> reader) {}
@@ -16,7 +16,7 @@ final class Questions {
   private final Outbox outbox;
   private final Queue<Asked> unanswered = new ArrayDeque<>();
 
-  Questions(Outbox outbox) {
+  OpenQuestions(Outbox outbox) {
     this.outbox = outbox;
   }
 

@@ -11,19 +11,19 @@ import org.jspecify.annotations.Nullable;
  * What a worker holds of the links under one cut, from epoch to epoch. Steps change it only by
  * single calls that cannot be aborted, so it is whole wherever an epoch ends.
  */
-final class Holdings {
+final class HeldLinks {
   private final Cut cut;
   private final Ranges ranges;
-  private final @Nullable Member[] members;
+  private final @Nullable LinkPartition[] members;
   private final List<Bundle> bundles = new ArrayList<>();
   private long[] heard = new long[0];
   private volatile long bytes;
   private volatile List<Popular> popular = List.of();
 
-  Holdings(Cut cut, int partitions) {
+  HeldLinks(Cut cut, int partitions) {
     this.cut = cut;
     ranges = cut.ranges();
-    members = new Member[partitions];
+    members = new LinkPartition[partitions];
   }
 
   Cut cut() {
@@ -38,7 +38,7 @@ final class Holdings {
     return bundles;
   }
 
-  List<Member> members() {
+  List<LinkPartition> members() {
     return bundles.stream().flatMap(bundle -> bundle.members().stream()).toList();
   }
 
@@ -46,7 +46,7 @@ final class Holdings {
     return members[partition] != null;
   }
 
-  Member member(int partition) {
+  LinkPartition member(int partition) {
     return Objects.requireNonNull(members[partition], "the partition is on another worker");
   }
 
@@ -67,8 +67,8 @@ final class Holdings {
   }
 
   /** Gives each of the {@link #members} its state, now that all have these bundles' keys. */
-  void settle(List<Member.Settled> states, long[] live) {
-    List<Member> all = members();
+  void settle(List<LinkPartition.Settled> states, long[] live) {
+    List<LinkPartition> all = members();
     for (int i = 0; i < all.size(); i++) {
       all.get(i).settle(states.get(i));
     }

@@ -14,10 +14,10 @@ import tessera.engine.port.FileStore;
  * <p>Vectors are counted from the files' sizes, as if all were as long as the first. If one is not,
  * every place up to it is still right, so the earliest flaw that any reader finds is the true one.
  */
-public record VectorFiles(int dimensions, List<FileStore.Entry> files) {
+public record PointFiles(int dimensions, List<FileStore.Entry> files) {
   static final int MAX_DIMENSIONS = 1 << 20;
 
-  public static VectorFiles list(FileStore store, String location) throws IOException {
+  public static PointFiles list(FileStore store, String location) throws IOException {
     FileStore.Entry input =
         store
             .describe(location)
@@ -38,7 +38,7 @@ public record VectorFiles(int dimensions, List<FileStore.Entry> files) {
     if (files.isEmpty()) {
       throw new BadInputException(location + ": holds no vectors");
     }
-    return new VectorFiles(firstDimension(store, files.getFirst().location()), files);
+    return new PointFiles(firstDimension(store, files.getFirst().location()), files);
   }
 
   private static int firstDimension(FileStore store, String file) throws IOException {

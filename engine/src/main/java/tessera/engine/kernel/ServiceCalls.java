@@ -11,7 +11,7 @@ import tessera.engine.job.Declarations;
 import tessera.engine.job.RoundOrder.Call;
 
 /** One worker's outside requests for a round, and their replies. */
-final class Calls {
+final class ServiceCalls {
   private final Declarations job;
 
   /** By partition and then service, each list in the order of arrival. */
@@ -19,7 +19,7 @@ final class Calls {
 
   private final Map<Integer, byte[]> replies = new ConcurrentHashMap<>();
 
-  Calls(Declarations job, List<Call> arrived) {
+  ServiceCalls(Declarations job, List<Call> arrived) {
     this.job = job;
     for (Call call : arrived) {
       calls

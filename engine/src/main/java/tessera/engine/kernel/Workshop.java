@@ -21,8 +21,8 @@ import tessera.engine.table.PageRanges;
 import tessera.engine.values.ValueTable;
 import tessera.engine.vectors.PointTable;
 
-/** What a worker keeps from one round of an epoch to the next. */
-final class Holdings {
+/** What a worker's kernels work with, kept from round to round: tables, inputs, a bench a lane. */
+final class Workshop {
   private final Declarations job;
   private final Placement placement;
   private final int worker;
@@ -49,7 +49,7 @@ final class Holdings {
     }
   }
 
-  Holdings(Declarations job, Placement placement, int worker, List<InputTable> inputs) {
+  Workshop(Declarations job, Placement placement, int worker, List<InputTable> inputs) {
     this(job, placement, worker, each -> new RangesOf((LinkTable) inputs.get(each.index())));
     job.allPoints().forEach(each -> points.add((PointTable) inputs.get(job.inputOf(each))));
     job.allValues().forEach(each -> values.add((ValueTable) inputs.get(job.inputOf(each))));
@@ -59,7 +59,7 @@ final class Holdings {
   }
 
   /** With pages, but no links between them. */
-  Holdings(Declarations job, Placement placement, int worker, Function<Links, PageRanges> ranges) {
+  Workshop(Declarations job, Placement placement, int worker, Function<Links, PageRanges> ranges) {
     this.job = job;
     this.placement = placement;
     this.worker = worker;

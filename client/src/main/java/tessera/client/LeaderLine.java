@@ -20,7 +20,7 @@ import tessera.engine.wire.Request;
  * lead, and also while any request has waited long: the one we know may be paused or cut off. When
  * another claims the lead, everything unanswered is sent there.
  */
-final class Leader implements ControllerLine.Listener {
+final class LeaderLine implements ControllerLine.Listener {
   private static final String CLOSED = "the client was closed";
   private static final Duration TICK = Duration.ofMillis(10);
   private static final long SUSPICION_NANOS = Duration.ofMillis(1500).toNanos();
@@ -36,7 +36,7 @@ final class Leader implements ControllerLine.Listener {
   private long probedNanos;
   private boolean ticking;
 
-  Leader(List<String> controllers, Scheduler scheduler, Network network) {
+  LeaderLine(List<String> controllers, Scheduler scheduler, Network network) {
     this.scheduler = scheduler;
     addresses = String.join(", ", controllers);
     lines =

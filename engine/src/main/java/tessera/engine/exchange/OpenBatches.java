@@ -8,7 +8,7 @@ import tessera.engine.wire.Payload;
  * One thread's unfinished batches, one for each neighbour. A batch is a run of parcels, each after
  * its destination and its length.
  */
-final class Outbox {
+final class OpenBatches {
   static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private final Grid grid;
@@ -18,7 +18,7 @@ final class Outbox {
   private ByteBuffer writing = ByteBuffer.allocate(0);
   private int parcelStart;
 
-  Outbox(Grid grid, int self, Outlet[] outlets) {
+  OpenBatches(Grid grid, int self, Outlet[] outlets) {
     this.grid = grid;
     this.self = self;
     this.outlets = outlets;

@@ -14,13 +14,13 @@ import tessera.client.RequestException.Reason;
 import tessera.engine.wire.Reply;
 import tessera.engine.wire.Request;
 
-class LeaderTest {
+class LeaderLineTest {
   private static final Request CALL = new Request.Call("job", "service", List.of());
   private static final Reply SERVED = new Reply.Served(List.of());
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final FakeControllers cluster = new FakeControllers();
-  private final Leader leader = new Leader(List.of("a", "b", "c"), cluster, cluster);
+  private final LeaderLine leader = new LeaderLine(List.of("a", "b", "c"), cluster, cluster);
 
   @Test
   void aRequestGoesOnlyToTheLeader() {

@@ -6,7 +6,7 @@ import org.apache.zookeeper.server.ZooKeeperServer;
 import tessera.node.record.Ensemble;
 
 /** One life of this controller's ZooKeeper server. */
-interface Member {
+interface EnsembleMember {
   /** Reads the disk and starts to serve, or to look for the other members. */
   void begin(DataDirectory data) throws IOException, InterruptedException;
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Frames on their way from any thread to a connection's event loop, each behind its length. They
  * are copied once, into pooled segments; small frames share a segment, and so a TLS record.
  */
-final class Outbox {
+final class OutgoingFrames {
   private static final int SMALLEST_SEGMENT_BYTES = 4 << 10;
   private static final int LARGEST_SEGMENT_BYTES = 512 << 10;
 

@@ -9,7 +9,7 @@ import tessera.api.Links;
  * A partition as part of a bundle. It is <em>bare</em> until every bundle has sent it keys: only
  * then does it know the pages that are targets alone, and can number its pages.
  */
-public final class Member {
+public final class LinkPartition {
   private final int partition;
   private final long links;
   private final int firstSlot;
@@ -30,7 +30,8 @@ public final class Member {
     }
   }
 
-  Member(int partition, long links, int firstSlot, Sources sources, @Nullable Adjacency adjacency) {
+  LinkPartition(
+      int partition, long links, int firstSlot, Sources sources, @Nullable Adjacency adjacency) {
     this.partition = partition;
     this.links = links;
     this.firstSlot = firstSlot;

@@ -6,7 +6,7 @@ import java.util.Arrays;
  * Counts ids, and gives each distinct one a cell: by its offset where ids are dense, and in a hash
  * table where they are not. Once the counting is over, callers keep in the cells what they like.
  */
-final class Tally {
+final class IdCounts {
   /** Set in the cell of an id that is present, though perhaps never counted. */
   private static final int MENTIONED = Integer.MIN_VALUE;
 
@@ -19,12 +19,12 @@ final class Tally {
   private int[] cells = new int[0];
   private long[] keys = new long[0];
 
-  /** An empty tally for any ids. */
-  Tally() {
+  /** Empty counts for any ids. */
+  IdCounts() {
     reset(0, -1, 0);
   }
 
-  /** Empties the tally for about so many ids, repeats included, within these bounds. */
+  /** Empties the counts for about so many ids, repeats included, within these bounds. */
   void reset(long least, long most, long count) {
     this.least = least;
     dense = Long.compareUnsigned(most - least, Math.clamp(2 * count, 64, MAX_CELLS)) < 0;
