@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import tessera.api.Codec.Nothing;
 import tessera.api.TableRequest.Get;
-import tessera.api.TableRequest.Id;
 import tessera.api.TableRequest.NamedId;
 import tessera.api.TableRequest.StampedId;
 import tessera.api.TableRequest.Update;
@@ -75,7 +74,7 @@ public final class ServedTable {
     return "table:" + table;
   }
 
-  private static <I extends Id> ObjectTable<I, Nothing> ids(
+  private static <I extends TableRequest.Id> ObjectTable<I, Nothing> ids(
       Tables tables, String name, Codec<I> codec) {
     return tables.objects(
         name,
@@ -87,7 +86,7 @@ public final class ServedTable {
         Lifetime.JOB);
   }
 
-  private static long placeOf(Id id) {
+  private static long placeOf(TableRequest.Id id) {
     return switch (id) {
       case NamedId named -> Codec.STRING.hash(named.name());
       case StampedId stamped -> stamped.nonce();
@@ -102,7 +101,7 @@ public final class ServedTable {
             .mapToLong(get -> ((Get) get).key())
             .toArray());
     // Tables show none of this round's updates, so they cannot catch a retry within it.
-    Set<Id> merged = new HashSet<>();
+    Set<TableRequest.Id> merged = new HashSet<>();
     List<TableReply> replies = new ArrayList<>();
     for (TableRequest request : requests) {
       replies.add(
@@ -120,7 +119,7 @@ public final class ServedTable {
     return replies;
   }
 
-  private TableReply merge(Partition partition, Update update, Set<Id> merged) {
+  private TableReply merge(Partition partition, Update update, Set<TableRequest.Id> merged) {
     if (update.id() instanceof StampedId id
         && id.millis() <= partition.of(forgotten).get(partition.index())
         && partition.of(stamped).get(id).isEmpty()) {

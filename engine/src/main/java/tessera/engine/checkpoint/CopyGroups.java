@@ -32,7 +32,7 @@ public final class CopyGroups {
               .filter(other -> !racks.contains(rack(members.get(other))))
               .findFirst()
               .orElse(others.getFirst());
-      others.remove(next);
+      others.remove(/* element */ next);
       holders.add(next);
       racks.add(rack(members.get(next)));
     }

@@ -23,7 +23,10 @@ public final class Scope {
   private final Scheduler scheduler;
   private final Consumer<Failure> onFailure;
   private final Set<Running> running = new LinkedHashSet<>();
+
+  @SuppressWarnings("UndefinedEquals") // Identity is meant: each wait makes a future of its own.
   private final Set<CompletableFuture<?>> waits = new LinkedHashSet<>();
+
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private volatile boolean aborted;
 
@@ -71,6 +74,7 @@ public final class Scope {
   }
 
   /** From a task: waits for the future, or throws {@link Aborted}. */
+  @SuppressWarnings("UndefinedEquals") // See waits.
   public <T> T await(CompletableFuture<T> future) {
     CompletableFuture<T> wait = future.copy();
     synchronized (this) {

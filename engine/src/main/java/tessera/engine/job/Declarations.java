@@ -121,10 +121,6 @@ public final class Declarations implements Tables {
     return shared;
   }
 
-  public List<Derived<?>> allDerived() {
-    return derived;
-  }
-
   public List<Kernel<?>> allKernels() {
     return kernels;
   }

@@ -179,7 +179,7 @@ final class BundleBuilder {
       long[] labels = batch[Run.SOURCE];
       if (fans.isEmpty()) {
         for (int i = 0; i < count; i++) {
-          labels[i] = firstSlot + slots[i];
+          labels[i] = (long) firstSlot + slots[i];
         }
         return count;
       }
@@ -187,7 +187,7 @@ final class BundleBuilder {
       for (int i = 0, fanCount = fans.size(); i < count; i++) {
         int slot = slots[i];
         long target = batch[Run.TARGET][i];
-        labels[kept] = firstSlot + slot;
+        labels[kept] = (long) firstSlot + slot;
         batch[Run.TARGET][kept] = target;
         slots[i - kept] = slot;
         fanTargets[i - kept] = target;

@@ -27,10 +27,10 @@ final class Footprint {
     for (int owner : placement.owners()) {
       owned[owner]++;
     }
-    long total = placement.machines().stream().mapToLong(Placement.Machine::heapBytes).sum();
+    double total = placement.machines().stream().mapToLong(Placement.Machine::heapBytes).sum();
     for (int worker = 0; worker < owned.length; worker++) {
       double share = needed * owned[worker] / placement.partitions();
-      long heap = placement.machines().get(worker).heapBytes();
+      double heap = placement.machines().get(worker).heapBytes();
       if (share > heap) {
         throw new BadInputException(
             String.format(
@@ -54,7 +54,7 @@ final class Footprint {
           "one worker's share of the links needs more than "
               + size(packedBytes / USABLE_HEAP)
               + " of memory and it has "
-              + size(heapBytes)
+              + size((double) heapBytes)
               + ": add workers or give them more memory");
     }
   }

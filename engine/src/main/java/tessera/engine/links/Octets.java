@@ -44,7 +44,7 @@ final class Octets {
       long mask = Bits.mask(bits);
       for (int i = 0; i < 8; i++) {
         values[from + i] =
-            ((long) LONGS.get(bytes, at + (i * bits >>> 3)) >>> (i * bits & 7)) & mask;
+            ((long) LONGS.get(bytes, at + ((i * bits) >>> 3)) >>> (i * bits & 7)) & mask;
       }
       at += bits;
     }
@@ -61,7 +61,7 @@ final class Octets {
     for (int i = 0; i < 8; i++) {
       int used = i * bits & 7;
       long word = carried | values[from + i] << used;
-      LONGS.set(bytes, start + 1 + (i * bits >>> 3), word);
+      LONGS.set(bytes, start + 1 + ((i * bits) >>> 3), word);
       carried = bits == Long.SIZE ? 0 : word >>> ((used + bits) & -8);
     }
     return start + 1 + bits;

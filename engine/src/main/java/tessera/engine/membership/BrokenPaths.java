@@ -64,7 +64,7 @@ public final class BrokenPaths {
     }
     return Collections.max(
         members,
-        Comparator.comparing((Member member) -> blame.getOrDefault(member.name(), 0))
-            .thenComparing(exclusions::strikes));
+        Comparator.comparingInt((Member member) -> blame.getOrDefault(member.name(), 0))
+            .thenComparingInt(exclusions::strikes));
   }
 }

@@ -153,7 +153,7 @@ final class LogIndex {
   }
 
   private static int home(long tag, long[] slots) {
-    return (int) (tag * slots.length >>> TAG_BITS);
+    return (int) ((tag * slots.length) >>> TAG_BITS);
   }
 
   private static int next(int at, long[] slots) {

@@ -165,7 +165,7 @@ final class LongMap {
 
   private int home(long key) {
     long hash = key * multiplier;
-    return (int) ((hash ^ hash >>> 32) * multiplier >>> shift) * stride;
+    return (int) (((hash ^ (hash >>> 32)) * multiplier) >>> shift) * stride;
   }
 
   private int probe(long key) {

@@ -35,7 +35,8 @@ final class Sorter {
         IntStream.range(0, placement.partitions())
             .boxed()
             .sorted(
-                Comparator.comparing(p -> (placement.ownerOf(p) + rotation) % placement.workers()))
+                Comparator.comparingInt(
+                    p -> (placement.ownerOf(p) + rotation) % placement.workers()))
             .mapToInt(Integer::intValue)
             .toArray();
     starts = new int[order.length];

@@ -90,7 +90,7 @@ public final class Nemesis implements Observer {
 
   private void arm() {
     awaited = chance.among(List.of(Moment.TASK, Moment.TASK, Moment.FILE, Moment.RECORD));
-    countdown = 1 + chance.below((chance.oneIn(3) ? 1 : 4) * awaited.often);
+    countdown = 1L + chance.below((chance.oneIn(3) ? 1 : 4) * awaited.often);
     int arming = ++armings;
     world
         .timeline()

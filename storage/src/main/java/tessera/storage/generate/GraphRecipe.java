@@ -46,18 +46,6 @@ public record GraphRecipe(
         });
   }
 
-  public GraphRecipe withHubs(int count) {
-    return new GraphRecipe(shape, links, seed, count, fanOut, randomIds);
-  }
-
-  public GraphRecipe withFanOut(long count) {
-    return new GraphRecipe(shape, links, seed, hubs, count, randomIds);
-  }
-
-  public GraphRecipe withRandomIds(boolean random) {
-    return new GraphRecipe(shape, links, seed, hubs, fanOut, random);
-  }
-
   static void require(boolean holds, String name, String expected, Object found) {
     if (!holds) {
       throw new BadInputException(name + ": expected " + expected + ", found \"" + found + "\"");
