@@ -34,6 +34,11 @@ class Counters:
         right = values == [key * self._times for key in KEYS]
         self._recorder.claim(promise, right, f"{when}, every update is there: {values}")
 
+    def expect_working(self, promise, when):
+        self.expect_right(promise, when)
+        self.add()
+        self.expect_right(promise, f"{when} and more is added")
+
     def expect_nothing_wrong(self, promise, when):
         for key in KEYS[:3]:
             value = self._commands.get(key, SECONDS_OF_SILENCE)
@@ -100,14 +105,46 @@ def absent_holders(cluster, files):
     counters.expect_right("no-good-copy", "once the holders are back")
 
 
-def no_majority(cluster, files):
+def _followers(cluster):
+    return [machine for machine in cluster.controllers if machine is not cluster.leader]
+
+
+def two_lost_together(cluster, files):
     counters = Counters(cluster.commands, cluster.recorder)
-    followers = [machine for machine in cluster.controllers if machine is not cluster.leader]
-    for machine in followers:
-        machine.kill()
+    first, second = _followers(cluster)
+    first.process.kill()
+    second.kill()
+    first.kill()
     counters.expect_no_saving("no-majority", "with only the leader left")
-    followers[0].start()
-    counters.expect_right("no-majority", "once a second controller is back")
+    first.start()
+    counters.expect_nothing_wrong("no-majority", "with one of the two back")
+    # It is gone for good, and is replaced as the documents say.
+    second.disk.make_empty()
+    second.start()
+    counters.expect_working("no-majority", "once all three are running")
+
+
+def two_lost_in_turn(cluster, files):
+    counters = Counters(cluster.commands, cluster.recorder)
+    earlier, later = _followers(cluster)
+    earlier.kill()
+    counters.add()
+    later.kill()
+    counters.expect_no_saving("no-majority", "with only the leader left")
+    later.start()
+    counters.expect_working("no-majority", "once the later one is back")
+
+
+def restart_beside_silence(cluster, files):
+    counters = Counters(cluster.commands, cluster.recorder)
+    silent, restarted = _followers(cluster)
+    silent.pause()
+    counters.add()
+    _restart([restarted])
+    counters.expect_nothing_wrong("no-majority", "after a restart beside a silent controller")
+    # With the reads' own minute, this allows the documented 60 s, and time to start and elect.
+    time.sleep(SECONDS_OF_SILENCE)
+    counters.expect_working("no-majority", "a minute later")
 
 
 def _controllers_forget(cluster, change):
@@ -183,7 +220,9 @@ SCENARIOS = {
     for scenario in (
         no_good_copy,
         absent_holders,
-        no_majority,
+        restart_beside_silence,
+        two_lost_together,
+        two_lost_in_turn,
         old_controllers,
         erased_controllers,
         changed_input,

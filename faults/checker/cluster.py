@@ -130,7 +130,6 @@ class Cluster:
             "exit",
             machine=machine.name,
             status=machine.process.returncode,
-            corrupt=machine.damaged,
             said=machine.last_words(),
         )
         if machine.damaged:

@@ -60,9 +60,6 @@ def _totals(record):
                 any(other["start"] < fault["start"] < other["end"] + 1 for other in faults)
                 for fault in faults
             ),
-            "refusals to start on a corrupt disk": sum(
-                ended["corrupt"] for ended in record["exit"]
-            ),
         }
     )
 

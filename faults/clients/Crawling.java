@@ -35,7 +35,6 @@ final class Crawling {
   private final AtomicLong urls = new AtomicLong();
   private final AtomicLong ids = new AtomicLong();
   private final Set<String> unfinished = ConcurrentHashMap.newKeySet();
-  private final Map<String, Integer> fetches = new ConcurrentHashMap<>();
   private final Map<Integer, List<URLItem>> sentEarlier = new ConcurrentHashMap<>();
 
   Crawling(Gateways gateways, long seed) {
@@ -122,7 +121,7 @@ final class Crawling {
             "time_of_day",
             System.currentTimeMillis() / 1e3);
         if (discovering.stopped() || random.nextInt(6) > 0) {
-          completions.add(completed(info, nextDate(random, info.getUrl())));
+          completions.add(completed(info, nextDate(random)));
         }
       }
     } catch (StatusRuntimeException _) {
@@ -133,10 +132,8 @@ final class Crawling {
     }
   }
 
-  /** A URL is due again at most twice: the frontier remembers only four completions of each. */
-  private long nextDate(Random random, String url) {
-    boolean mayReturn = fetches.merge(url, 1, Integer::sum) <= 2 && !discovering.stopped();
-    if (mayReturn && random.nextInt(4) == 0) {
+  private long nextDate(Random random) {
+    if (!discovering.stopped() && random.nextInt(4) == 0) {
       return timeOfDay() + 1 + random.nextInt(6);
     }
     return random.nextBoolean() ? 0 : timeOfDay() + YEAR_SECONDS;

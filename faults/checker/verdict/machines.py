@@ -8,8 +8,7 @@ def check(record):
         if not claim["held"]:
             yield claim["promise"], f"not true at {claim['end']:.1f}: {claim['what']}"
     for ended in record["exit"]:
-        if not ended["corrupt"]:
-            yield "rejoin", f"a process ended by itself: {ended}"
+        yield "rejoin", f"a process ended by itself: {ended}"
     for expected, delays in zip(record["expect_progress"], delays_until_progress(record)):
         if late := [sign for sign, delay in delays.items() if delay > expected["seconds"]]:
             yield "progress", f"no {', '.join(late)} in time: {expected}"
