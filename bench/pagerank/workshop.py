@@ -82,7 +82,7 @@ class Workshop:
         path = self.data / f"{graph.name}.{rule}"
         if not (path / "_SUCCESS").exists():
             # Each thread has a sum for every page.
-            threads = max(1, min(32, os.cpu_count()) // (2 if graph.times > 1 else 1))
+            threads = min(32, os.cpu_count())
             output_of(*self.plain(graph, path, threads, rule))
             (path / "_SUCCESS").touch()
         return path
