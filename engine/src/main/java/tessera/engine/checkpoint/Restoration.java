@@ -21,12 +21,16 @@ public final class Restoration {
   public record BadCopy(PieceName piece, String holder) {}
 
   /**
-   * How a restore went. It is whole only if nothing is lost or unavailable.
+   * How a restore went.
    *
    * @param lost pieces of which every copy is bad
    * @param unavailable pieces whose only hope is a holder that did not answer
    */
-  public record Result(List<BadCopy> bad, List<PieceName> lost, List<PieceName> unavailable) {}
+  public record Result(List<BadCopy> bad, List<PieceName> lost, List<PieceName> unavailable) {
+    public boolean isWhole() {
+      return lost.isEmpty() && unavailable.isEmpty();
+    }
+  }
 
   private Restoration() {}
 

@@ -4,7 +4,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -112,11 +111,6 @@ public final class RestoreStep implements Step {
             }
           }
         });
-  }
-
-  @Override
-  public void receive(ByteBuffer parcel) {
-    throw new IllegalStateException("a restore sends no parcels");
   }
 
   @Override

@@ -1,7 +1,6 @@
 package tessera.engine.links;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -65,11 +64,6 @@ final class ParseStep implements Step {
     }
     lanes.forEach(
         readings.size(), (lane, item) -> parsers.get(lane.index()).read(readings.get(item), lane));
-  }
-
-  @Override
-  public void receive(ByteBuffer parcel) {
-    throw new IllegalStateException("parsing sends no parcels");
   }
 
   @Override

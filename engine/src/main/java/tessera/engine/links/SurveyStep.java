@@ -1,6 +1,5 @@
 package tessera.engine.links;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -37,11 +36,6 @@ record SurveyStep(HeldLinks heldLinks, Placement placement, int worker) implemen
 
   @Override
   public void send(Lanes lanes) {}
-
-  @Override
-  public void receive(ByteBuffer parcel) {
-    throw new IllegalStateException("a survey sends no parcels");
-  }
 
   @Override
   public byte[] finish(Lanes lanes) {

@@ -60,6 +60,14 @@ public interface FileStore {
 
   /** A file being written. Closing it without {@link #commit} may leave any part of it behind. */
   abstract class Writer extends OutputStream {
+    @Override
+    public abstract void write(byte[] bytes, int offset, int length) throws IOException;
+
+    @Override
+    public final void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
     /** Closes the file. On return its content and its name survive a loss of power. */
     public abstract void commit() throws IOException;
   }

@@ -209,7 +209,7 @@ final class Epoch implements Script.Progress {
 
   @Override
   public void restored(Restoration.Result result) {
-    if (result.lost().isEmpty() && result.unavailable().isEmpty()) {
+    if (result.isWhole()) {
       moves.restored(scope.nowNanos() - begunNanos, barrier.step() + 1);
       saving.restored(barrier, new Renewals(plan, stamp, record.job().serves()));
     }

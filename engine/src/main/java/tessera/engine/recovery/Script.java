@@ -111,7 +111,7 @@ final class Script implements Rounds {
         Wire.decode(
             Restoration.Result.class, barrier.run(Work.RESTORE, 0, new byte[0], orders).report());
     scope.post(() -> progress.restored(result));
-    if (!result.lost().isEmpty() || !result.unavailable().isEmpty()) {
+    if (!result.isWhole()) {
       return;
     }
     ProgramRun program =

@@ -12,12 +12,14 @@ public interface Step {
   /**
    * Takes a parcel that some worker, perhaps this one, addressed here. Called on several threads at
    * once, in any order, at any time before {@link #finish}, even before {@link #send}. It must not
-   * wait for anything but a short lock.
+   * wait for anything but a short lock. A step that sends none need not have it.
    *
    * @param parcel little-endian, backed by an array, from its position to its limit; valid only
    *     during the call
    */
-  void receive(ByteBuffer parcel);
+  default void receive(ByteBuffer parcel) {
+    throw new IllegalStateException(getClass().getSimpleName() + " sends no parcels");
+  }
 
   /**
    * Called once, on a task, when every worker's {@link #send} has returned and every parcel for

@@ -1,7 +1,6 @@
 package tessera.engine.vectors;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -166,11 +165,6 @@ public final class PointTable implements InputTable {
       }
       report.checksums().put(index, reader.checksum());
       held.put(index, new Held(partition, input, reader.checksum()));
-    }
-
-    @Override
-    public void receive(ByteBuffer parcel) {
-      throw new IllegalStateException("loading points sends no parcels");
     }
 
     @Override

@@ -19,11 +19,11 @@ final class OutputFiles implements FileStore {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     return new Writer() {
       @Override
-      public void write(int value) throws IOException {
+      public void write(byte[] from, int offset, int length) throws IOException {
         if (full) {
           throw new IOException("no space left");
         }
-        bytes.write(value);
+        bytes.write(from, offset, length);
       }
 
       @Override

@@ -106,11 +106,6 @@ final class SimulatedFiles implements FileStore {
     }
 
     @Override
-    public void write(int value) throws IOException {
-      write(new byte[] {(byte) value}, 0, 1);
-    }
-
-    @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
       prepare();
       disk.write(file, position, bytes, offset, length);

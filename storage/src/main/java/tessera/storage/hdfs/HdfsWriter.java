@@ -37,11 +37,6 @@ final class HdfsWriter extends FileStore.Writer {
   }
 
   @Override
-  public void write(int value) throws IOException {
-    write(new byte[] {(byte) value}, 0, 1);
-  }
-
-  @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
     for (int done = 0; done < length; ) {
       int count = Math.min(length - done, chunk.length - filled);

@@ -12,7 +12,7 @@ import java.util.zip.ZipException;
  * The text of a gzip file of one or more members (RFC 1952). The JDK's stream takes any failure in
  * a later member's header, a failed read included, for the end of the file: that would lose links.
  */
-final class GzipMembers extends InputStream {
+final class GzipMembers extends BulkInput {
   private static final int HAS_HEADER_CHECKSUM = 2;
   private static final int HAS_EXTRA = 4;
   private static final int HAS_NAME = 8;
@@ -29,12 +29,6 @@ final class GzipMembers extends InputStream {
   GzipMembers(InputStream compressed, int bufferBytes) {
     this.compressed = compressed;
     this.buffer = new byte[bufferBytes];
-  }
-
-  @Override
-  public int read() throws IOException {
-    byte[] one = new byte[1];
-    return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
   }
 
   @Override

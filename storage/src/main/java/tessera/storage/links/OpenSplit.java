@@ -1,7 +1,6 @@
 package tessera.storage.links;
 
 import java.io.IOException;
-import java.io.InputStream;
 import tessera.engine.port.FileStore;
 import tessera.engine.port.LinkSource.Split;
 
@@ -13,7 +12,7 @@ public record OpenSplit(Split split, FileStore.Reader reader, long fileBytes) {
   }
 
   /** A file read in order. Closing it leaves the file open. */
-  static final class Bytes extends InputStream {
+  static final class Bytes extends BulkInput {
     private final FileStore.Reader reader;
     private final long fileBytes;
     private long position;
@@ -26,12 +25,6 @@ public record OpenSplit(Split split, FileStore.Reader reader, long fileBytes) {
 
     long position() {
       return position;
-    }
-
-    @Override
-    public int read() throws IOException {
-      byte[] one = new byte[1];
-      return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
     }
 
     @Override

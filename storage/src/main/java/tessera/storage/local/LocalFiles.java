@@ -97,11 +97,6 @@ public final class LocalFiles implements FileStore {
     FileChannel channel = FileChannel.open(path, CREATE, WRITE, TRUNCATE_EXISTING);
     return new Writer() {
       @Override
-      public void write(int value) throws IOException {
-        write(new byte[] {(byte) value}, 0, 1);
-      }
-
-      @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
         for (int done = 0; done < length; ) {
           int count = Math.min(length - done, MOST_BYTES_A_CALL);

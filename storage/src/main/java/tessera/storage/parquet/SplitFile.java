@@ -1,12 +1,12 @@
 package tessera.storage.parquet;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Optional;
 import org.apache.parquet.io.DelegatingSeekableInputStream;
 import org.apache.parquet.io.InputFile;
 import org.apache.parquet.io.SeekableInputStream;
 import org.jspecify.annotations.Nullable;
+import tessera.storage.links.BulkInput;
 import tessera.storage.links.OpenSplit;
 
 /**
@@ -51,14 +51,8 @@ final class SplitFile implements InputFile {
     return input.split().location();
   }
 
-  private final class Cursor extends InputStream {
+  private final class Cursor extends BulkInput {
     private long position;
-
-    @Override
-    public int read() throws IOException {
-      byte[] one = new byte[1];
-      return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
-    }
 
     @Override
     public int read(byte[] into, int offset, int length) throws IOException {

@@ -26,11 +26,6 @@ final class S3Writer extends FileStore.Writer {
   }
 
   @Override
-  public void write(int value) throws IOException {
-    write(new byte[] {(byte) value}, 0, 1);
-  }
-
-  @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
     requireOpen();
     for (int done = 0; done < length; ) {
