@@ -54,7 +54,7 @@ public final class Census {
     if (!grouped) {
       inDegreesNearby = new int[0];
       elsewhere = Variety.of(allTargets);
-      sources = Variety.of(allSources).among(links);
+      sources = Variety.of(allSources).among((double) links);
       pages = Math.min(span, Variety.of(allIds).among(2.0 * links));
     } else {
       Neighbourhoods found = new Neighbourhoods();

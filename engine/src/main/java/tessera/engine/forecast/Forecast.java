@@ -174,7 +174,8 @@ public final class Forecast {
 
   /** Ascending ids are packed by how far they are from the first of a few hundred. */
   private static double packedKeyBytes(Census census) {
-    return (census.idBits() - Math.log(Math.max(1, census.pages())) / Math.log(2) + 10) / Byte.SIZE;
+    return (census.idBits() - Math.log((double) Math.max(1, census.pages())) / Math.log(2) + 10)
+        / Byte.SIZE;
   }
 
   private static int weightBytes(LinkInput input) {

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Loads the code for HDFS, S3 and Parquet on first use, with the jars in {@code optional/} beside
- * this one, or in the folder that {@code -Dtessera.optional} names. They are 80 MB that would
- * otherwise slow every start and clash with the libraries in users' jobs.
+ * this one. They are 80 MB that would otherwise slow every start and clash with the libraries in
+ * users' jobs.
  */
 public final class OptionalLibraries {
   private static final String OWN_PACKAGES = "tessera\\.storage\\.(hdfs|s3|parquet)\\..*";
@@ -86,11 +86,8 @@ public final class OptionalLibraries {
   }
 
   private static Path folder() {
-    String chosen = System.getProperty("tessera.optional");
     try {
-      return chosen != null
-          ? Path.of(chosen)
-          : Path.of(ownCode().toURI()).resolveSibling("optional");
+      return Path.of(ownCode().toURI()).resolveSibling("optional");
     } catch (URISyntaxException e) {
       throw new IllegalStateException(e);
     }

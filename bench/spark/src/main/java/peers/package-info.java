@@ -1,0 +1,2 @@
+/** The same jobs on Spark, to be timed beside Tessera. */
+package peers;
