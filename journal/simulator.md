@@ -51,7 +51,9 @@ corrupted before its commit for intact; and it drained workers that a job's `--m
 The runs that check that pauses evict nobody also had random slow kernels, and 2 of some 15,000 made a
 real straggler. I first blamed remote reads, which counted as computing, and changed that; they were 23 of
 that worker's 747 ms. Those runs now have steady kernels and equal workers, with the same pauses, and a
-planted bug shows that the check still bites.
+planted bug shows that the check still bites. A review found that this left workers of several lanes, and
+uneven kernels, unchecked under pauses. As many runs again now have both, and there only a move at a
+barrier is allowed (`NobodyIsGivenUp`).
 
 **Passing is not reaching.** Line coverage of 2,000 passing seeds showed that none had ever filled a batch
 or waited for credit, although the windows were as small as one byte. One witness job in 25 now sends

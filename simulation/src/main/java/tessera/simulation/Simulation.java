@@ -16,6 +16,7 @@ import tessera.simulation.fault.Fault;
 import tessera.simulation.fault.Nemesis;
 import tessera.simulation.invariant.Invariant;
 import tessera.simulation.invariant.NobodyIsEvicted;
+import tessera.simulation.invariant.NobodyIsGivenUp;
 import tessera.simulation.workload.ComparedWorkload;
 import tessera.simulation.workload.CountersWorkload;
 import tessera.simulation.workload.LedgerWorkload;
@@ -41,8 +42,11 @@ public final class Simulation {
   private final Chance chance;
   private final Cluster cluster;
 
-  /** Whether the only faults are pauses of the leader or of everyone, and no worker is slow. */
+  /** Whether the only faults are pauses of the leader or of everyone. */
   private final boolean harmless;
+
+  /** Whether, besides, no worker is slow. */
+  private final boolean steady;
 
   private final List<Workload> workloads = new ArrayList<>();
 
@@ -75,8 +79,10 @@ public final class Simulation {
   private Simulation(World world) {
     this.world = world;
     chance = world.chance();
-    harmless = chance.oneIn(12);
-    Shape shape = harmless ? Shape.random(chance).withEqualWorkers() : Shape.random(chance);
+    int kind = chance.below(12);
+    harmless = kind < 2;
+    steady = kind == 0;
+    Shape shape = steady ? Shape.random(chance).withEqualWorkers() : Shape.random(chance);
     world.log(shape + " " + world.pace());
     cluster = new Cluster(world, shape);
   }
@@ -102,7 +108,7 @@ public final class Simulation {
 
   private void play() {
     Timeline timeline = world.timeline();
-    if (harmless) {
+    if (steady) {
       world.keepKernelsSteady();
       world.addObserver(new NobodyIsEvicted(cluster));
     }
@@ -113,6 +119,9 @@ public final class Simulation {
     Nemesis nemesis = new Nemesis(cluster, harmless ? Fault.harmless() : someFaults(), strikes);
     Referee referee = new Referee(cluster, workloads, nemesis.damage());
     for (Workload workload : workloads) {
+      if (harmless) {
+        workload.submission().onEvent(new NobodyIsGivenUp(world)::check);
+      }
       world.log(workload.getClass().getSimpleName() + " " + workload.submission().spec());
       timeline.after(chance.span(SECOND / 10, 2 * SECOND), workload.submission()::submit);
     }
