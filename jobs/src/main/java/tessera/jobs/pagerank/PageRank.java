@@ -43,7 +43,9 @@ public final class PageRank implements Job {
             ? tables.doubles("previous", links.pages(), Merge.sum(), Lifetime.ROUND)
             : received;
     DoubleAggregate stranded = tables.doubleAggregate("stranded", Merge.exactSum(1));
-    DoubleAggregate change = tables.doubleAggregate("change", Merge.exactSum(2));
+    // Nor a change to show: progress would report it as 0 in every round.
+    DoubleAggregate change =
+        tolerance > 0 ? tables.doubleAggregate("change", Merge.exactSum(2)) : stranded;
     Output output = tables.output();
 
     Function<Rank, Kernel.Body<Double>> spreading =
@@ -92,7 +94,7 @@ public final class PageRank implements Job {
           controller.round(spread, base);
         }
         base = (1 - damping + damping * controller.get(stranded)) / pages;
-        if (controller.get(change) < tolerance) {
+        if (tolerance > 0 && controller.get(change) < tolerance) {
           break;
         }
       }
