@@ -6,6 +6,7 @@ import java.nio.file.FileSystemException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -26,6 +27,10 @@ public final class Main {
     if (arguments.length == 0) {
       TesseraCommand.parserFor("").usage(System.err);
       System.exit(Exit.BAD_INPUT);
+    }
+    if (arguments[0].equals("help")) {
+      main(Stream.concat(Stream.of(arguments).skip(1), Stream.of("--help")).toArray(String[]::new));
+      return;
     }
     String command = arguments[0];
     if (command.equals("run") && !List.of(arguments).contains("--cluster")) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +23,12 @@ class BadInputIT {
     Files.writeString(work.resolve("comments"), "# nothing\n\n");
     Files.createDirectory(work.resolve("hollow"));
     Files.writeString(Files.createDirectory(work.resolve("occupied")).resolve("mine"), "keep");
+  }
+
+  @Test
+  void helpBeforeACommandIsNoMistake() throws IOException {
+    assertThat(Command.start(work, "help", "logs").exitsWith(0).out())
+        .startsWith("Usage: tessera logs");
   }
 
   @ParameterizedTest(name = "{0}")
@@ -43,6 +50,7 @@ class BadInputIT {
           run pagerank --input good --output out --cluster hollow    | not a cluster directory
           run pagerank --output out                                  | --input
           run pagerang --input good --output out                     | no job is named pagerang
+          run org.example.Labelled                                   | --jar FILE CLASS
           run --jar missing org.example.Labelled                     | missing
           run --jar good org.example.Labelled                        | jar
           generate graph --shape ring --links 10 --output out        | rmat or web

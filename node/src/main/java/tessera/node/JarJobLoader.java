@@ -23,8 +23,11 @@ public final class JarJobLoader implements JobLoader {
     }
     Supplier<Job> job = bundled.get(name);
     if (job == null) {
-      throw new BadInputException(
-          "no job is named " + name + "; the bundled ones are " + new TreeSet<>(bundled.keySet()));
+      String advice =
+          name.contains(".")
+              ? "give your own as --jar FILE CLASS"
+              : "the bundled ones are " + new TreeSet<>(bundled.keySet());
+      throw new BadInputException("no job is named " + name + "; " + advice);
     }
     return job.get();
   }
@@ -37,7 +40,11 @@ public final class JarJobLoader implements JobLoader {
       }
       return type.asSubclass(Job.class).getConstructor().newInstance();
     } catch (ClassNotFoundException e) {
-      throw new BadInputException("the jar has no class " + name + "; give its full name");
+      String advice =
+          name.contains(".")
+              ? "check the name, and that the jar was built again"
+              : "give its full name, with the package";
+      throw new BadInputException("the jar has no class " + name + "; " + advice);
     } catch (InvocationTargetException | ExceptionInInitializerError e) {
       throw new BadInputException("making a " + name + " failed: " + e.getCause());
     } catch (ReflectiveOperationException e) {
