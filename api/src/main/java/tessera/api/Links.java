@@ -12,7 +12,8 @@ public record Links(int index, String name, LinkInput input) {
   /**
    * Keys for a table with one entry for each page, held densely beside the page's links. Every page
    * is always present, at first with the merge's identity, to which a removal returns it. Updating
-   * a key that is not a page fails the job.
+   * a key that is not a page fails the job. For a table of objects, this is the same as {@link
+   * #ranges}.
    */
   public Keys pages() {
     return new Keys.PagesOf(this);

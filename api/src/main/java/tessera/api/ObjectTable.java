@@ -13,7 +13,7 @@ public record ObjectTable<K, V>(
     Codec<K> keyCodec,
     Codec<V> valueCodec,
     ToLongFunction<K> placement,
-    Partitioner partitioner,
+    Keys keys,
     BinaryOperator<V> merge,
     Lifetime lifetime)
     implements Table {

@@ -56,6 +56,15 @@ public interface Tables {
         name, keyCodec, valueCodec, keyCodec::hash, Partitioner.hash(), merge, Lifetime.JOB);
   }
 
+  /**
+   * A table of long keys and any values, placed as a table of numbers with these keys would be. It
+   * holds only the keys that were updated, even on {@link Links#pages}.
+   *
+   * @param merge may change and return its first argument
+   */
+  <V> ObjectTable<Long, V> objects(
+      String name, Keys keys, Codec<V> valueCodec, BinaryOperator<V> merge, Lifetime lifetime);
+
   /** A table of links that is loaded before the program starts and never changes. */
   Links links(String name, LinkInput input);
 

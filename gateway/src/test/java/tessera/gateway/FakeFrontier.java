@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import tessera.api.Derived;
 import tessera.api.ObjectTable;
 import tessera.api.Partition;
+import tessera.api.Partitioner;
 import tessera.api.Service;
 import tessera.engine.job.Arguments;
 import tessera.engine.job.Declarations;
@@ -116,7 +117,7 @@ final class FakeFrontier implements Function<List<Envelope>, List<Answer>> {
       for (Map.Entry<K, byte[]> update : updates) {
         long placement = table.placement().applyAsLong(update.getKey());
         if (frozen.put(update.getKey(), update.getValue()) != null
-            || table.partitioner().partitionOf(placement, partitions) != index) {
+            || ((Partitioner) table.keys()).partitionOf(placement, partitions) != index) {
           throw new AssertionError("the job added a key twice, or elsewhere, in " + table.name());
         }
       }

@@ -169,6 +169,16 @@ public final class Declarations implements Tables {
   }
 
   @Override
+  public <V> ObjectTable<Long, V> objects(
+      String name, Keys keys, Codec<V> valueCodec, BinaryOperator<V> merge, Lifetime lifetime) {
+    return add(
+        tables,
+        name,
+        new ObjectTable<>(
+            tables.size(), name, Codec.LONG, valueCodec, Long::longValue, keys, merge, lifetime));
+  }
+
+  @Override
   public Links links(String name, LinkInput input) {
     return add(links, name, new Links(links.size(), name, input));
   }

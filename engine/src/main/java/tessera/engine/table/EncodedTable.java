@@ -3,6 +3,7 @@ package tessera.engine.table;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import tessera.api.ObjectTable;
+import tessera.api.Partitioner;
 import tessera.engine.step.Placement;
 
 /**
@@ -14,8 +15,8 @@ public final class EncodedTable<K, V> extends HeldTable<ObjectPartition<K, V>> {
 
   private final ObjectTable<K, V> declared;
 
-  EncodedTable(ObjectTable<K, V> table, Placement placement, int worker) {
-    super(table, table.partitioner(), placement, worker, _ -> new ObjectPartition<>(table));
+  EncodedTable(ObjectTable<K, V> table, Partitioner partitioner, Placement placement, int worker) {
+    super(table, partitioner, placement, worker, _ -> new ObjectPartition<>(table));
     declared = table;
   }
 

@@ -54,17 +54,12 @@ public final class HeldTables {
               vectors.keys(),
               Fold.ofDoubles(table.name(), vectors.merge()),
               vectors.length());
-      case ObjectTable<?, ?> objects -> new EncodedTable<>(objects, placement, worker);
+      case ObjectTable<?, ?> objects ->
+          new EncodedTable<>(objects, partitionerOf(objects.keys()), placement, worker);
     };
   }
 
   private NumberTable hold(Table table, Keys keys, Fold fold, int width) {
-    Partitioner partitioner =
-        switch (keys) {
-          case Partitioner own -> own;
-          case Keys.PagesOf pages -> beside(pages.links());
-          case Keys.Beside beside -> beside(beside.links());
-        };
     IntFunction<NumberPartition> make =
         partition ->
             keys instanceof Keys.PagesOf(Links links)
@@ -75,7 +70,15 @@ public final class HeldTables {
                     width,
                     table.lifetime())
                 : new HashedPartition(fold, width, table.lifetime());
-    return new NumberTable(table, fold, width, partitioner, placement, worker, make);
+    return new NumberTable(table, fold, width, partitionerOf(keys), placement, worker, make);
+  }
+
+  private Partitioner partitionerOf(Keys keys) {
+    return switch (keys) {
+      case Partitioner own -> own;
+      case Keys.PagesOf pages -> beside(pages.links());
+      case Keys.Beside beside -> beside(beside.links());
+    };
   }
 
   private Partitioner beside(Links links) {
