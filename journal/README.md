@@ -1,0 +1,43 @@
+# Journal
+
+Why things are as they are. An entry gives the problem, the options, the numbers and the wrong guesses. Its figures
+are those of the day it was written, often from a busy machine.
+
+## The model
+
+- [api](api.md): code does not travel, handles are values, and a recovered program is replayed.
+- [first-use](first-use.md): what got in the way of someone who had only the guides, and what was changed.
+- [table-stores](table-stores.md): how tables are laid out, so that a checkpoint costs what changed and stops no round.
+- [plain-updates](plain-updates.md): combining updates that have no prepared route, in blocks before a hash map.
+
+## The main job
+
+- [text-parser](text-parser.md): parsing links at about a gigabyte a second, and why without the Vector API.
+- [links-loading](links-loading.md): parse first and cut afterwards, and what is loaded again after a death.
+- [links-speed](links-speed.md): PageRank's bottlenecks in the order found, and those that are left.
+- [start-up](start-up.md): what starting six JVMs costs, and the caches that shorten it.
+
+## Faults
+
+- [snapshot-cut](snapshot-cut.md): why a checkpoint cuts at a barrier, and is written behind later rounds.
+- [membership](membership.md): who is dead, slow or out of reach, and one remedy for all three.
+- [record-on-zookeeper](record-on-zookeeper.md): who leads, and how a former leader is fenced.
+- [old-disks](old-disks.md): keeping a controller with an old or empty disk from voting.
+- [silent-datanode](silent-datanode.md): getting past a dead DataNode in seconds, where Hadoop takes a minute.
+- [full-heap](full-heap.md): a kernel that fills the heap fails its own job, and not the cluster.
+- [simulator](simulator.md): the real engine on a seeded network, disk and clock, and the bugs that it found.
+
+## Processes and clients
+
+- [network-and-loop](network-and-loop.md): one event loop, one copy of a frame, one pinned certificate.
+- [client](client.md): finding the leader, and saying truthfully whether a failed update may have counted.
+- [dashboard](dashboard.md): the dashboard, metrics and hot keys, and what they cost.
+- [plan](plan.md): foreseeing a job's memory from a sample of its input.
+
+## Other jobs
+
+- [kmeans-arithmetic](kmeans-arithmetic.md): k-means that is fast, and gives the same bits everywhere.
+- [components-and-paths](components-and-paths.md): less work in each round on graphs as deep as road maps.
+- [frontier-layout](frontier-layout.md): 100M URLs in queue order, in a hash table.
+- [frontier-retries](frontier-retries.md): commands that arrive twice, or are answered late.
+- [frontier-load](frontier-load.md): the frontier's rates and latencies, what was changed for them, and what falls short.
