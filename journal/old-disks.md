@@ -58,6 +58,13 @@ controller at its address with an empty state directory ends the wait.
   unreadable files.
 - ZooKeeper's two epochs are bare digits. Flipped upwards, they make a stale history win, guard and all.
   They now carry a checksum, and a damaged one counts as the epoch of the last write: an old disk.
+- Found by reading: from a damaged snapshot ZooKeeper falls back to an older one, and does not notice a
+  log in between that is cut short. A member of three or five now treats that disk as unreadable.
+- The guarantees first said that a restart beside a silent member waits "up to 60 s", and an independent
+  check watched it wait for 300. The words were wrong: the minute must pass *before* the restart. After
+  it no timeout is safe, because the two that are up see exactly what they would see if the restarted
+  one had saved writes with the silent one and then lost them. Pledging after 3 s would pass that test,
+  but stop the cluster whenever one member pauses briefly and another dies meanwhile.
 - The first version reported a member's promise as of its last election. Writing the model showed that
   a would-be leader must report the epoch that it is *proposing*, or the restarted member forgets a
   promise that is still being counted. No process test had hit it. It is now `STALE_PROMISE_REPORT`.

@@ -13,6 +13,7 @@ import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.SnapshotInfo;
 import org.apache.zookeeper.server.persistence.Util;
 import tessera.node.cluster.DurableFiles;
 
@@ -86,6 +87,21 @@ final class DataDirectory {
       Files.move(received, files.resolve(received.getFileName()), StandardCopyOption.ATOMIC_MOVE);
       DurableFiles.sync(files);
       DurableFiles.sync(path);
+    }
+  }
+
+  /**
+   * ZooKeeper falls back from a damaged snapshot to an older one, and replays the logs in between
+   * without noticing if one of them is cut short. That history has a gap, yet could win an
+   * election.
+   */
+  void requireNewestSnapshot(FileTxnSnapLog loaded) throws IOException {
+    SnapshotInfo read = loaded.getLastSnapshotInfo();
+    for (Path snapshot : snapshots()) {
+      long zxid = Util.getZxidFromName(snapshot.getFileName().toString(), "snapshot");
+      if (read != null && zxid > read.zxid) {
+        throw new IOException(snapshot + " is damaged");
+      }
     }
   }
 

@@ -1,11 +1,13 @@
 package tessera.node.ensemble;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,6 +94,13 @@ final class Guard {
     return caughtUp
         ? 0
         : heard.values().stream().mapToLong(Standing::promisedEpoch).max().orElse(0);
+  }
+
+  synchronized List<Integer> unheard() {
+    return IntStream.range(0, members)
+        .filter(id -> id != self && !heard.containsKey(id))
+        .boxed()
+        .toList();
   }
 
   /** Whether another member has answered, which it does only if it can read its disk. */

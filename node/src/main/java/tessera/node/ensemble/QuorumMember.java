@@ -84,7 +84,9 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
     setTxnFactory(data.open());
     Database database = new Database(getTxnFactory());
     setZKDatabase(database);
-    noteEpochs(ZxidUtils.getEpochFromZxid(database.loadDataBase()));
+    long zxid = database.loadDataBase();
+    data.requireNewestSnapshot(getTxnFactory());
+    noteEpochs(ZxidUtils.getEpochFromZxid(zxid));
     settle();
     if (getQuorumSize() > 3) {
       // A member that does not answer may still be counting a promise from this one's last life.
@@ -92,8 +94,8 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
     }
     for (Duration wait = FIRST_REPORT; !guard.awaitWitnesses(wait); wait = REPORT_PERIOD) {
       LOG.warn(
-          "waiting for the other controllers, which may hold writes that this disk has lost; if one"
-              + " is gone for good, start it again at its address with an empty state directory");
+          "waiting for the other controllers, of ids {}, which may hold writes that this disk has lost; if one is gone for good, start it again at its address with an empty state directory",
+          guard.unheard());
     }
     // Starting reads the disk again, and must not replay it over what has been read.
     setZKDatabase(new Database(getTxnFactory()));

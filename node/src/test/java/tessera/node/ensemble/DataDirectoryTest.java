@@ -17,6 +17,23 @@ class DataDirectoryTest {
   @TempDir Path state;
 
   @Test
+  void fallingBackFromADamagedSnapshotIsNoticed() throws IOException {
+    DataDirectory data = new DataDirectory(state);
+    FileTxnSnapLog files = data.open();
+    DataTree tree = new DataTree();
+    files.save(tree, new ConcurrentHashMap<>(), false);
+    tree.lastProcessedZxid = 7;
+    Path newest = files.save(tree, new ConcurrentHashMap<>(), false).toPath();
+    assertThat(new Database(files).loadDataBase()).isEqualTo(7);
+    data.requireNewestSnapshot(files);
+
+    Files.writeString(newest, "what a failing disk returns");
+    assertThat(new Database(files).loadDataBase()).isZero();
+    assertThatThrownBy(() -> data.requireNewestSnapshot(files)).hasMessageContaining("snapshot.7");
+    files.close();
+  }
+
+  @Test
   void aSnapshotThatIsCutShortLeavesTheLastOneOfItsName() throws IOException {
     FileTxnSnapLog files = new DataDirectory(state).open();
     Path snapshot = files.save(new DataTree(), new ConcurrentHashMap<>(), false).toPath();
