@@ -12,6 +12,8 @@ from .references import Ledger, PageRank
 
 KEYS = range(1, 7)
 SECONDS_OF_SILENCE = 4
+# The documented minute, and the time that it takes to notice a silence.
+SECONDS_UNTIL_GIVEN_UP = 60 + 5
 
 
 class Counters:
@@ -135,16 +137,25 @@ def two_lost_in_turn(cluster, files):
     counters.expect_working("no-majority", "once the later one is back")
 
 
-def restart_beside_silence(cluster, files):
+def restart_after_long_silence(cluster, files):
+    counters = Counters(cluster.commands, cluster.recorder)
+    silent, restarted = _followers(cluster)
+    silent.pause()
+    time.sleep(SECONDS_UNTIL_GIVEN_UP)
+    counters.add()
+    _restart([restarted])
+    counters.expect_working("no-majority", "after a restart beside a long-silent controller")
+
+
+def restart_after_short_silence(cluster, files):
     counters = Counters(cluster.commands, cluster.recorder)
     silent, restarted = _followers(cluster)
     silent.pause()
     counters.add()
     _restart([restarted])
     counters.expect_nothing_wrong("no-majority", "after a restart beside a silent controller")
-    # With the reads' own minute, this allows the documented 60 s, and time to start and elect.
-    time.sleep(SECONDS_OF_SILENCE)
-    counters.expect_working("no-majority", "a minute later")
+    silent.wake()
+    counters.expect_working("no-majority", "once the silent one is back")
 
 
 def _controllers_forget(cluster, change):
@@ -218,9 +229,10 @@ def run(package, directory, recorder, name):
 SCENARIOS = {
     scenario.__name__: scenario
     for scenario in (
+        restart_after_long_silence,
         no_good_copy,
         absent_holders,
-        restart_beside_silence,
+        restart_after_short_silence,
         two_lost_together,
         two_lost_in_turn,
         old_controllers,
