@@ -56,11 +56,15 @@ public final class BrokenPaths {
     return culprits;
   }
 
+  /**
+   * Of a single path's two ends, the one that does not answer is to blame. Blaming the other would
+   * put a fresh worker in its seat to be blamed in turn, until none was left.
+   */
   private Member mostToBlame(List<Path> paths) {
     Map<String, Integer> blame = new HashMap<>();
     for (Path path : paths) {
-      blame.merge(path.from, 1, Integer::sum);
-      blame.merge(path.to, 1, Integer::sum);
+      blame.merge(path.from, 2, Integer::sum);
+      blame.merge(path.to, 3, Integer::sum);
     }
     return Collections.max(
         members,
