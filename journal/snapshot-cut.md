@@ -34,7 +34,8 @@ Three things turned out simpler than the starting design expected.
 **Every epoch starts new chains.** An incremental checkpoint refers to older pieces, whose holders may
 have gone. Copying those pieces again would be a second protocol with its own failures. Instead the first
 checkpoint of an epoch is whole, and is taken at once, by the workers that are there now. That is also how
-copies are made again after a lost disk.
+copies are made again after a lost disk. For tables of objects this proved wrong: a frontier of 100M URLs saved
+17 GB before it answered anyone. Those now keep their chains; see [frontier-load](frontier-load.md).
 
 **The race that other systems lost.** A checkpoint that completes while a recovery is choosing its
 starting point can erase the one being restored. Here a report from an ended epoch cannot be delivered,
