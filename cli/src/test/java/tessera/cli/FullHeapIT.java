@@ -11,6 +11,7 @@ import org.example.Hoarder;
 import org.example.Labelled;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +65,22 @@ class FullHeapIT {
       run(Labelled.class, "--rounds", 4, "--output", output).succeeds();
       assertThat(Results.lines(output)).containsExactly("next 4");
       eventually().until(FullHeapIT::workerPids, pids::equals);
+    }
+  }
+
+  /** A worker that starts afresh keeps its pid, so only a neighbour can show what that costs. */
+  @Test
+  void aJobThatServesBesideItLosesNothing() {
+    cluster.start("run", "counters", "--detach", "--min-workers", WORKERS).succeeds();
+    try {
+      for (int added = 1; added <= 2; added++) {
+        cluster.start("table", "update", "counters", "counts", 7, 1).succeeds();
+        run(Hoarder.class, "--slots", 8, "--keep", added == 2).exitsWith(1);
+        assertThat(cluster.start("table", "get", "counters", "counts", 7).succeeds().out().strip())
+            .isEqualTo(String.valueOf(added));
+      }
+    } finally {
+      cluster.start("cancel", "counters").succeeds();
     }
   }
 
