@@ -105,6 +105,9 @@ class SharedClusterIT {
     assertThat(worker.get("partitions").asInt()).isPositive();
     assertThat(Path.of(worker.get("state_dir").asText())).isDirectory();
     assertThat(status.at("/controllers/0/leader").asBoolean()).isTrue();
+    // The text leaves out a wait of under half a second.
+    eventually()
+        .until(() -> cluster.job(name).orElseThrow().waitingFor().getFirst().millis() >= 500);
     assertThat(cluster.start("status").succeeds().out())
         .contains("for " + worker.get("id").asText());
 
