@@ -142,14 +142,18 @@ public final class Disk {
     return file;
   }
 
-  void move(String source, String target) throws IOException {
+  /** Returns whether anything moved: repeating a move changes nothing. */
+  boolean move(String source, String target) throws IOException {
     if (entries.containsKey(source)) {
       requireDirectoryOf(target);
       entries.put(target, open(source));
       entries.remove(source);
-    } else if (!entries.containsKey(target)) {
+      return true;
+    }
+    if (!entries.containsKey(target)) {
       throw new NoSuchFileException(source);
     }
+    return false;
   }
 
   void delete(String location) {

@@ -79,8 +79,9 @@ final class SimulatedFiles implements FileStore {
   public void move(Map<String, String> targets) throws IOException {
     for (Map.Entry<String, String> move : new TreeMap<>(targets).entrySet()) {
       Disk disk = reach(move.getKey());
-      disk.move(move.getKey(), move.getValue());
-      world.observers().forEach(observer -> observer.created(machine, disk, move.getValue()));
+      if (disk.move(move.getKey(), move.getValue())) {
+        world.observers().forEach(observer -> observer.created(machine, disk, move.getValue()));
+      }
     }
     returnSlowly();
   }
