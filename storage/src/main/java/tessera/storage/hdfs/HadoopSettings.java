@@ -22,8 +22,6 @@ final class HadoopSettings {
           "dfs.client.block.write.locateFollowingBlock.retries", "240",
           // A cluster with no DataNode to spare may finish a block with two copies.
           "dfs.client.block.write.replace-datanode-on-failure.min-replication", "2",
-          // On a large cluster some machines cannot reach several DataNodes, and each costs this.
-          "dfs.client.socket-timeout", "4000",
           "dfs.client.retry.window.base", "500",
           "dfs.client.max.block.acquire.failures", "6",
           // Finding a user's groups would start a shell, and only servers use them.

@@ -3,10 +3,13 @@ package tessera.storage.hdfs;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DFSOutputStream;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.slf4j.LoggerFactory;
 import tessera.engine.port.FileStore;
 import tessera.storage.remote.Call;
@@ -17,14 +20,15 @@ import tessera.storage.remote.Call;
  */
 final class HdfsWriter extends FileStore.Writer {
   private static final int CHUNK_BYTES = 480 << 10;
-  private static final int ATTEMPTS = 4;
+  private static final int MOST_SILENT_NODES = 4;
 
   private final Connection hdfs;
   private final String path;
   private final Spool spool = new Spool();
   private final byte[] chunk = new byte[CHUNK_BYTES];
   private int filled;
-  private int attempts = 1;
+  private final Set<DatanodeInfo> blamed = new HashSet<>();
+  private boolean patient;
   private Created created;
   private boolean closed;
 
@@ -91,10 +95,12 @@ final class HdfsWriter extends FileStore.Writer {
       Call.await(writing(chunk, filled, last), this::checkPipeline);
       return true;
     } catch (Suspects.Silence e) {
-      if (attempts == ATTEMPTS) {
+      // One that is silent again has answered in between, so it is only busy and is waited for.
+      patient = !blamed.add(e.node());
+      if (blamed.size() == MOST_SILENT_NODES) {
         // So many silent DataNodes point at this machine, and another may do better.
         throw new IOException(
-            path + ": " + ATTEMPTS + " pipelines in a row failed; " + e.getMessage());
+            path + ": " + blamed.size() + " DataNodes fell silent in turn; " + e.getMessage());
       }
       LoggerFactory.getLogger(HdfsWriter.class).warn("{}; writing {} again", e.getMessage(), path);
       return false;
@@ -102,7 +108,6 @@ final class HdfsWriter extends FileStore.Writer {
   }
 
   private void startAgain() throws IOException {
-    attempts++;
     // The name may have passed to another writer, or been removed to stop this one.
     var status = Call.await(() -> hdfs.client().getFileInfo(path));
     if (status == null || status.getFileId() != created.file()) {
@@ -130,7 +135,7 @@ final class HdfsWriter extends FileStore.Writer {
   }
 
   private void checkPipeline() throws IOException {
-    if (spool.isWhole()) {
+    if (spool.isWhole() && !patient) {
       Steering.Pipeline pipeline = hdfs.steering().pipeline(created.file());
       hdfs.suspects().check(pipeline.nodes(), pipeline.knownSuspects());
     }

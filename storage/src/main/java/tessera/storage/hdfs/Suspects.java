@@ -35,8 +35,15 @@ final class Suspects {
   static final class Silence extends IOException {
     private static final long serialVersionUID = 1;
 
+    private final transient DatanodeInfo node;
+
     private Silence(DatanodeInfo node) {
       super("DataNode " + node.getXferAddr() + " does not answer");
+      this.node = node;
+    }
+
+    DatanodeInfo node() {
+      return node;
     }
   }
 
