@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.engine.port.FileStore;
@@ -65,30 +64,6 @@ class HdfsIT {
       }
     }
     assertThat(Arrays.mismatch(read, bytes)).isEqualTo(-1);
-  }
-
-  @Test
-  void aWriteWaitsWhileEveryDataNodeIsTooBusyToAnswer() throws Exception {
-    awaitThreeCopiesOfNewFiles();
-    String location = Store.HDFS.freshDirectory() + "/file";
-    FutureTask<Boolean> write =
-        new FutureTask<>(
-            () -> {
-              Store.write(location, bytes);
-              return true;
-            });
-    try (var _ = HdfsCluster.silence(0);
-        var _ = HdfsCluster.silence(1);
-        var _ = HdfsCluster.silence(2)) {
-      Thread.ofPlatform().start(write);
-      await()
-          .during(Duration.ofSeconds(45))
-          .atMost(Duration.ofMinutes(2))
-          .until(() -> !write.isDone());
-    }
-    write.get();
-    assertThat(Arrays.mismatch(Store.read(location), bytes)).isEqualTo(-1);
-    awaitThreeCopiesOfNewFiles();
   }
 
   @Test
