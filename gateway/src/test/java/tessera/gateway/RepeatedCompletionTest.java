@@ -102,6 +102,22 @@ class RepeatedCompletionTest {
     }
   }
 
+  @Test
+  void aRepeatThroughAControllerWithAnEarlierClockEndsNoLease() {
+    Completion completion = complete(today + 4);
+    today += 3600;
+    assertThat(leased()).isTrue();
+    today -= 3600;
+    send(completion);
+    today += 3600;
+    assertThat(leased()).as("its lease holds").isFalse();
+    frontier.advance(Duration.ofMinutes(2));
+    today -= 3600;
+    assertThat(leased()).as("its date holds too").isFalse();
+    today += 4;
+    assertThat(leased()).isTrue();
+  }
+
   private Completion complete(long date) {
     Completion completion = new Completion(date, ++tokens, tokens);
     send(completion);

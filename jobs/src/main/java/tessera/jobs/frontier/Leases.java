@@ -7,15 +7,23 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /**
  * One partition's live leases. Only a lease's length is saved: monotonic time means nothing on
  * another machine, so a recovery starts every term again.
  */
 final class Leases {
-  /** A lease as its table holds it. */
-  record Saved(long token, long millis) {}
+  /**
+   * A lease as its table holds it.
+   *
+   * @param date when its URL is due if the term runs out; 0 for at once
+   */
+  record Saved(long token, long millis, long date) {
+    Saved(long token, long millis) {
+      this(token, millis, 0);
+    }
+  }
 
   /** A lease and the time at which it ends. */
   record Held(Queue queue, int slot, long token, long endNanos) {
@@ -47,11 +55,25 @@ final class Leases {
     NavigableSet<Held> granted = byToken.get(lease.token);
     List<Held> renewed = granted == null ? List.of() : List.copyOf(granted);
     for (Held held : renewed) {
-      long millis = Math.max(lease.millis, round.leases().get(held.key()).orElseThrow().millis);
+      Saved before = saved(round, held.key());
       end(round, held.queue, held.slot);
-      grant(round, held.queue, held.slot, new Saved(lease.token, millis));
+      grant(
+          round,
+          held.queue,
+          held.slot,
+          new Saved(lease.token, Math.max(lease.millis, before.millis), before.date));
     }
     return renewed;
+  }
+
+  boolean holds(Queue queue, int slot) {
+    return byKey.containsKey(queue.key(slot));
+  }
+
+  /** Lets a lease run on, and keeps its URL away until a date after that. */
+  void postpone(Round round, Queue queue, int slot, long date) {
+    Saved before = saved(round, queue.key(slot));
+    round.leases().replace(queue.key(slot), new Saved(before.token, before.millis, date));
   }
 
   /** Ends a URL's lease, and says whether it had one. */
@@ -76,13 +98,18 @@ final class Leases {
     }
   }
 
-  /** Ends the leases whose term is over. */
-  void expire(Round round, Consumer<Held> expired) {
+  /** Ends the leases whose term is over, and gives the date on which each URL is due. */
+  void expire(Round round, ObjLongConsumer<Held> expired) {
     while (!byEnd.isEmpty() && byEnd.first().endNanos <= round.nanos()) {
       Held held = byEnd.first();
+      long date = saved(round, held.key()).date;
       end(round, held.queue, held.slot);
-      expired.accept(held);
+      expired.accept(held, date);
     }
+  }
+
+  private static Saved saved(Round round, long key) {
+    return round.leases().get(key).orElseThrow();
   }
 
   private void hold(Round round, Queue queue, int slot, Saved lease) {

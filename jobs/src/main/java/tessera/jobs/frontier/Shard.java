@@ -46,8 +46,8 @@ final class Shard {
     Round round = Round.of(tables, partition);
     leases.expire(
         round,
-        held -> {
-          held.queue().calendar.add(round, held.slot(), 0);
+        (held, date) -> {
+          held.queue().calendar.add(round, held.slot(), date);
           rota.file(held.queue());
         });
     answeredBytes = 0;
@@ -106,8 +106,14 @@ final class Shard {
       StoredUrl before = queue.stored(round, slot);
       if (!before.endangeredBy(completion, today)) {
         StoredUrl after = before.completed(completion, item.url().metadata(), today);
-        queue.complete(round, slot, before, after, leases.end(round, queue, slot));
-        changed(queue);
+        if (before.isRepeat(completion) && leases.holds(queue, slot)) {
+          // The lease may be from a controller whose clock is ahead, so no date shows it is over.
+          round.urls().replace(queue.key(slot), after);
+          leases.postpone(round, queue, slot, after.date());
+        } else {
+          queue.complete(round, slot, before, after, leases.end(round, queue, slot));
+          changed(queue);
+        }
       }
     } else if (queue.members.count() > known) {
       changed(queue);

@@ -59,6 +59,11 @@ record StoredUrl(int scheme, String rest, byte[] metadata, long date, Completion
         : earlier && completions.mayHaveForgotten(completion);
   }
 
+  /** Whether it has had this very completion, with a date, before. */
+  boolean isRepeat(Completion completion) {
+    return completion.date() != Completion.NEVER && completions.includes(completion);
+  }
+
   StoredUrl completed(Completion completion, byte[] newMetadata, long today) {
     return new StoredUrl(
         scheme, rest, newMetadata, completion.date(), completions.with(completion, today));
