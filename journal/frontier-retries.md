@@ -44,3 +44,12 @@ end a lease if the URL's dates have not grown since.
 
 **Repeated changes.** A second `DeleteQueue` could remove URLs that were acknowledged after the
 first. Each partition keeps the results of its last 16,384 changes by token, in a table.
+
+## A repeat and two clocks
+
+The independent check, on machines whose clocks were an hour apart, found 2 of 22,511 leases given twice. A known
+repeat was held to be harmless if its date was still ahead, since nobody could then have the URL. But that was judged by
+the clock of the controller that carried the repeat, and another with a later clock had leased it. Now the lease itself
+is asked: a known repeat with a date never ends one, and only sets when the URL is due if the term runs out. The first
+try made every expired lease wait for its URL's stored date; the model test refused that, because an expired lease must
+be due at once even when the clock has stepped back.

@@ -44,6 +44,12 @@ they had but make almost no new ones. A detour through a neighbour chosen at ran
 numbering the workers afresh in each epoch gave it 50 new neighbours. HDFS is the worst thing to run on such a network:
 every block picks two DataNodes at random. The changes after run 5 were never run on the 40 billion links.
 
+**The 4 s timeout was taken back** (88485f3). In the independent check, 96 workers wrote to one DataNode at once and
+jobs failed in their output. That DataNode's disk turned out to be too small for so many open blocks, so the timeout
+may not have been the cause, and a test written to show it passed with and without the change. But it does fail a write
+to a DataNode that is only busy, where waiting costs only time. Run 3's stall can therefore happen again; a site can set
+`dfs.client.socket-timeout` itself, and readers ought to have a short one of their own.
+
 ## 1,000 machines: blame
 
 One machine was left with an older build by a failed copy. It sent heartbeats but could not read an epoch's plan. Its
