@@ -64,6 +64,9 @@ vectors of up to 56 KB. The test also requires 20 rare situations, and every kin
 - **Seeds 1 to 100,000 pass** at `4ddcbf6`: 481,478 faults, 171,176 recoveries and 768,786 acknowledged updates,
   in 232 s on 16 shared cores. The run before it had 7 failures, which are all above. A change to the
   engine changes what a seed does, so an old seed is no regression test.
+- **Seeds 200,001 to 300,000 pass** at `88485f3`, whose engine is the present one. Their first run had one failure,
+  seed 276170, which was the simulator's: a deposed leader repeated a move that moved nothing, and that was reported to
+  the invariants as a new `_SUCCESS`. Only real moves are reported now; an independent review accepted the change.
 - **14 planted bugs** are each caught by the invariant that they name, the slowest at seed 110.
 - **1,000 workers**, the ledger, one silent death: exact, with one recovery. No worker had more than 112
   connections, and a round with its checkpoint cost the controller 5 messages. But heartbeats do not use
