@@ -30,6 +30,15 @@ without changing its route, because its sequence numbers already make resending 
 connection does not open within 0.8 s goes through a neighbour that is answering, and comes back when the
 direct path does. Eviction remains for a machine that no detour reaches.
 
+**A detour should use only paths that exist.** The first detours went through a neighbour chosen at random, and
+then through one in the same row or column. Neither reaches a machine that can open no new path and has just taken a
+dead one's seat, since all its neighbours are new. So a worker whose dial is unanswered after half a second asks everyone
+it is connected to whether they have a connection to that address, and goes through one who has. In a grid somebody
+always has. `PathsTest` forbids every new path between 100 workers and kills one: that costs one epoch, where without the
+asking it cost more. On 600 machines, two of the three runs in fresh processes met broken paths before they had loaded, and neither
+of the two that found their connections open did. So workers now keep their connections in use between jobs, and a
+new job takes the seats of the last.
+
 **Heartbeats go straight to every controller, not up the tree.** This departs from the plan. In a tree, a
 dead inner worker silences its whole subtree, and telling them apart takes a second mechanism. With a
 star, a standby already knows every worker when it takes over. The price is a connection from each worker

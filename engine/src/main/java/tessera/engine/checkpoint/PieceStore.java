@@ -2,16 +2,19 @@ package tessera.engine.checkpoint;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.engine.exchange.Peers;
 import tessera.engine.exchange.Scope;
 import tessera.engine.exchange.TaskQueue;
+import tessera.engine.exchange.Ticks;
 import tessera.engine.port.FileStore;
 import tessera.engine.port.Network.Connection;
 import tessera.engine.port.Ports;
@@ -34,13 +37,16 @@ public final class PieceStore {
   /** What came of asking another worker for bytes. */
   record Fetched(boolean answered, Optional<Payload> bytes) {}
 
+  private record Asked(String address, Message.Fetch fetch, CompletableFuture<Fetched> answer) {}
+
   private final Scheduler scheduler;
   private final FileStore files;
   private final Peers peers;
   private final String root;
   private final Scope scope;
   private final TaskQueue reads;
-  private final Map<Long, CompletableFuture<Fetched>> fetches = new HashMap<>();
+  private final Map<Long, Asked> fetches = new TreeMap<>();
+  private final Set<String> toAskAgain = new HashSet<>();
   private long nextFetch;
   private List<Message.JobDirective> swept = List.of();
   private int directivesSinceSweep = DIRECTIVES_BETWEEN_SWEEPS;
@@ -66,12 +72,27 @@ public final class PieceStore {
     scheduler.post(
         () -> {
           long id = ++nextFetch;
-          fetches.put(id, fetched);
           String from = route.size() > 1 ? route.getLast() : "";
-          peers.send(route.getFirst(), new Message.Fetch(id, from, job, piece, offset, length));
+          Message.Fetch fetch = new Message.Fetch(id, from, job, piece, offset, length);
+          fetches.put(id, new Asked(route.getFirst(), fetch, fetched));
+          peers.send(route.getFirst(), fetch);
           scheduler.schedule(FETCH_TIMEOUT, () -> settle(id, new Fetched(false, Optional.empty())));
         });
     return fetched;
+  }
+
+  /** Asks again, a tick later, for what may have been lost on its way to an address. */
+  public void lost(String address) {
+    if (!fetches.isEmpty() && toAskAgain.add(address)) {
+      scheduler.schedule(
+          Ticks.LENGTH,
+          () -> {
+            toAskAgain.remove(address);
+            fetches.values().stream()
+                .filter(asked -> asked.address.equals(address))
+                .forEach(asked -> peers.send(address, asked.fetch));
+          });
+    }
   }
 
   public void received(Message.Fetched answer, Payload payload) {
@@ -126,9 +147,9 @@ public final class PieceStore {
   }
 
   private void settle(long id, Fetched result) {
-    CompletableFuture<Fetched> fetched = fetches.remove(id);
-    if (fetched != null) {
-      fetched.complete(result);
+    Asked asked = fetches.remove(id);
+    if (asked != null) {
+      asked.answer.complete(result);
     }
   }
 

@@ -17,8 +17,7 @@ public record Grid(int workers, int columns) {
   static final int HOPS = 2;
 
   public static Grid of(Plan plan) {
-    int workers = plan.members().size();
-    return new Grid(workers, plan.relayed() ? (int) Math.ceil(Math.sqrt(workers)) : 1);
+    return new Grid(plan.members().size(), plan.columns());
   }
 
   /** Where something that is at one worker goes next on its way to another. */

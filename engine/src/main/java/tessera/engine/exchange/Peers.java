@@ -1,11 +1,11 @@
 package tessera.engine.exchange;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,10 +19,15 @@ import tessera.engine.wire.WireException;
 
 /**
  * A node's connections, by address: made when first needed, and shared by both directions. While a
- * connection cannot be made, frames can take a detour through a third node.
+ * connection between workers cannot be made, frames take a detour through a third.
  */
 public final class Peers {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+  private static final int SEEK_TICKS = 5;
+  static final int DETOUR_TICKS = 8;
+
+  /** Some networks forget an idle path, and take seconds to find it again, or never do. */
+  private static final int KEEP_ALIVE_TICKS = 10 * Ticks.PER_SECOND;
 
   /** Called on the loop. */
   public interface Listener {
@@ -39,17 +44,21 @@ public final class Peers {
   private final Scheduler scheduler;
   private final Network network;
   private final Listener listener;
-  private final Map<String, Connection> byAddress = new HashMap<>();
+  private final Map<String, Connection> byAddress = new TreeMap<>();
   private final Map<Connection, String> addresses = new HashMap<>();
-  private final Set<Connection> unanswered = new HashSet<>();
-  private final Map<String, String> vias = new TreeMap<>();
-  private final Set<String> unproven = new HashSet<>();
+
+  /** The tick at which each was dialled. */
+  private final Map<Connection, Long> unanswered = new HashMap<>();
+
+  private final Detours detours;
   private final Network.Receiver receiver = new Decoder();
+  private long tick;
 
   public Peers(Scheduler scheduler, Network network, Listener listener) {
     this.scheduler = scheduler;
     this.network = network;
     this.listener = listener;
+    detours = new Detours(network.address().hashCode());
   }
 
   public void listen() {
@@ -64,26 +73,59 @@ public final class Peers {
   public void send(String address, Message message, Payload payload) {
     // Dialled even during a detour, which ends as soon as the direct path answers.
     Connection direct = dial(address);
-    String via = vias.get(address);
-    reply(via == null ? direct : new Indirect(via, address), message, payload);
+    Optional<String> via = detours.viaTo(address);
+    reply(via.isEmpty() ? direct : new Indirect(via.get(), address), message, payload);
+  }
+
+  /**
+   * On a worker: keeps its paths alive, between jobs too, and looks for ways round those that are
+   * slow to open. Controllers are neither reached by a detour nor asked to carry one.
+   */
+  public void tick(List<String> controllers) {
+    tick++;
+    List<String> sought = new ArrayList<>();
+    for (String address : List.copyOf(byAddress.keySet())) {
+      Long dialled = unanswered.get(byAddress.get(address));
+      if (dialled == null) {
+        if ((tick + address.hashCode()) % KEEP_ALIVE_TICKS == 0) {
+          send(address, new Message.Hello(network.address()));
+        }
+      } else if (!controllers.contains(address)) {
+        if (tick - dialled == SEEK_TICKS) {
+          sought.add(address);
+        } else if (tick - dialled >= DETOUR_TICKS && !isDetoured(address)) {
+          detour(address, List.of());
+        }
+      }
+    }
+    if (!sought.isEmpty()) {
+      byAddress.keySet().stream()
+          .filter(address -> isOpen(address) && !controllers.contains(address))
+          .toList()
+          .forEach(address -> send(address, new Message.Seek(sought)));
+    }
   }
 
   /** Whether there is a direct connection that the other end has answered on. */
   boolean isOpen(String address) {
     Connection connection = byAddress.get(address);
-    return connection != null && !unanswered.contains(connection);
+    return connection != null && !unanswered.containsKey(connection);
   }
 
   boolean isDetoured(String address) {
-    return vias.containsKey(address);
+    return detours.viaTo(address).isPresent();
   }
 
-  /** Sends to an address through another, until it can be reached directly. */
-  void detour(String address, String via) {
-    LOG.debug("reaching {} through {}", address, via);
-    vias.put(address, via);
-    unproven.add(address);
-    listener.lost(address, false);
+  /**
+   * Sends to an address by the next way round, until it can be reached directly.
+   *
+   * @param otherwise who is to try, should nobody have offered
+   */
+  void detour(String address, List<String> otherwise) {
+    if (detours.takeNext(address, otherwise)) {
+      LOG.debug("reaching {} through {}", address, detours.viaTo(address).orElseThrow());
+      listener.lost(address, false);
+    }
   }
 
   public static void reply(Connection connection, Message message) {
@@ -111,7 +153,7 @@ public final class Peers {
       connection = network.connect(address, receiver);
       byAddress.put(address, connection);
       addresses.put(connection, address);
-      unanswered.add(connection);
+      unanswered.put(connection, tick);
       reply(connection, new Message.Hello(network.address()));
     }
     return connection;
@@ -121,9 +163,7 @@ public final class Peers {
     if (!isDetoured(address)) {
       listener.lost(address, refused);
     }
-    List.copyOf(vias.keySet()).stream()
-        .filter(beyond -> address.equals(vias.get(beyond)))
-        .forEach(beyond -> listener.lost(beyond, false));
+    detours.beyond(address).forEach(beyond -> listener.lost(beyond, false));
   }
 
   private void received(Message.Detour detour) {
@@ -133,12 +173,9 @@ public final class Peers {
       }
       return;
     }
-    // A way that has just worked beats one of this node's own choosing that has yet to.
-    boolean better = !isDetoured(detour.from()) || unproven.contains(detour.from());
-    if (!isOpen(detour.from()) && better && !detour.via().equals(vias.get(detour.from()))) {
-      detour(detour.from(), detour.via());
+    if (!isOpen(detour.from()) && detours.heardThrough(detour.from(), detour.via())) {
+      listener.lost(detour.from(), false);
     }
-    unproven.remove(detour.from());
     try {
       Frames.Frame frame = Frames.decode(ByteBuffer.wrap(detour.frame()));
       listener.received(
@@ -149,27 +186,33 @@ public final class Peers {
   }
 
   private void received(Connection connection, Frames.Frame frame) {
-    boolean dialled = unanswered.remove(connection);
-    if (frame.message() instanceof Message.Detour detour) {
-      received(detour);
-    } else if (!(frame.message() instanceof Message.Hello(String address))) {
-      listener.received(connection, frame.message(), frame.payload());
-    } else if (!dialled
-        && !address.isEmpty()
-        && addresses.putIfAbsent(connection, address) == null) {
-      byAddress.putIfAbsent(address, connection);
-      reply(connection, new Message.Hello(network.address()));
+    boolean dialled = unanswered.remove(connection) != null;
+    switch (frame.message()) {
+      case Message.Detour detour -> received(detour);
+      case Message.Seek(List<String> sought) -> {
+        List<String> open = sought.stream().filter(this::isOpen).toList();
+        if (!open.isEmpty()) {
+          reply(connection, new Message.Offer(network.address(), open));
+        }
+      }
+      case Message.Offer(String via, List<String> open) ->
+          open.stream().filter(each -> !isOpen(each)).forEach(each -> detours.offered(each, via));
+      case Message.Hello(String address) -> {
+        if (!dialled && !address.isEmpty() && addresses.putIfAbsent(connection, address) == null) {
+          byAddress.putIfAbsent(address, connection);
+          reply(connection, new Message.Hello(network.address()));
+        }
+      }
+      default -> listener.received(connection, frame.message(), frame.payload());
     }
     String peer = addresses.get(connection);
-    if (peer != null && isDetoured(peer) && isOpen(peer)) {
-      vias.remove(peer);
-      unproven.remove(peer);
+    if (peer != null && isOpen(peer) && detours.end(peer)) {
       listener.lost(peer, false);
     }
   }
 
   private void closed(Connection connection) {
-    boolean refused = unanswered.remove(connection);
+    boolean refused = unanswered.remove(connection) != null;
     String address = addresses.remove(connection);
     if (address != null && byAddress.remove(address, connection)) {
       lost(address, refused);

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import tessera.api.Partitioner;
 import tessera.engine.port.Network.Connection;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.Message.Envelope;
@@ -28,14 +27,10 @@ public final class Streams {
   private static final int FIRST_RESET_TICKS = 2 * Ticks.PER_SECOND;
   private static final int LONGEST_RESET_TICKS = 16 * Ticks.PER_SECOND;
 
-  private static final int FIRST_DETOUR_TICKS = 8;
   private static final int NEXT_DETOUR_TICKS = 15;
 
   /** Longer than the silence that evicts a worker, so that a death is not taken for a bad path. */
   private static final int UNREACHABLE_TICKS = 6 * Ticks.PER_SECOND;
-
-  /** Some networks forget an idle path, and take seconds to find it again. */
-  private static final int KEEP_ALIVE_TICKS = 10 * Ticks.PER_SECOND;
 
   /** Takes each message once. It then owns the payload. */
   @FunctionalInterface
@@ -51,7 +46,6 @@ public final class Streams {
   private final int self;
   private final Receiver receiver;
   private final NavigableMap<Integer, Stream> streams = new TreeMap<>();
-  private int detours;
 
   public Streams(Peers peers, Plan plan, long epoch, int self, Receiver receiver) {
     this.peers = peers;
@@ -123,25 +117,12 @@ public final class Streams {
     return streams.computeIfAbsent(member, _ -> new Stream(member));
   }
 
-  /**
-   * Sends a stream through the next neighbour that is answering, if there is one. Those that are
-   * the other end's neighbours too come first, since that half of the way is in use already.
-   */
-  private void detour(Stream stream) {
-    List<Stream> working =
-        streams.tailMap(0).values().stream()
-            .filter(other -> peers.isOpen(other.address) && other.stalledTicks < FIRST_DETOUR_TICKS)
-            .toList();
-    Grid grid = Grid.of(plan);
-    List<Stream> common =
-        working.stream()
-            .filter(other -> grid.next(other.member, stream.member) == stream.member)
-            .toList();
-    List<Stream> choice = common.isEmpty() ? working : common;
-    if (!choice.isEmpty()) {
-      int turn = Math.floorMod(Partitioner.mix(self) + detours++, choice.size());
-      peers.detour(stream.address, choice.get(turn).address);
-    }
+  /** The neighbours that are answering, any of whom might carry a detour. */
+  private List<String> working() {
+    return streams.tailMap(0).values().stream()
+        .filter(other -> peers.isOpen(other.address) && other.stalledTicks < Peers.DETOUR_TICKS)
+        .map(other -> other.address)
+        .toList();
   }
 
   private final class Stream {
@@ -155,7 +136,6 @@ public final class Streams {
     boolean broken;
     int stalledTicks;
     int closedTicks;
-    int idleTicks;
     int resetAtTicks = FIRST_RESET_TICKS;
     @Nullable Connection acknowledgeOn;
 
@@ -169,13 +149,8 @@ public final class Streams {
           address, envelope(message.sequence, Optional.of(message.message)), message.payload);
     }
 
-    void keepAlive() {
-      peers.send(address, envelope(0, Optional.empty()));
-    }
-
     Envelope envelope(long sequence, Optional<EpochMessage> body) {
       told = received;
-      idleTicks = 0;
       return new Envelope(plan.job(), epoch, self, sequence, received, body);
     }
 
@@ -199,16 +174,13 @@ public final class Streams {
       closedTicks = peers.isOpen(address) ? 0 : closedTicks + 1;
       if (member != Plan.CONTROLLER
           && stalledTicks > 0
-          && closedTicks >= FIRST_DETOUR_TICKS
+          && closedTicks >= Peers.DETOUR_TICKS
           && (!peers.isDetoured(address) || stalledTicks % NEXT_DETOUR_TICKS == 0)) {
-        detour(this);
+        peers.detour(address, working());
       }
       if (broken) {
         broken = false;
         unacknowledged.forEach(this::transmit);
-      }
-      if (++idleTicks >= KEEP_ALIVE_TICKS) {
-        keepAlive();
       }
     }
   }

@@ -11,7 +11,16 @@ package tessera.engine.exchange;
 public record Tuning(int fanOut, int mostDirect, int inFlightBytes) {
   public static final Tuning DEFAULT = new Tuning(12, 80, 48 << 20);
 
-  public boolean relayed(int workers) {
+  /**
+   * The width of the grid. It follows the most workers that a job has had, within reason, because a
+   * change gives every worker new neighbours.
+   */
+  public int columns(int workers, int mostWorkers) {
+    int seats = 2 * workers > mostWorkers ? mostWorkers : workers;
+    return relayed(workers) ? (int) Math.ceil(Math.sqrt(seats)) : 1;
+  }
+
+  private boolean relayed(int workers) {
     return workers > mostDirect;
   }
 

@@ -22,6 +22,7 @@ import tessera.engine.port.Records;
 import tessera.engine.record.Term;
 import tessera.engine.recovery.Cluster;
 import tessera.engine.recovery.Leftovers;
+import tessera.engine.recovery.Seating;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Payload;
 import tessera.engine.wire.Reply;
@@ -84,6 +85,7 @@ public final class ControllerNode {
                 peers,
                 roster,
                 new Exclusions(roster),
+                new Seating(),
                 term,
                 new Leftovers(ports, term),
                 tuning),
@@ -173,6 +175,8 @@ public final class ControllerNode {
         }
         case Message.Hello _,
             Message.Detour _,
+            Message.Seek _,
+            Message.Offer _,
             Message.Directive _,
             Message.Fetch _,
             Message.Fetched _ ->

@@ -58,6 +58,7 @@ public final class WorkerNode {
   }
 
   private void tick() {
+    peers.tick(settings.controllers());
     jobs.values().forEach(WorkerJob::tick);
     for (String controller : settings.controllers()) {
       if (silentTicks.merge(controller, 1, Integer::sum) % (RECONNECT_TICKS + heartbeatTicks)
@@ -134,6 +135,8 @@ public final class WorkerNode {
             log.answer(request, reply -> Peers.reply(from, new Message.Answer(id, reply)));
         case Message.Hello _,
             Message.Detour _,
+            Message.Seek _,
+            Message.Offer _,
             Message.Heartbeat _,
             Message.Ask _,
             Message.Answer _ ->
@@ -144,6 +147,7 @@ public final class WorkerNode {
     @Override
     public void lost(String address, boolean refused) {
       jobs.values().forEach(job -> job.lost(address));
+      store.lost(address);
     }
   }
 }

@@ -1,16 +1,12 @@
 package tessera.engine.recovery;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import tessera.engine.record.JobRecord;
@@ -32,38 +28,19 @@ final class Assignment {
   /**
    * The owners for a job's next epoch.
    *
+   * @param members in the order of their seats
    * @param moving whether the last epoch ended by choice, so that newcomers may take a full share
    */
   static Owners of(
-      JobRecord record, List<Member> eligible, boolean moving, ToDoubleFunction<Member> pace) {
+      JobRecord record, List<Member> members, boolean moving, ToDoubleFunction<Member> pace) {
     if (record.owners.get().isEmpty()) {
-      return first(eligible, record.spec().partitions());
+      return first(members, record.spec().partitions());
     }
     Owners before = record.owners.get().get();
-    List<Member> members = seated(before.members(), eligible);
     // Before anything is loaded, nothing is lost by dealing the partitions out afresh.
     return record.inputs.get().isEmpty()
         ? first(members, record.spec().partitions())
         : next(before, members, moving && !before.members().containsAll(members), pace);
-  }
-
-  /**
-   * Orders the members so that as many as can keep their numbers, and with them their neighbours in
-   * the grid and the tree. New paths cost handshakes, and on a large cluster some do not work.
-   */
-  static List<Member> seated(List<Member> before, List<Member> members) {
-    Set<Member> staying = new HashSet<>(before.subList(0, Math.min(before.size(), members.size())));
-    staying.retainAll(new HashSet<>(members));
-    Iterator<Member> others =
-        members.stream().filter(member -> !staying.contains(member)).iterator();
-    List<Member> seated = new ArrayList<>();
-    for (int seat = 0; seat < members.size(); seat++) {
-      seated.add(
-          seat < before.size() && staying.contains(before.get(seat))
-              ? before.get(seat)
-              : others.next());
-    }
-    return seated;
   }
 
   /** Consecutive partitions for each worker, in equal numbers. */

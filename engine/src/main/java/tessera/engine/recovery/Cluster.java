@@ -13,6 +13,7 @@ public record Cluster(
     Peers peers,
     Roster roster,
     Exclusions exclusions,
+    Seating seating,
     Term term,
     Leftovers leftovers,
     Tuning tuning) {}

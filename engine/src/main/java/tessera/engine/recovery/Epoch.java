@@ -94,7 +94,7 @@ final class Epoch implements Script.Progress {
             owners.owners(),
             record.inputs.get().map(JobRecord.Inputs::epoch).orElse(stamp),
             cluster.tuning().fanOut(),
-            cluster.tuning().relayed(workers),
+            cluster.tuning().columns(workers, owners.mostWorkers()),
             cluster.tuning().windowBytes(workers));
     members = new HashSet<>(plan.members());
     for (int owner : plan.owners()) {

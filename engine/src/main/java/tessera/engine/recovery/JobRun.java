@@ -259,8 +259,9 @@ public final class JobRun {
 
   private void begin(List<Member> eligible) {
     Term.Changes changes = new Term.Changes();
-    record.owners.set(
-        Assignment.of(record, eligible, downtime.isMove(), stragglers::pace), changes);
+    List<Member> members =
+        cluster.seating().seat(eligible, record.owners.get().map(JobRecord.Owners::members));
+    record.owners.set(Assignment.of(record, members, downtime.isMove(), stragglers::pace), changes);
     cluster.term().write(changes, () -> {});
     state = downtime.isOn() ? JobState.RECOVERING : JobState.RUNNING;
     waitingFor = "";

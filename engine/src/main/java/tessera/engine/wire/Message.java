@@ -79,6 +79,12 @@ public sealed interface Message {
   /** A whole frame on its way round a broken path. All three are workers' addresses. */
   record Detour(String from, String via, String to, byte[] frame) implements Message {}
 
+  /** Asks a neighbour which of these addresses it has connections to. */
+  record Seek(List<String> addresses) implements Message {}
+
+  /** The sender could carry a detour to these addresses. */
+  record Offer(String via, List<String> addresses) implements Message {}
+
   /** How far the record has come: the leader's term, and how many writes there have ever been. */
   record Mark(long term, long revision) {}
 

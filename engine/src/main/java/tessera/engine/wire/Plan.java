@@ -10,7 +10,7 @@ import tessera.engine.step.Placement;
  * @param controller the leader's address
  * @param owners each partition's owner, as a place in {@code members}
  * @param loadEpoch the epoch that settled how the input is cut; input loaded otherwise is useless
- * @param relayed whether parcels take two hops
+ * @param columns the width of the grid; with more than one, parcels take two hops
  * @param windowBytes the most that a worker may have unmerged at one neighbour
  */
 public record Plan(
@@ -22,7 +22,7 @@ public record Plan(
     int[] owners,
     long loadEpoch,
     int fanOut,
-    boolean relayed,
+    int columns,
     int windowBytes) {
   /** The controller's number among an epoch's members. */
   public static final int CONTROLLER = -1;

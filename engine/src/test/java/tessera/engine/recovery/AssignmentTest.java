@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.engine.record.JobRecord.Owners;
@@ -43,9 +44,18 @@ class AssignmentTest {
     List<Member> before = workers(0, 6);
     List<Member> alive = before.stream().filter(worker -> worker.incarnation() != 1).toList();
 
-    assertThat(Assignment.seated(before, alive))
+    assertThat(new Seating().seat(alive, Optional.of(before)))
         .extracting(Member::name)
         .containsExactly("w0", "w5", "w2", "w3", "w4");
+  }
+
+  @Test
+  void aNewJobTakesTheSeatsThatTheLastOneLeft() {
+    Seating seating = new Seating();
+    List<Member> alive = workers(1, 6);
+    List<Member> last = seating.seat(alive, Optional.of(workers(0, 6)));
+
+    assertThat(seating.seat(alive, Optional.empty())).isEqualTo(last).isNotEqualTo(alive);
   }
 
   private static List<Member> workers(int from, int to) {

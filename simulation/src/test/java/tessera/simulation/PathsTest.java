@@ -1,0 +1,120 @@
+package tessera.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.engine.wire.Event;
+import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.JobState;
+import tessera.jobs.ledger.Ledger;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.cluster.Shape;
+import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.cluster.Submission;
+import tessera.simulation.invariant.Lines;
+import tessera.simulation.workload.LedgerWorkload;
+import tessera.simulation.world.Chance;
+import tessera.simulation.world.Machine;
+import tessera.simulation.world.Observer;
+import tessera.simulation.world.Pace;
+import tessera.simulation.world.Timeline;
+import tessera.simulation.world.World;
+
+/** What large networks do: they forget idle paths, and some machines can open no new ones. */
+class PathsTest {
+  private static final int WORKERS = 100;
+
+  private final LedgerWorkload.Size size = new LedgerWorkload.Size(8, WORKERS, 20, 10 * WORKERS);
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 47, 98})
+  void aDeathCostsOneEpochAlthoughNoNewPathBetweenWorkersOpens(int victim) {
+    SoleJob.Ending ending =
+        new SoleJob(Ledger::new, size.options(), Map.of())
+            .run(WORKERS, WORKERS, victim, stage -> freezePathsAndKill(stage, victim))
+            .requireDone();
+
+    assertThat(Lines.ofParts(ending.files())).isEqualTo(size.lines());
+    assertThat(ending.events())
+        .filteredOn(event -> event.kind().equals("fault"))
+        .extracting(event -> event.get("cause").orElseThrow())
+        .singleElement()
+        .asString()
+        .endsWith("stopped answering");
+  }
+
+  @Test
+  void pathsStayInUseBetweenJobs() {
+    try (World world = new World(new Chance(1), Pace.USUAL)) {
+      Cluster cluster = new Cluster(world, Shape.plain(4));
+      UsedPaths paths = new UsedPaths(cluster);
+      cluster.offer("job", Ledger::new);
+      List<String> options = new ArrayList<>(size.options());
+      options.addAll(List.of("--output", SoleJob.OUTPUT));
+      Submission submission =
+          new Submission(
+              cluster,
+              new JobSpec("job", 1, "job", new byte[0], options, World.SHARED, 4, 1, "", WORKERS));
+      submission.submit();
+      world.timeline().runUntil(() -> submission.state().stopped(), 600 * Timeline.SECOND);
+      world.timeline().runUntil(() -> false, 100 * Timeline.SECOND);
+
+      assertThat(submission.state()).isEqualTo(JobState.DONE);
+      assertThat(paths.lastUsed.values())
+          .hasSize(6)
+          .allMatch(used -> world.timeline().now() - used < 15 * Timeline.SECOND);
+    }
+  }
+
+  private static void freezePathsAndKill(SoleJob.Stage stage, int victim) {
+    Cluster cluster = stage.cluster();
+    UsedPaths paths = new UsedPaths(cluster);
+    stage
+        .submission()
+        .onEvent(
+            event -> {
+              if (isRound(event, "4") && cluster.workers().get(victim).life().isPresent()) {
+                Set<Set<Machine>> used = Set.copyOf(paths.lastUsed.keySet());
+                var _ =
+                    cluster
+                        .world()
+                        .cut((a, b) -> paths.counts(a, b) && !used.contains(Set.of(a, b)));
+                cluster.workers().get(victim).cutPower();
+              }
+            });
+  }
+
+  private static boolean isRound(Event event, String round) {
+    return event.kind().equals("round") && event.get("round").orElseThrow().equals(round);
+  }
+
+  /** When each pair of workers last spoke. */
+  private static final class UsedPaths implements Observer {
+    final Map<Set<Machine>, Long> lastUsed = new HashMap<>();
+    private final Cluster cluster;
+
+    UsedPaths(Cluster cluster) {
+      this.cluster = cluster;
+      cluster.world().addObserver(this);
+    }
+
+    boolean counts(Machine a, Machine b) {
+      return !a.equals(b) && cluster.isWorker(a) && cluster.isWorker(b);
+    }
+
+    @Override
+    public void sent(Machine from, Machine to, ByteBuffer frame) {
+      if (counts(from, to)) {
+        lastUsed.put(Set.of(from, to), cluster.world().timeline().now());
+      }
+    }
+  }
+}
