@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tessera.api.BadInputException;
+import tessera.engine.port.Company;
 import tessera.engine.port.FileStore;
 import tessera.storage.generate.GeneratedVectors;
 import tessera.storage.local.LocalFiles;
@@ -14,6 +15,7 @@ import tessera.storage.optional.OptionalLibraries;
 final class FilesByScheme implements FileStore {
   private final FileStore local = new LocalFiles();
   private final FileStore generated = new GeneratedVectors();
+  private volatile Company company = Company.NONE;
 
   private static String scheme(String location) {
     int colon = location.startsWith("/") ? -1 : location.indexOf(":/");
@@ -26,11 +28,23 @@ final class FilesByScheme implements FileStore {
     }
     return switch (scheme(location)) {
       case "file" -> local;
-      case "hdfs" -> OptionalLibraries.instance(FileStore.class, "tessera.storage.hdfs.HdfsFiles");
+      case "hdfs" -> hdfs();
       case "s3", "s3a" -> OptionalLibraries.instance(FileStore.class, "tessera.storage.s3.S3Files");
       default ->
           throw new BadInputException(location + ": expected a path, hdfs://... or s3://...");
     };
+  }
+
+  /** It hears of the company only when it is used, because its libraries load slowly. */
+  private FileStore hdfs() {
+    FileStore hdfs = OptionalLibraries.instance(FileStore.class, "tessera.storage.hdfs.HdfsFiles");
+    hdfs.keep(company);
+    return hdfs;
+  }
+
+  @Override
+  public void keep(Company company) {
+    this.company = company;
   }
 
   @Override

@@ -26,6 +26,9 @@ public interface FileStore {
     return Map.of();
   }
 
+  /** Says who else uses the store from now on. It only makes it faster, and returns at once. */
+  default void keep(Company company) {}
+
   /** Makes a directory and its parents, durably. It may exist already. */
   void makeDirectory(String directory) throws IOException;
 

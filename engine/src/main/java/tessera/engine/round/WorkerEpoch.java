@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.engine.checkpoint.PieceStore;
 import tessera.engine.checkpoint.RestoreStep;
 import tessera.engine.checkpoint.Saver;
+import tessera.engine.exchange.Companies;
 import tessera.engine.exchange.Exchange;
 import tessera.engine.exchange.Peers;
 import tessera.engine.exchange.Questions;
@@ -182,6 +183,7 @@ public final class WorkerEpoch {
   }
 
   private void begin() throws IOException {
+    ports.files().keep(Companies.of(plan, self));
     holdings = Holdings.carriedInto(plan, scope.await(inherited), ports);
     report(new Report(0, new byte[0], 0, 0, 0), (own, _) -> own);
   }

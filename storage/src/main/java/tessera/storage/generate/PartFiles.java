@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import tessera.api.BadInputException;
+import tessera.engine.port.Company;
 import tessera.engine.port.FileStore;
 import tessera.storage.remote.Parallel;
 
@@ -41,6 +42,9 @@ record PartFiles(FileStore store, String location, int part, int parts) {
     String prefix = parts == 1 ? "part-" : "part-" + padded(part) + "-";
     List<FileStore.Entry> replaced = replacedFiles(directory, prefix, overwrite);
     store.makeDirectory(directory);
+    if (parts > 1) {
+      store.keep(new Company.Writers(part, parts));
+    }
     Map<String, String> finalNames = new LinkedHashMap<>();
     for (int file = 0; file < files; file++) {
       String name = prefix + padded(file) + suffix;

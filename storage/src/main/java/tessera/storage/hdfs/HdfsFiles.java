@@ -17,6 +17,7 @@ import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.security.AccessControlException;
+import tessera.engine.port.Company;
 import tessera.engine.port.FileStore;
 import tessera.storage.remote.Address;
 import tessera.storage.remote.Call;
@@ -29,6 +30,12 @@ public final class HdfsFiles implements FileStore {
   private static final int PARALLEL_MOVES = 32;
 
   private final Map<String, Connection> connections = new HashMap<>();
+  private volatile Company company = Company.NONE;
+
+  @Override
+  public void keep(Company company) {
+    this.company = company;
+  }
 
   @Override
   public Optional<Entry> describe(String location) throws IOException {
@@ -143,6 +150,7 @@ public final class HdfsFiles implements FileStore {
       connection = Connection.open(authority, HadoopSettings.load());
       connections.put(authority, connection);
     }
+    connection.steering().keep(company);
     return connection;
   }
 

@@ -1,9 +1,11 @@
 package tessera.storage.hdfs;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.hadoop.hdfs.DFSInputStream;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
@@ -21,7 +23,12 @@ final class HdfsReader extends ReadAhead {
    */
   private static final int STREAMED_BYTES = 1 << 16;
 
-  private static final int ATTEMPTS = 4;
+  private static final int ATTEMPTS = 8;
+
+  /** A copy on this machine is mostly slow because its core is busy, so no others are asked yet. */
+  private static final Duration TRUST_IN_LOCAL_COPY = Duration.ofSeconds(4);
+
+  private static final Duration OUT_OF_REACH = Duration.ofSeconds(10);
 
   private final Connection hdfs;
   private final String path;
@@ -63,13 +70,15 @@ final class HdfsReader extends ReadAhead {
   @Override
   protected byte[] fetch(long position, int length, byte[] spare) throws IOException {
     holders.clear();
+    long startNanos = System.nanoTime();
     for (int attempt = 1; ; attempt++) {
       Opened current = opened;
       byte[] into = attempt == 1 ? spare : new byte[spare.length];
-      Call.Watch watch = attempt < ATTEMPTS ? () -> checkHolders(position, length) : () -> {};
+      Call.Watch watch =
+          attempt < ATTEMPTS ? () -> checkHolders(position, length, startNanos) : () -> {};
       try {
         return Call.await(() -> current.read(position, length, into), watch);
-      } catch (Suspects.Silence e) {
+      } catch (StartAgain e) {
         LoggerFactory.getLogger(HdfsReader.class)
             .warn("{}; opening {} again", e.getMessage(), path);
         close();
@@ -87,12 +96,41 @@ final class HdfsReader extends ReadAhead {
     Call.detach(opened.stream());
   }
 
-  private void checkHolders(long position, int length) throws IOException {
+  private void checkHolders(long position, int length, long startNanos) throws IOException {
     if (holders.isEmpty()) {
       Call.await(() -> hdfs.client().getLocatedBlocks(path, position, length))
           .getLocatedBlocks()
           .forEach(block -> holders.addAll(List.of(block.getLocations())));
     }
-    hdfs.suspects().check(holders, opened.knownSuspects());
+    Suspects suspects = hdfs.suspects();
+    Neighbourhood near = hdfs.steering().neighbourhood();
+    Set<DatanodeInfo> silent = among(suspects.current());
+    List<DatanodeInfo> local = holders.stream().filter(near::isLocal).toList();
+    boolean trusted =
+        !local.isEmpty()
+            && local.stream().noneMatch(silent::contains)
+            && System.nanoTime() - startNanos < TRUST_IN_LOCAL_COPY.toNanos();
+    suspects.ask(trusted ? local : holders);
+    if (silent.size() < holders.size()) {
+      // Opening again can help only if the order of the copies would be another.
+      if (!trusted && !silent.isEmpty() && !silent.equals(among(opened.knownSuspects()))) {
+        throw new StartAgain(addresses(silent) + " does not answer");
+      }
+    } else if (near.canBeReplaced()
+        && !holders.isEmpty()
+        && suspects.silentFor(OUT_OF_REACH).containsAll(holders)) {
+      throw new IOException(path + ": no copy is within reach: " + addresses(silent));
+    }
+  }
+
+  private Set<DatanodeInfo> among(Set<DatanodeInfo> nodes) {
+    return holders.stream().filter(nodes::contains).collect(Collectors.toSet());
+  }
+
+  private static String addresses(Set<DatanodeInfo> nodes) {
+    return nodes.stream()
+        .map(DatanodeInfo::getXferAddr)
+        .sorted()
+        .collect(Collectors.joining(", ", "DataNode ", ""));
   }
 }

@@ -2,10 +2,10 @@ package tessera.storage.hdfs;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DFSOutputStream;
@@ -15,12 +15,18 @@ import tessera.engine.port.FileStore;
 import tessera.storage.remote.Call;
 
 /**
- * Writes a file, and writes it anew from a spool whenever a DataNode in its pipeline falls silent.
- * The stream that was given up belongs to a file that no longer exists, so it can harm nothing.
+ * Writes a file, and writes it anew from a spool whenever a DataNode in its pipeline falls silent
+ * or the pipeline stalls. The stream that was given up belongs to a file that no longer exists, so
+ * it can harm nothing.
  */
 final class HdfsWriter extends FileStore.Writer {
   private static final int CHUNK_BYTES = 480 << 10;
   private static final int MOST_SILENT_NODES = 4;
+  private static final int MOST_STALLS = 3;
+  private static final int MOST_RESTARTS = 10;
+
+  /** One that is silent again has answered in between, so it is probably only busy. */
+  private static final Duration PATIENCE_WITH_THE_BUSY = Duration.ofSeconds(8);
 
   private final Connection hdfs;
   private final String path;
@@ -28,11 +34,12 @@ final class HdfsWriter extends FileStore.Writer {
   private final byte[] chunk = new byte[CHUNK_BYTES];
   private int filled;
   private final Set<DatanodeInfo> blamed = new HashSet<>();
-  private boolean patient;
+  private int stalls;
+  private int restarts;
   private Created created;
   private boolean closed;
 
-  private record Created(OutputStream stream, long file) {}
+  private record Created(OutputStream stream, DFSOutputStream plain, long file) {}
 
   HdfsWriter(Connection hdfs, String path) throws IOException {
     this.hdfs = hdfs;
@@ -92,15 +99,15 @@ final class HdfsWriter extends FileStore.Writer {
       if (again) {
         startAgain();
       }
-      Call.await(writing(chunk, filled, last), this::checkPipeline);
+      transfer(chunk, filled, last);
       return true;
-    } catch (Suspects.Silence e) {
-      // One that is silent again has answered in between, so it is only busy and is waited for.
-      patient = !blamed.add(e.node());
-      if (blamed.size() == MOST_SILENT_NODES) {
-        // So many silent DataNodes point at this machine, and another may do better.
+    } catch (StartAgain e) {
+      restarts++;
+      if (hdfs.suspects().current().stream().filter(blamed::contains).count()
+          >= MOST_SILENT_NODES) {
+        // So many that stay silent point at this machine, and another may do better.
         throw new IOException(
-            path + ": " + blamed.size() + " DataNodes fell silent in turn; " + e.getMessage());
+            path + ": " + MOST_SILENT_NODES + " DataNodes fell silent in turn; " + e.getMessage());
       }
       LoggerFactory.getLogger(HdfsWriter.class).warn("{}; writing {} again", e.getMessage(), path);
       return false;
@@ -119,25 +126,48 @@ final class HdfsWriter extends FileStore.Writer {
     byte[] earlier = new byte[CHUNK_BYTES];
     for (int index = 0; index < spool.chunks(); index++) {
       spool.read(index, earlier);
-      Call.await(writing(earlier, earlier.length, false), this::checkPipeline);
+      transfer(earlier, earlier.length, false);
     }
   }
 
-  private Callable<Boolean> writing(byte[] bytes, int length, boolean last) {
+  private void transfer(byte[] bytes, int length, boolean last) throws IOException {
     OutputStream stream = created.stream();
-    return () -> {
-      stream.write(bytes, 0, length);
-      if (last) {
-        stream.close();
-      }
-      return true;
-    };
+    Stall stall = new Stall(created.plain());
+    Call.await(
+        () -> {
+          stream.write(bytes, 0, length);
+          if (last) {
+            stream.close();
+          }
+          return true;
+        },
+        () -> checkPipeline(stall));
   }
 
-  private void checkPipeline() throws IOException {
-    if (spool.isWhole() && !patient) {
-      Steering.Pipeline pipeline = hdfs.steering().pipeline(created.file());
-      hdfs.suspects().check(pipeline.nodes(), pipeline.knownSuspects());
+  /** Once it has started again too often it simply waits, so being slow is never an error. */
+  private void checkPipeline(Stall stall) throws IOException {
+    if (!spool.isWhole() || restarts == MOST_RESTARTS) {
+      return;
+    }
+    Steering.Pipeline pipeline = hdfs.steering().pipeline(created.file());
+    Suspects suspects = hdfs.suspects();
+    suspects.ask(pipeline.nodes());
+    for (DatanodeInfo node : pipeline.nodes()) {
+      Set<DatanodeInfo> silent =
+          blamed.contains(node) ? suspects.silentFor(PATIENCE_WITH_THE_BUSY) : suspects.current();
+      // Choosing again cannot help against one that was a suspect when it was chosen.
+      if (silent.contains(node) && !pipeline.knownSuspects().contains(node)) {
+        blamed.add(node);
+        throw new StartAgain("DataNode " + node.getXferAddr() + " does not answer");
+      }
+    }
+    if (stalls < MOST_STALLS && pipeline.nodes().size() > 1 && stall.isTooLong(stalls)) {
+      stalls++;
+      // Of three DataNodes, the second is at one end of both paths.
+      hdfs.steering().shun(pipeline.nodes().get(1));
+      throw new StartAgain(
+          "nothing gets through "
+              + pipeline.nodes().stream().map(DatanodeInfo::getXferAddr).toList());
     }
   }
 
@@ -156,7 +186,7 @@ final class HdfsWriter extends FileStore.Writer {
             client.getConf().getIoBufferSize(),
             null);
     hdfs.steering().follow(stream.getFileId());
-    return new Created(client.createWrappedOutputStream(stream, null), stream.getFileId());
+    return new Created(client.createWrappedOutputStream(stream, null), stream, stream.getFileId());
   }
 
   private void release() {

@@ -31,22 +31,6 @@ final class Suspects {
   private final Configuration settings;
   private final Map<DatanodeInfo, Long> askedAtNanos = new ConcurrentHashMap<>();
 
-  /** Ends a transfer that is worth starting again. */
-  static final class Silence extends IOException {
-    private static final long serialVersionUID = 1;
-
-    private final transient DatanodeInfo node;
-
-    private Silence(DatanodeInfo node) {
-      super("DataNode " + node.getXferAddr() + " does not answer");
-      this.node = node;
-    }
-
-    DatanodeInfo node() {
-      return node;
-    }
-  }
-
   Suspects(Configuration site) {
     settings = new Configuration(site);
     settings.setInt("ipc.client.connect.timeout", QUESTION_TIMEOUT_MILLIS);
@@ -55,23 +39,20 @@ final class Suspects {
   }
 
   Set<DatanodeInfo> current() {
+    return silentFor(PATIENCE);
+  }
+
+  Set<DatanodeInfo> silentFor(Duration least) {
     long now = System.nanoTime();
     return askedAtNanos.entrySet().stream()
-        .filter(asked -> now - asked.getValue() > PATIENCE.toNanos())
+        .filter(asked -> now - asked.getValue() > least.toNanos())
         .map(Map.Entry::getKey)
         .collect(Collectors.toSet());
   }
 
-  /**
-   * Asks after the DataNodes of a stalled transfer, and throws once one of them is a suspect that
-   * was not {@code known} when they were chosen: only then can choosing again help.
-   */
-  void check(Collection<DatanodeInfo> involved, Set<DatanodeInfo> known) throws Silence {
-    Set<DatanodeInfo> suspects = current();
+  /** Asks after the DataNodes of a stalled transfer, unless they are being asked already. */
+  void ask(Collection<DatanodeInfo> involved) {
     for (DatanodeInfo node : involved) {
-      if (suspects.contains(node) && !known.contains(node)) {
-        throw new Silence(node);
-      }
       if (askedAtNanos.putIfAbsent(node, System.nanoTime()) == null) {
         Call.detach(() -> askUntilAnswered(node));
       }

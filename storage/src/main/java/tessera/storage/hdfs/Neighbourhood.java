@@ -1,0 +1,159 @@
+package tessera.storage.hdfs;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.hadoop.hdfs.protocol.ClientProtocol;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
+import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.net.NetUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import tessera.engine.port.Company;
+
+/** Which DataNodes this process would rather use, given the company that it keeps. */
+final class Neighbourhood {
+  private static final int COPIES = 3;
+
+  /** The NameNode takes the first that it can, so the others stand in for the silent or full. */
+  private static final int MOST_FAVOURED = 12;
+
+  /**
+   * Steps along the DataNodes in name order, which blocks take in turn. Each DataNode then talks to
+   * four others, and eight share the copies of what it wrote, should it die.
+   */
+  private static final int[] STRIDES = {1, -3, -1, 3};
+
+  private static final int FEWEST_FOR_A_RING = 8;
+
+  /** From this size a job leaves out a worker that cannot use the store, and carries on. */
+  private static final int WORKERS_WITH_ONE_TO_SPARE = 32;
+
+  private final Company company;
+  private @Nullable List<String> addresses;
+  private int blocks;
+
+  Neighbourhood(Company company) {
+    this.company = company;
+  }
+
+  Company company() {
+    return company;
+  }
+
+  /** Where the next block should go, best first; empty to leave it to the NameNode. */
+  synchronized List<String> favoured(ClientProtocol nameNode) throws IOException {
+    if (addresses == null) {
+      addresses =
+          switch (company) {
+            case Company.Workers workers -> resolve(workers.circle());
+            case Company.Writers writers -> ring(nameNode, writers);
+          };
+    }
+    List<String> all = addresses;
+    if (all.isEmpty() || company instanceof Company.Workers) {
+      return all;
+    }
+    int stride = STRIDES[blocks++ % STRIDES.length];
+    return IntStream.range(0, MOST_FAVOURED)
+        .mapToObj(step -> all.get(Math.floorMod(step * stride, all.size())))
+        .distinct()
+        .toList();
+  }
+
+  /** Stops favouring machines that turn out to hold no DataNodes. */
+  synchronized void granted(DatanodeInfo[] pipeline) {
+    List<String> all = addresses;
+    if (company instanceof Company.Workers
+        && all != null
+        && Stream.of(pipeline).noneMatch(node -> all.contains(node.getIpAddr()))) {
+      addresses = List.of();
+    }
+  }
+
+  /** This machine, then its neighbours, then other workers, and last those that may be dead. */
+  int distance(DatanodeInfo node) {
+    if (isLocal(node)) {
+      return 0;
+    }
+    if (!(company instanceof Company.Workers workers) || isAmong(node, workers.neighbours())) {
+      return 1;
+    }
+    return isAmong(node, workers.all()) ? 2 : 3;
+  }
+
+  boolean isLocal(DatanodeInfo node) {
+    return company instanceof Company.Workers workers
+        && isAmong(node, workers.circle().stream().limit(1).toList());
+  }
+
+  /** Whether another machine would take over, should this one give up. */
+  boolean canBeReplaced() {
+    return company instanceof Company.Workers workers
+        && workers.all().size() >= WORKERS_WITH_ONE_TO_SPARE;
+  }
+
+  private static boolean isAmong(DatanodeInfo node, Collection<String> hosts) {
+    return hosts.contains(node.getHostName()) || hosts.contains(node.getIpAddr());
+  }
+
+  private static List<String> resolve(List<String> hosts) {
+    List<String> addresses =
+        hosts.stream().limit(MOST_FAVOURED).flatMap(host -> address(host).stream()).toList();
+    return addresses.size() < COPIES ? List.of() : addresses;
+  }
+
+  private static Optional<String> address(String host) {
+    try {
+      // The NameNode takes what follows a colon for a port.
+      return Optional.of(InetAddress.getByName(host).getHostAddress())
+          .filter(address -> !address.contains(":"));
+    } catch (UnknownHostException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** All DataNodes in name order, beginning with this writer's own. */
+  private static List<String> ring(ClientProtocol nameNode, Company.Writers writers)
+      throws IOException {
+    DatanodeInfo[] nodes;
+    try {
+      nodes = nameNode.getDatanodeReport(DatanodeReportType.LIVE);
+    } catch (RemoteException e) {
+      LoggerFactory.getLogger(Neighbourhood.class)
+          .info("blocks go wherever HDFS puts them: it lists no DataNodes: {}", e.getClassName());
+      return List.of();
+    }
+    // A few writers would heap all their blocks on a few DataNodes.
+    if (nodes.length < FEWEST_FOR_A_RING || 2L * writers.parts() < nodes.length) {
+      return List.of();
+    }
+    Arrays.sort(
+        nodes,
+        Comparator.comparing(DatanodeInfo::getHostName).thenComparing(DatanodeInfo::getXferPort));
+    int[] local = IntStream.range(0, nodes.length).filter(at -> isHere(nodes[at])).toArray();
+    int own =
+        local.length == 1
+            ? local[0]
+            : (int) ((long) writers.part() * nodes.length / writers.parts());
+    return IntStream.range(0, nodes.length)
+        .mapToObj(step -> nodes[(own + step) % nodes.length].getXferAddr())
+        .toList();
+  }
+
+  private static boolean isHere(DatanodeInfo node) {
+    try {
+      return NetUtils.isLocalAddress(InetAddress.getByName(node.getIpAddr()));
+    } catch (UnknownHostException _) {
+      return false;
+    }
+  }
+}
