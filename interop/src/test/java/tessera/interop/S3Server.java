@@ -11,7 +11,10 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
 
-/** An s3proxy process that checks signatures, shared by all tests in this JVM. */
+/**
+ * An s3proxy process that checks signatures, shared by all tests in this JVM through a {@link
+ * Gate}.
+ */
 final class S3Server {
   private static final int PORT = Machine.freePorts(1);
   private static final String ENDPOINT = "http://127.0.0.1:" + PORT;
@@ -25,11 +28,11 @@ final class S3Server {
           "AWS_SECRET_ACCESS_KEY", SECRET);
 
   static {
-    System.setProperty("aws.endpointUrl", ENDPOINT);
     System.setProperty("aws.accessKeyId", "tester");
     System.setProperty("aws.secretAccessKey", SECRET);
     try {
       start(Machine.scratch("s3-state"));
+      System.setProperty("aws.endpointUrl", "http://127.0.0.1:" + Gate.open(PORT));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

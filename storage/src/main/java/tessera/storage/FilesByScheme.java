@@ -94,6 +94,16 @@ final class FilesByScheme implements FileStore {
   }
 
   @Override
+  public void makeBin(String bin) throws IOException {
+    storeOf(bin).makeBin(bin);
+  }
+
+  @Override
+  public void discard(String directory, List<String> names, String bin) throws IOException {
+    storeOf(directory).discard(directory, names, bin);
+  }
+
+  @Override
   public void delete(String location) throws IOException {
     storeOf(location).delete(location);
   }

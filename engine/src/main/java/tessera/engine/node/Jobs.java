@@ -9,8 +9,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.engine.exchange.Scope;
+import tessera.engine.output.Publication;
 import tessera.engine.record.JobRecord;
 import tessera.engine.record.Term;
 import tessera.engine.recovery.Admission;
@@ -95,7 +97,13 @@ final class Jobs {
         || failure.orElseThrow().kind() == Failure.Kind.VIOLATION) {
       client.accept(new Reply.Accepted());
     } else if (record.publication.get().isPresent()) {
-      restart(record, record.job(), client);
+      JobRecord.Submitted submitted = record.job();
+      Publication publication = record.publication.get().orElseThrow();
+      check(
+          record.spec(),
+          () -> Admission.readmit(submitted, publication, cluster.ports()),
+          client,
+          again -> restart(record, again, client));
     } else {
       admit(record.spec(), job.stagingOnResume(), client, again -> restart(record, again, client));
     }
@@ -108,12 +116,21 @@ final class Jobs {
 
   private void admit(
       JobSpec spec, long staging, Consumer<Reply> client, Consumer<JobRecord.Submitted> then) {
+    long stamp = cluster.term().nextStamp();
+    check(spec, () -> Admission.admit(spec, staging, stamp, cluster.ports()), client, then);
+  }
+
+  private void check(
+      JobSpec spec,
+      Supplier<JobRecord.Submitted> checks,
+      Consumer<Reply> client,
+      Consumer<JobRecord.Submitted> then) {
     admitting.add(spec.name());
     scope.start(
         "admit",
         () -> {
           try {
-            JobRecord.Submitted submitted = Admission.admit(spec, staging, cluster.ports());
+            JobRecord.Submitted submitted = checks.get();
             scope.post(() -> admitted(submitted, client, then));
           } catch (RuntimeException | LinkageError | AssertionError | VirtualMachineError thrown) {
             scope.post(() -> refuse(spec, Failure.of(thrown), client));

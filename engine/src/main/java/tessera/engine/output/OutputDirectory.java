@@ -2,25 +2,26 @@ package tessera.engine.output;
 
 import java.io.IOException;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.engine.port.FileStore;
 
 /**
  * One job's hold on its output directory. Methods block.
  *
- * <p>Publishing only moves files into or out of the staging directory, and ends by removing that.
- * So it can be repeated, and a deposed leader that wakes halfway through can do nothing.
+ * <p>A deposed leader may wake at any step of publishing, however late, so the store itself must
+ * refuse each step once it is out of date. An old file is removed only into a bin, which goes
+ * before the first new file comes. A new file comes only out of the staging directory, which a
+ * later job removes before it touches anything. Neither a bin nor a staged file is ever made twice.
  */
 public final class OutputDirectory {
   private static final String SUCCESS = "_SUCCESS";
   private static final String STAGING = "_staging-";
+  private static final String BIN = "_bin-";
 
   private final FileStore files;
   private final String location;
@@ -32,13 +33,18 @@ public final class OutputDirectory {
     staging = location + "/" + STAGING + Long.toHexString(stagingId);
   }
 
-  /** Refuses an output that may not be written, and otherwise makes the staging directory. */
-  public void claim(boolean overwrite) throws IOException {
+  /**
+   * Refuses an output that may not be written, and otherwise makes the staging directory.
+   *
+   * @param stamp differs from that of every other claim with this staging directory
+   */
+  public void claim(boolean overwrite, long stamp) throws IOException {
     if (files.describe(location).filter(entry -> !entry.directory()).isPresent()) {
       throw new BadInputException(location + " is a file; --output needs a directory");
     }
     refuseContent(overwrite, contents());
     files.makeDirectory(staging);
+    files.makeBin(staging + "/" + BIN + Long.toHexString(stamp));
   }
 
   /** Where kernels write. A machine that does not see it has a different directory at this path. */
@@ -58,72 +64,101 @@ public final class OutputDirectory {
       throws IOException {
     Map<String, String> all = new TreeMap<>(winners);
     all.put(SUCCESS, stage(SUCCESS, new byte[0], epoch));
-    requireAll(all.values(), staging);
-    List<String> present = contents();
-    refuseContent(overwrite, present);
-    return new Publication(
-        location,
-        all,
-        present.stream().filter(name -> !all.containsKey(name)).toList(),
-        names().filter(name -> name.startsWith(STAGING)).toList());
+    List<FileStore.Entry> staged = files.list(staging);
+    requireAll(all.values(), staged);
+    String bin =
+        staged.stream()
+            .filter(entry -> entry.directory() && entry.name().startsWith(BIN))
+            .map(FileStore.Entry::name)
+            .findFirst()
+            .orElseThrow(() -> removed(staging));
+    refuseContent(overwrite, contents());
+    List<String> earlier =
+        files.list(location).stream()
+            .map(FileStore.Entry::name)
+            .filter(name -> name.startsWith(STAGING) && !staging.endsWith("/" + name))
+            .toList();
+    return new Publication(location, all, overwrite, bin, earlier);
+  }
+
+  /** Whether a recorded publication has yet to end, and no later job has removed its files. */
+  public boolean isPending(Publication publication) throws IOException {
+    return files.describe(stagedMark(publication)).isPresent();
   }
 
   /** Carries out a recorded publication, from wherever an earlier attempt stopped. */
   public void publish(Publication publication) throws IOException {
-    Map<String, String> parts = new TreeMap<>(publication.winners());
-    String success = staging + "/" + parts.remove(SUCCESS);
-    if (files.describe(success).isPresent()) {
-      Set<String> present = new HashSet<>(contents());
-      // The old mark goes first, and alone: it must never stand beside a mix of old and new.
-      displace(List.of(SUCCESS), present);
-      displace(publication.displaced(), present);
-      Map<String, String> moves = new TreeMap<>();
-      parts.forEach((name, staged) -> moves.put(staging + "/" + staged, location + "/" + name));
-      files.move(moves);
-      files.move(Map.of(success, location + "/" + SUCCESS));
+    if (isPending(publication)) {
+      for (String name : publication.earlierStagings()) {
+        revoke(location + "/" + name);
+      }
+      discardOld(publication);
+      Map<String, String> parts = new TreeMap<>();
+      publication
+          .winners()
+          .forEach((name, staged) -> parts.put(staging + "/" + staged, location + "/" + name));
+      parts.remove(stagedMark(publication));
+      files.move(parts);
+      files.move(Map.of(stagedMark(publication), location + "/" + SUCCESS));
+    } else if (files.describe(location + "/" + SUCCESS).isEmpty()) {
+      throw removed(staging);
     }
-    for (String name : publication.stagings()) {
-      files.delete(location + "/" + name);
-    }
-    if (files.describe(location + "/" + SUCCESS).isEmpty()) {
-      // A deposed leader took the new mark for the old one, just before the staging went.
-      requireAll(parts.keySet(), location);
-      write(location + "/" + SUCCESS, new byte[0]);
-    }
+    files.delete(staging);
   }
 
-  private void displace(List<String> names, Set<String> present) throws IOException {
-    Map<String, String> moves = new TreeMap<>();
-    names.stream()
-        .filter(present::contains)
-        .forEach(name -> moves.put(location + "/" + name, staging + "/old-" + name));
-    files.move(moves);
+  /** Removes another job's staging. Its mark goes first, so that no rest of it is published. */
+  private void revoke(String otherStaging) throws IOException {
+    for (FileStore.Entry entry : files.list(otherStaging)) {
+      if (entry.name().startsWith(SUCCESS)) {
+        files.delete(entry.location());
+      }
+    }
+    files.delete(otherStaging);
   }
 
-  private void requireAll(Collection<String> names, String directory) throws IOException {
-    Set<String> present =
-        files.list(directory).stream().map(FileStore.Entry::name).collect(Collectors.toSet());
+  private void discardOld(Publication publication) throws IOException {
+    String bin = staging + "/" + publication.bin();
+    if (files.describe(bin).isEmpty()) {
+      return;
+    }
+    // The old mark goes first, and alone: it must never stand beside a mix of old and new.
+    files.discard(location, List.of(SUCCESS), bin);
+    List<String> old =
+        contents().stream()
+            .filter(entry -> entry.directory() || !publication.winners().containsKey(entry.name()))
+            .map(FileStore.Entry::name)
+            .toList();
+    refuseContent(publication.overwrite(), old);
+    files.discard(location, old, bin);
+    files.delete(bin);
+  }
+
+  private String stagedMark(Publication publication) {
+    return staging + "/" + publication.winners().get(SUCCESS);
+  }
+
+  private void requireAll(Collection<String> names, List<FileStore.Entry> staged) {
+    Set<String> present = staged.stream().map(FileStore.Entry::name).collect(Collectors.toSet());
     for (String name : names) {
       if (!present.contains(name)) {
-        throw new IllegalStateException(
-            directory + "/" + name + " was removed while the job ran; run it again");
+        throw removed(staging + "/" + name);
       }
     }
   }
 
-  private void refuseContent(boolean overwrite, List<String> present) {
+  private static IllegalStateException removed(String what) {
+    return new IllegalStateException(what + " was removed while the job ran; run it again");
+  }
+
+  private void refuseContent(boolean overwrite, List<?> present) {
     if (!overwrite && !present.isEmpty()) {
       throw new BadInputException(
           location + " is not empty; choose another --output, or add --overwrite");
     }
   }
 
-  private List<String> contents() throws IOException {
-    return names().filter(name -> !name.startsWith(STAGING)).toList();
-  }
-
-  private Stream<String> names() throws IOException {
-    return files.list(location).stream().map(FileStore.Entry::name);
+  private List<FileStore.Entry> contents() throws IOException {
+    return files.list(location).stream().filter(each -> !each.name().startsWith(STAGING)).toList();
   }
 
   private void write(String file, byte[] content) throws IOException {

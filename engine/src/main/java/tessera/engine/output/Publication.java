@@ -8,8 +8,12 @@ import java.util.Map;
  * that any leader can finish the work.
  *
  * @param winners each final name, and the staged file that gets it
- * @param displaced names that were in the directory before, and that no winner takes
- * @param stagings what this job and earlier ones staged; never a later job's, however late it goes
+ * @param bin the name, in the staging directory, of the bin that old files go to
+ * @param earlierStagings what earlier jobs staged; never a later job's, however late it goes
  */
 public record Publication(
-    String location, Map<String, String> winners, List<String> displaced, List<String> stagings) {}
+    String location,
+    Map<String, String> winners,
+    boolean overwrite,
+    String bin,
+    List<String> earlierStagings) {}

@@ -3,9 +3,12 @@ package tessera.engine.port;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Files on a local disk, HDFS or S3, named by absolute path or URI with {@code /} between parts.
@@ -49,6 +52,26 @@ public interface FileStore {
 
   /** Removes a file, or a directory and all in it. It may be gone already. */
   void delete(String location) throws IOException;
+
+  /** Makes a directory that {@link #discard} can use until it is deleted. */
+  default void makeBin(String bin) throws IOException {
+    makeDirectory(bin);
+  }
+
+  /**
+   * Takes those of a directory's named children that exist out of it. Once the bin has been deleted
+   * this may fail but removes nothing more, even in a call that began before.
+   */
+  default void discard(String directory, List<String> names, String bin) throws IOException {
+    Set<String> unwanted = new HashSet<>(names);
+    Map<String, String> targets = new TreeMap<>();
+    for (Entry child : list(directory)) {
+      if (unwanted.contains(child.name())) {
+        targets.put(child.location(), bin + "/" + child.name());
+      }
+    }
+    move(targets);
+  }
 
   /** A file or directory. The version changes whenever a file's content does. */
   record Entry(String location, boolean directory, long bytes, String version) {

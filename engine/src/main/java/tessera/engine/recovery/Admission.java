@@ -8,6 +8,7 @@ import tessera.api.Values;
 import tessera.engine.checkpoint.PieceDirectory;
 import tessera.engine.job.Declarations;
 import tessera.engine.output.OutputDirectory;
+import tessera.engine.output.Publication;
 import tessera.engine.port.FileStore;
 import tessera.engine.port.Ports;
 import tessera.engine.record.JobRecord;
@@ -20,7 +21,7 @@ public final class Admission {
   private Admission() {}
 
   /** Checks a job and makes its directories, or throws {@link BadInputException}. */
-  public static JobRecord.Submitted admit(JobSpec spec, long staging, Ports ports) {
+  public static JobRecord.Submitted admit(JobSpec spec, long staging, long stamp, Ports ports) {
     if (!spec.name().matches("[A-Za-z0-9][A-Za-z0-9._-]{0,99}")) {
       throw new BadInputException(
           "--name takes letters, digits, dots, dashes and underscores, not \""
@@ -47,7 +48,8 @@ public final class Admission {
       }
       if (job.declaredOutput().isPresent()) {
         Output output = job.declaredOutput().get();
-        new OutputDirectory(ports.files(), output.location(), staging).claim(output.overwrite());
+        new OutputDirectory(ports.files(), output.location(), staging)
+            .claim(output.overwrite(), stamp);
       }
       Optional<PieceDirectory> checkpoints = PieceDirectory.shared(ports.files(), spec);
       if (checkpoints.isPresent()) {
@@ -61,6 +63,21 @@ public final class Admission {
         job.declaredOutput().map(Output::location).orElse(""),
         staging,
         !job.allServices().isEmpty());
+  }
+
+  /** Checks that a job which failed while it was publishing can still finish that. */
+  public static JobRecord.Submitted readmit(
+      JobRecord.Submitted job, Publication publication, Ports ports) {
+    OutputDirectory output = new OutputDirectory(ports.files(), job.output(), job.staging());
+    try {
+      if (!output.isPending(publication)) {
+        throw new BadInputException(
+            output.staging() + " is gone, perhaps removed by a later job; run this one again");
+      }
+    } catch (IOException e) {
+      throw new BadInputException("cannot use the job's output: " + e);
+    }
+    return job;
   }
 
   private static void checkInput(String input, Optional<Output> output, FileStore files)

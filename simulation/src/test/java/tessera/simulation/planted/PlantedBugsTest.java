@@ -82,8 +82,8 @@ class PlantedBugsTest {
           new PlantedBug(
               "_SUCCESS before the parts",
               "engine/output/OutputDirectory",
-              "displace(publication.displaced(), present);",
-              "files.move(Map.of(success, location + '/' + SUCCESS));",
+              "files.move(parts);",
+              "files.move(Map.of(stagedMark(publication), location + '/' + SUCCESS)); files.move(parts);",
               "OutputIsWholeAndFinal"),
           new PlantedBug(
               "no resending after a reconnect",

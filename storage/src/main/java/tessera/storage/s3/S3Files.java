@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
@@ -80,18 +82,12 @@ public final class S3Files implements FileStore {
   @Override
   public Reader open(String location) throws IOException {
     S3Key at = S3Key.of(location);
-    HeadObjectResponse head = head(at);
+    HeadObjectResponse head = at.head();
     return new S3Reader(at, head.contentLength(), head.eTag());
   }
 
   @Override
   public void move(Map<String, String> targets) throws IOException {
-    // A deposed leader is stopped by the removal of its staging directory, as on a file system.
-    for (String directory : targets.values().stream().map(S3Files::parent).distinct().toList()) {
-      if (describe(directory).isEmpty()) {
-        throw new NoSuchFileException(directory);
-      }
-    }
     Parallel.forEach(
         targets.entrySet(),
         PARALLEL_REQUESTS,
@@ -101,24 +97,55 @@ public final class S3Files implements FileStore {
   @Override
   public void delete(String location) throws IOException {
     S3Key at = S3Key.of(location);
+    remove(at, keysBelow(at), key -> delete(at, key));
+    if (!at.key().isEmpty()) {
+      delete(at, at.key());
+    }
+  }
+
+  @Override
+  public void makeBin(String bin) throws IOException {
+    Tombstone.make(bin);
+  }
+
+  @Override
+  public void discard(String directory, List<String> names, String bin) throws IOException {
+    S3Key at = S3Key.of(directory);
+    // Listed before the bin is seen to exist, so none of them is a later job's.
+    List<Upload> unfinished = Upload.unfinishedIn(at);
+    Optional<Tombstone> tombstone = Tombstone.find(bin);
+    if (tombstone.isEmpty()) {
+      return;
+    }
+    // A copy in several requests outlives its source: its maker could wake and complete it.
+    for (Upload upload : unfinished) {
+      upload.abort();
+    }
+    Set<String> unwanted = new HashSet<>(names);
     List<String> keys =
-        pages(at, below(at).build()).stream()
-            .flatMap(page -> page.contents().stream())
-            .map(S3Object::key)
+        keysBelow(at).stream()
+            .filter(key -> unwanted.contains(key.substring(at.prefix().length()).split("/", -1)[0]))
             .toList();
+    remove(at, keys, key -> tombstone.get().bury(at.withKey(key)));
+  }
+
+  private static void remove(S3Key at, List<String> keys, Parallel.Action<String> removeFile)
+      throws IOException {
     Parallel.forEach(
-        keys.stream().filter(key -> !key.endsWith("/")).toList(),
-        PARALLEL_REQUESTS,
-        key -> delete(at, key));
+        keys.stream().filter(key -> !key.endsWith("/")).toList(), PARALLEL_REQUESTS, removeFile);
     // Innermost first, for stores that keep real directories.
     for (String marker : keys.reversed()) {
       if (marker.endsWith("/")) {
         delete(at, marker);
       }
     }
-    if (!at.key().isEmpty()) {
-      delete(at, at.key());
-    }
+  }
+
+  private static List<String> keysBelow(S3Key at) throws IOException {
+    return pages(at, below(at).build()).stream()
+        .flatMap(page -> page.contents().stream())
+        .map(S3Object::key)
+        .toList();
   }
 
   private static void delete(S3Key at, String key) throws IOException {
@@ -131,7 +158,7 @@ public final class S3Files implements FileStore {
 
   private static void move(S3Key source, S3Key target) throws IOException {
     try {
-      copy(source, target, head(source).contentLength());
+      copy(source, target, source.head().contentLength());
     } catch (NoSuchFileException e) {
       if (file(target).isEmpty()) {
         throw e;
@@ -142,17 +169,10 @@ public final class S3Files implements FileStore {
 
   private static void copy(S3Key source, S3Key target, long bytes) throws IOException {
     if (bytes <= COPY_PART_BYTES) {
-      source.send(
-          s3 ->
-              s3.copyObject(
-                  copy ->
-                      copy.sourceBucket(source.bucket())
-                          .sourceKey(source.key())
-                          .destinationBucket(target.bucket())
-                          .destinationKey(target.key())));
+      source.copyTo(target);
       return;
     }
-    try (Upload upload = new Upload(target)) {
+    try (Upload upload = Upload.start(target)) {
       for (long start = 0; start < bytes; start += COPY_PART_BYTES) {
         upload.copyPart(source, start, Math.min(bytes, start + COPY_PART_BYTES));
       }
@@ -173,13 +193,9 @@ public final class S3Files implements FileStore {
     return ListObjectsV2Request.builder().bucket(at.bucket()).prefix(at.prefix());
   }
 
-  private static HeadObjectResponse head(S3Key at) throws IOException {
-    return at.send(s3 -> s3.headObject(head -> head.bucket(at.bucket()).key(at.key())));
-  }
-
   private static Optional<Entry> file(S3Key at) throws IOException {
     try {
-      HeadObjectResponse head = head(at);
+      HeadObjectResponse head = at.head();
       return Optional.of(file(at.location(), head.contentLength(), head.eTag()));
     } catch (NoSuchFileException _) {
       return Optional.empty();
@@ -189,10 +205,6 @@ public final class S3Files implements FileStore {
   private static Entry file(String location, long bytes, String tag) {
     // Some stores quote a tag in one kind of answer and not in another.
     return new Entry(location, false, bytes, bytes + "-" + String.valueOf(tag).replace("\"", ""));
-  }
-
-  private static String parent(String location) {
-    return location.substring(0, location.lastIndexOf('/'));
   }
 
   private static Entry directory(String location) {

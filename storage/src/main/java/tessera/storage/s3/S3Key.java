@@ -5,6 +5,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import tessera.api.BadInputException;
 import tessera.storage.remote.Address;
@@ -34,6 +35,27 @@ record S3Key(String location, String bucket, String key) {
   /** What the keys below this one begin with. */
   String prefix() {
     return key.isEmpty() ? "" : key + "/";
+  }
+
+  S3Key withKey(String other) {
+    return new S3Key("s3://" + bucket + "/" + other, bucket, other);
+  }
+
+  HeadObjectResponse head() throws IOException {
+    return send(s3 -> s3.headObject(head -> head.bucket(bucket).key(key)));
+  }
+
+  /** Copies in one request, which fails if this object is gone, and returns the copy's tag. */
+  String copyTo(S3Key target) throws IOException {
+    return send(s3 ->
+            s3.copyObject(
+                copy ->
+                    copy.sourceBucket(bucket)
+                        .sourceKey(key)
+                        .destinationBucket(target.bucket)
+                        .destinationKey(target.key)))
+        .copyObjectResult()
+        .eTag();
   }
 
   /** Sends a request, interruptibly, and fails as a file system would. */

@@ -63,7 +63,7 @@ final class S3Writer extends FileStore.Writer {
   }
 
   private Upload sendPart() throws IOException {
-    Upload started = upload == null ? new Upload(at) : upload;
+    Upload started = upload == null ? Upload.start(at) : upload;
     upload = started;
     started.addPart(body());
     partsSent++;

@@ -1,10 +1,13 @@
 package tessera.storage.s3;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
 import software.amazon.awssdk.services.s3.model.UploadPartCopyRequest;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 import tessera.storage.remote.Call;
@@ -16,11 +19,35 @@ final class Upload implements AutoCloseable {
   private final List<CompletedPart> parts = new ArrayList<>();
   private boolean ended;
 
-  Upload(S3Key at) throws IOException {
+  private Upload(S3Key at, String id) {
     this.at = at;
-    id =
+    this.id = id;
+  }
+
+  static Upload start(S3Key at) throws IOException {
+    return new Upload(
+        at,
         at.send(s3 -> s3.createMultipartUpload(start -> start.bucket(at.bucket()).key(at.key())))
-            .uploadId();
+            .uploadId());
+  }
+
+  /** Anybody's uploads to a directory's own children; none if they may not be listed. */
+  static List<Upload> unfinishedIn(S3Key directory) throws IOException {
+    ListMultipartUploadsRequest request =
+        ListMultipartUploadsRequest.builder()
+            .bucket(directory.bucket())
+            .prefix(directory.prefix())
+            .build();
+    try {
+      return directory
+          .send(s3 -> s3.listMultipartUploadsPaginator(request).uploads().stream().toList())
+          .stream()
+          .filter(upload -> upload.key().indexOf('/', directory.prefix().length()) < 0)
+          .map(upload -> new Upload(directory.withKey(upload.key()), upload.uploadId()))
+          .toList();
+    } catch (AccessDeniedException _) {
+      return List.of();
+    }
   }
 
   void addPart(RequestBody body) throws IOException {
@@ -68,9 +95,13 @@ final class Upload implements AutoCloseable {
     }
   }
 
-  private void abort() throws IOException {
-    at.send(
-        s3 -> s3.abortMultipartUpload(end -> end.bucket(at.bucket()).key(at.key()).uploadId(id)));
+  void abort() throws IOException {
+    try {
+      at.send(
+          s3 -> s3.abortMultipartUpload(end -> end.bucket(at.bucket()).key(at.key()).uploadId(id)));
+    } catch (NoSuchFileException _) {
+      // Ended already.
+    }
   }
 
   private void added(String tag) {
