@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import tessera.engine.exchange.Tuning;
 import tessera.engine.wire.Event;
 import tessera.engine.wire.Frames;
 import tessera.engine.wire.Message;
@@ -21,9 +22,10 @@ import tessera.simulation.world.Timeline;
  * halfway. It counts what must not grow with the cluster. Times are simulated, and say nothing of
  * speed.
  *
+ * @param controllerConnections the most that it has from when the cluster has settled
  * @param roundMessages the controller's messages for each round and its checkpoint, sent and
  *     received, in the median
- * @param heartbeatsPerSecond the heartbeats that the controller receives, each of which it answers
+ * @param heartbeatsPerSecond the heartbeats and bundles of them that the controller receives
  */
 public record Rehearsal(
     int workers,
@@ -35,6 +37,7 @@ public record Rehearsal(
     long heartbeatsPerSecond) {
   private static final int ROUNDS = 8;
   private static final int FATAL_ROUND = 4;
+  private static final long SETTLING = 30 * Timeline.SECOND;
 
   public static Rehearsal run(int workers) {
     LedgerWorkload.Size size = new LedgerWorkload.Size(ROUNDS, workers, 20, 10 * workers);
@@ -44,15 +47,21 @@ public record Rehearsal(
             .run(workers, workers, 1, counter::watch)
             .requireDone();
     Cluster cluster = counter.clusters.getFirst();
+    // The go-betweens, and a few: the client, the root, a dead worker's port.
+    long allowed =
+        Math.max(Tuning.DEFAULT.mostHeardDirectly(), 2 * Math.round(Math.sqrt(workers))) + 8;
+    if (counter.connections > allowed) {
+      throw new AssertionError("the controller had " + counter.connections + " connections");
+    }
     List<Long> byRound = counter.byRound.stream().sorted().toList();
     return new Rehearsal(
         workers,
         Lines.ofParts(ending.files()).equals(size.lines()),
         ending.events().stream().filter(event -> event.kind().equals("recovery")).count(),
         cluster.workers().stream().mapToInt(Machine::mostConnections).max().orElseThrow(),
-        cluster.controllers().getFirst().mostConnections(),
+        counter.connections,
         byRound.get(byRound.size() / 2),
-        counter.heartbeats * Timeline.SECOND / cluster.world().timeline().now());
+        counter.heartbeats * Timeline.SECOND / (cluster.world().timeline().now() - SETTLING));
   }
 
   private static final class Counter implements Observer {
@@ -60,9 +69,11 @@ public record Rehearsal(
     final List<Long> byRound = new ArrayList<>();
     long heartbeats;
     long envelopes;
+    int connections;
 
     void watch(SoleJob.Stage stage) {
       clusters.add(stage.cluster());
+      stage.cluster().world().timeline().runFor(SETTLING);
       stage.cluster().world().addObserver(this);
       stage.submission().onEvent(this::noteRound);
     }
@@ -83,7 +94,12 @@ public record Rehearsal(
       List<Machine> controllers = clusters.getFirst().controllers();
       if (controllers.contains(from) || controllers.contains(to)) {
         Message message = Frames.decode(frame).message();
-        heartbeats += message instanceof Message.Heartbeat ? 1 : 0;
+        heartbeats +=
+            message instanceof Message.Heartbeat || message instanceof Message.Heartbeats ? 1 : 0;
+        connections =
+            Math.max(
+                connections,
+                controllers.getFirst().life().orElseThrow().network().sockets().size());
         envelopes += message instanceof Message.Envelope ? 1 : 0;
       }
     }

@@ -20,9 +20,12 @@ class SimulationTest {
           "a deposed leader's write was fenced",
           "a drained worker was taken away",
           "a failed job was resumed",
+          "a go-between reported a refusal",
           "a serving job stopped for want of its checkpoint",
           "a serving job waited for disks that were gone",
           "a task was interrupted in I/O",
+          "a worker relied on go-betweens alone",
+          "a worker was summoned",
           "a write landed without its leader knowing",
           "a write met a full disk",
           "a write that was not durable was lost",
@@ -62,6 +65,7 @@ class SimulationTest {
     assertThat(rehearsal.exact()).isTrue();
     assertThat(rehearsal.recoveries()).isEqualTo(1);
     assertThat(rehearsal.mostWorkerConnections()).isLessThan(150 * 2 / 3);
+    assertThat(rehearsal.controllerConnections()).isLessThan(150 / 4);
     assertThat(rehearsal.roundMessages()).isLessThan(12);
   }
 }

@@ -3,6 +3,7 @@ package tessera.engine.exchange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,7 +46,7 @@ public final class Peers {
   private final Network network;
   private final Listener listener;
   private final Map<String, Connection> byAddress = new TreeMap<>();
-  private final Map<Connection, String> addresses = new HashMap<>();
+  private final Map<Connection, String> addresses = new LinkedHashMap<>();
 
   /** The tick at which each was dialled. */
   private final Map<Connection, Long> unanswered = new HashMap<>();
@@ -78,8 +79,8 @@ public final class Peers {
   }
 
   /**
-   * On a worker: keeps its paths alive, between jobs too, and looks for ways round those that are
-   * slow to open. Controllers are neither reached by a detour nor asked to carry one.
+   * Keeps this node's paths alive, between jobs too, and looks for ways round those that are slow
+   * to open. No way is sought to a controller, and none is asked to carry one.
    */
   public void tick(List<String> controllers) {
     tick++;
@@ -107,7 +108,7 @@ public final class Peers {
   }
 
   /** Whether there is a direct connection that the other end has answered on. */
-  boolean isOpen(String address) {
+  public boolean isOpen(String address) {
     Connection connection = byAddress.get(address);
     return connection != null && !unanswered.containsKey(connection);
   }
@@ -145,6 +146,20 @@ public final class Peers {
       connection.close();
     }
     lost(address, false);
+  }
+
+  /** Connects, only to learn whether the address refuses. */
+  public void probe(String address) {
+    dial(address);
+  }
+
+  /** Closes every connection with an address that is no longer needed, whichever end made it. */
+  public void hangUp(String address) {
+    addresses.entrySet().stream()
+        .filter(entry -> entry.getValue().equals(address))
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(Connection::close);
   }
 
   private Connection dial(String address) {

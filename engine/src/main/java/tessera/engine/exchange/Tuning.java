@@ -6,10 +6,11 @@ package tessera.engine.exchange;
  *
  * @param fanOut children of each worker in the tree
  * @param mostDirect the most workers that exchange directly
+ * @param mostHeardDirectly the most workers that all send heartbeats straight to the controllers
  * @param inFlightBytes what one worker may have unmerged at all its neighbours together
  */
-public record Tuning(int fanOut, int mostDirect, int inFlightBytes) {
-  public static final Tuning DEFAULT = new Tuning(12, 80, 48 << 20);
+public record Tuning(int fanOut, int mostDirect, int mostHeardDirectly, int inFlightBytes) {
+  public static final Tuning DEFAULT = new Tuning(12, 80, 64, 48 << 20);
 
   /**
    * The width of the grid. It follows the most workers that a job has had, within reason, because a

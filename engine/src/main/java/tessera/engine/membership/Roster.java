@@ -1,11 +1,14 @@
 package tessera.engine.membership;
 
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import tessera.engine.exchange.Ticks;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
@@ -17,6 +20,10 @@ import tessera.engine.wire.Message.Heartbeat;
  *
  * <p>A worker is gone when it has been silent for some seconds, or at once when its connection
  * closes and its port then refuses another. It is back with its next heartbeat.
+ *
+ * <p>On a large cluster each heartbeat comes through several go-betweens, and the first copy
+ * counts. A copy may be late by any amount, so it never brings a worker back or displaces another
+ * process.
  */
 public final class Roster {
   private static final int SILENT_TICKS = 3 * Ticks.PER_SECOND;
@@ -24,10 +31,30 @@ public final class Roster {
   /** Larger clusters beat more slowly, so that a controller's load hardly grows. */
   private static final int WORKERS_PER_EXTRA_TICK = 125;
 
+  /** How much later than due a heartbeat may be before its worker is summoned. */
+  private static final int OVERDUE_TICKS = Ticks.PER_SECOND;
+
+  /** The same, before the way that it was to come by no longer counts as working. */
+  private static final int WAY_OVERDUE_TICKS = 15;
+
+  private static final int SUMMONS_TICKS = 5;
+
+  /** A worker that has seen its go-betweens die calls by itself, and is given time to. */
+  private static final int HEAD_START_TICKS = 3;
+
+  /** Last heartbeats may still be on their way for this long after a refusal. */
+  private static final int IN_FLIGHT_TICKS = Ticks.PER_SECOND;
+
+  private static final int REMEMBERED_TICKS = 600 * Ticks.PER_SECOND;
+
+  private record Departure(long beat, long deafUntilTick) {}
+
   private static final class Entry {
+    final Ways ways = new Ways();
     Heartbeat heartbeat;
     final long joinedTick;
     long heardTick;
+    long nextSummonsTick;
 
     Entry(Heartbeat heartbeat, long tick) {
       this.heartbeat = heartbeat;
@@ -37,6 +64,7 @@ public final class Roster {
   }
 
   private final Map<String, Entry> byName = new TreeMap<>();
+  private final Map<Member, Departure> departures = new HashMap<>();
   private long tick;
 
   /** Ticks since this controller started. */
@@ -44,37 +72,93 @@ public final class Roster {
     return tick;
   }
 
-  public void tick() {
+  /** Returns the workers that have just been silent for too long. */
+  public List<Member> tick() {
     tick++;
     int limit = SILENT_TICKS + heartbeatTicks();
-    byName.values().removeIf(entry -> tick - entry.heardTick > limit);
+
+    byName.values().forEach(entry -> entry.ways.expire(tick, WAY_OVERDUE_TICKS + heartbeatTicks()));
+    departures.values().removeIf(departure -> tick - departure.deafUntilTick > REMEMBERED_TICKS);
+    return remove(entry -> tick - entry.heardTick > limit, 0);
+  }
+
+  /** The addresses of the workers to summon now, because their go-betweens may have failed them. */
+  public List<String> summon() {
+    List<String> addresses = new ArrayList<>();
+    for (Entry entry : byName.values()) {
+      boolean overdue = tick - entry.heardTick > OVERDUE_TICKS + heartbeatTicks();
+      if (entry.ways.wasEverIndirect()
+          && (overdue || entry.ways.isInDoubt())
+          && tick >= entry.nextSummonsTick) {
+        entry.nextSummonsTick = tick + SUMMONS_TICKS;
+        addresses.add(entry.heartbeat.worker().address());
+      }
+    }
+    return addresses;
   }
 
   /** Takes a heartbeat, unless it is from a second process that claims a live worker's name. */
   public boolean heard(Heartbeat heartbeat) {
     Member worker = heartbeat.worker();
     Entry entry = byName.get(worker.name());
-    if (entry != null && entry.heartbeat.worker().incarnation() == worker.incarnation()) {
+    if (entry == null || entry.heartbeat.worker().incarnation() != worker.incarnation()) {
+      if (entry != null && !isAt(entry, worker.address())) {
+        return false;
+      }
+      remove(other -> isAt(other, worker.address()), IN_FLIGHT_TICKS);
+      entry = add(heartbeat);
+    }
+    entry.ways.carried(Ways.DIRECT, tick);
+    if (heartbeat.beat() >= entry.heartbeat.beat()) {
       entry.heartbeat = heartbeat;
       entry.heardTick = tick;
-      return true;
     }
-    if (entry != null && !entry.heartbeat.worker().address().equals(worker.address())) {
-      return false;
-    }
-    refused(worker.address());
-    byName.put(worker.name(), new Entry(heartbeat, tick));
     return true;
   }
 
-  /** Whatever worker listened at the address does so no longer. */
-  public void refused(String address) {
-    byName.values().removeIf(entry -> entry.heartbeat.worker().address().equals(address));
+  /** Takes a heartbeat that a go-between carried, and returns whether it is news. */
+  public boolean heardThrough(String goBetween, Heartbeat heartbeat) {
+    Optional<Entry> known = entryOf(heartbeat.worker());
+    if (known.isEmpty() && !admits(heartbeat)) {
+      return false;
+    }
+    Entry entry = known.orElseGet(() -> add(heartbeat));
+    entry.ways.carried(goBetween, tick);
+    if (heartbeat.beat() <= entry.heartbeat.beat()) {
+      return known.isEmpty();
+    }
+    entry.heartbeat = heartbeat;
+    entry.heardTick = tick;
+    return true;
   }
 
-  public boolean hasWorkerAt(String address) {
+  /** This controller's attempt to connect to the address failed. */
+  public void refused(String address) {
+    remove(entry -> isAt(entry, address) && entry.ways.refused(Ways.DIRECT, tick), IN_FLIGHT_TICKS);
+  }
+
+  /** A go-between's attempt to connect to the worker was refused. */
+  public void refused(String goBetween, Member worker) {
+    entryOf(worker)
+        .filter(entry -> entry.ways.refused(goBetween, tick))
+        .ifPresent(dead -> remove(dead::equals, IN_FLIGHT_TICKS));
+  }
+
+  /** Whether a worker at the address should have a connection to this controller. */
+  public boolean expectsConnectionFrom(String address) {
     return byName.values().stream()
-        .anyMatch(entry -> entry.heartbeat.worker().address().equals(address));
+        .anyMatch(
+            entry ->
+                isAt(entry, address) && (entry.ways.isDirect() || !entry.ways.wasEverIndirect()));
+  }
+
+  /** The go-betweens that have lately carried a worker's heartbeats. */
+  public List<String> goBetweensOf(Member worker) {
+    return entryOf(worker).map(entry -> entry.ways.goBetweens()).orElse(List.of());
+  }
+
+  boolean isHeardDirectly(Member worker) {
+    return entryOf(worker).filter(entry -> entry.ways.isDirect()).isPresent();
   }
 
   public Optional<String> addressOf(String name) {
@@ -110,6 +194,44 @@ public final class Roster {
         .flatMap(
             entry ->
                 entry.heartbeat.jobs().stream().filter(job -> job.epoch() == epoch).findFirst());
+  }
+
+  private boolean admits(Heartbeat carried) {
+    Member worker = carried.worker();
+    Departure left = departures.get(worker);
+    if (left != null && (carried.beat() <= left.beat || tick < left.deafUntilTick)) {
+      departures.put(
+          worker, new Departure(Math.max(left.beat, carried.beat()), left.deafUntilTick));
+      return false;
+    }
+    return !byName.containsKey(worker.name())
+        && byName.values().stream().noneMatch(entry -> isAt(entry, worker.address()));
+  }
+
+  private Entry add(Heartbeat heartbeat) {
+    Entry entry = new Entry(heartbeat, tick);
+    byName.put(heartbeat.worker().name(), entry);
+    departures.remove(heartbeat.worker());
+    return entry;
+  }
+
+  private List<Member> remove(Predicate<Entry> gone, int deafTicks) {
+    List<Entry> leaving = byName.values().stream().filter(gone).toList();
+    for (Entry entry : leaving) {
+      Member worker = entry.heartbeat.worker();
+      byName.remove(worker.name());
+      departures.put(worker, new Departure(entry.heartbeat.beat(), tick + deafTicks));
+      for (Entry other : byName.values()) {
+        if (other.ways.drop(worker.address())) {
+          other.nextSummonsTick = tick + HEAD_START_TICKS;
+        }
+      }
+    }
+    return leaving.stream().map(entry -> entry.heartbeat.worker()).toList();
+  }
+
+  private static boolean isAt(Entry entry, String address) {
+    return entry.heartbeat.worker().address().equals(address);
   }
 
   private Optional<Entry> entryOf(Member member) {

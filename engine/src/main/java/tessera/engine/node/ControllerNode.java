@@ -1,5 +1,6 @@
 package tessera.engine.node;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import tessera.engine.record.Term;
 import tessera.engine.recovery.Cluster;
 import tessera.engine.recovery.Leftovers;
 import tessera.engine.recovery.Seating;
+import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Payload;
 import tessera.engine.wire.Reply;
@@ -103,12 +105,18 @@ public final class ControllerNode {
   }
 
   private void tick() {
-    roster.tick();
+    List<Member> silent = roster.tick();
+    if (roster.names().size() > tuning.mostHeardDirectly()) {
+      silent.forEach(worker -> peers.hangUp(worker.address()));
+      // It has no path of its own to most workers, and one may be slow to open.
+      peers.tick(settings.controllers());
+    }
+    roster.summon().forEach(worker -> peers.send(worker, new Message.Summons(address())));
     others.values().removeIf(heard -> roster.now() - heard.tick > ABSENT_TICKS);
     joined = joined || voting.getAsBoolean();
     if (joined && roster.now() % PRESENCE_TICKS == 1) {
       for (String address : settings.controllers()) {
-        if (!address.equals(ports.network().address())) {
+        if (!address.equals(address())) {
           if (!others.containsKey(address) && roster.now() % (PRESENCE_TICKS * 20) == 1) {
             peers.reset(address);
           }
@@ -125,7 +133,7 @@ public final class ControllerNode {
     return new Message.Presence(
         new Status.Controller(
             settings.name(),
-            ports.network().address(),
+            address(),
             settings.pid(),
             settings.stateDirectory(),
             settings.dashboard(),
@@ -148,6 +156,23 @@ public final class ControllerNode {
     Peers.reply(from, directive.isPresent() ? directive.get() : presence());
   }
 
+  private void heard(Connection from, Message.Heartbeats bundle) {
+    List<Message.Directive> directives = new ArrayList<>();
+    for (Message.Heartbeat heartbeat : bundle.heartbeats()) {
+      if (roster.heardThrough(bundle.goBetween(), heartbeat) && leader != null) {
+        leader.heard(heartbeat).ifPresent(directives::add);
+      }
+    }
+    bundle.refusing().forEach(worker -> roster.refused(bundle.goBetween(), worker));
+    if (!directives.isEmpty()) {
+      Peers.reply(from, new Message.Directives(directives));
+    }
+  }
+
+  private String address() {
+    return ports.network().address();
+  }
+
   private void asked(Connection from, Message.Ask ask) {
     Consumer<Reply> client = reply -> Peers.reply(from, new Message.Answer(ask.id(), reply));
     if (ask.request() instanceof Request.Log request && request.node().equals(settings.name())) {
@@ -164,6 +189,7 @@ public final class ControllerNode {
     public void received(Connection from, Message message, Payload payload) {
       switch (message) {
         case Message.Heartbeat heartbeat -> heard(from, heartbeat);
+        case Message.Heartbeats bundle -> heard(from, bundle);
         case Message.Ask ask -> asked(from, ask);
         case Message.Answer answer -> relay.answered(answer);
         case Message.Presence(Status.Controller other) ->
@@ -178,6 +204,8 @@ public final class ControllerNode {
             Message.Seek _,
             Message.Offer _,
             Message.Directive _,
+            Message.Directives _,
+            Message.Summons _,
             Message.Fetch _,
             Message.Fetched _ ->
             LOG.debug("a controller has no use for a {}", message.getClass().getSimpleName());
@@ -189,7 +217,7 @@ public final class ControllerNode {
       if (refused) {
         roster.refused(address);
         others.remove(address);
-      } else if (roster.hasWorkerAt(address)) {
+      } else if (roster.expectsConnectionFrom(address)) {
         // A closed connection proves nothing, but a port that refuses the next one does.
         ports.scheduler().post(() -> peers.send(address, presence()));
       }

@@ -1,6 +1,7 @@
 package tessera.engine.node;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -11,13 +12,16 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.engine.exchange.Ticks;
+import tessera.engine.membership.Appointments;
 import tessera.engine.port.Network.Connection;
 import tessera.engine.record.EventLog;
+import tessera.engine.record.JobRecord;
 import tessera.engine.record.Term;
 import tessera.engine.recovery.Cluster;
 import tessera.engine.recovery.JobRun;
 import tessera.engine.wire.Failure;
 import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.JobState;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Reply;
@@ -27,6 +31,7 @@ import tessera.engine.wire.Status;
 /** The leading controller, for one term: it hands what workers and clients say to the jobs. */
 final class Leader {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+  private static final int REVIEW_TICKS = 5;
 
   private final Cluster cluster;
   private final Supplier<List<Status.Controller>> controllers;
@@ -34,9 +39,13 @@ final class Leader {
   private final Jobs jobs;
   private final Watchers watchers;
   private final Confirmations confirmations;
+  private final Appointments appointments;
 
-  /** Workers whose marks have been checked. From then on they carry this term's own. */
+  /** Workers whose marks have been checked, so that they may have been given this term's own. */
   private final Set<String> vetted = new HashSet<>();
+
+  /** Those that have since shown it. Until then, what was checked may have been an old copy. */
+  private final Set<String> following = new HashSet<>();
 
   private final Set<Member> starved = new HashSet<>();
 
@@ -52,6 +61,10 @@ final class Leader {
     jobs = new Jobs(cluster);
     confirmations = new Confirmations(cluster.term());
     watchers = new Watchers(cluster.ports().scheduler());
+    appointments =
+        new Appointments(
+            cluster.roster(), cluster.exclusions(), cluster.tuning().mostHeardDirectly());
+    appointments.review(seated());
     halted = cluster.term().incompatibility();
     if (halted.isEmpty()) {
       jobs.inherit();
@@ -63,6 +76,9 @@ final class Leader {
   void tick() {
     if (halted.isPresent()) {
       return;
+    }
+    if (cluster.roster().now() % REVIEW_TICKS == 0) {
+      appointments.review(seated());
     }
     for (JobRun job : jobs.all()) {
       job.tick();
@@ -96,6 +112,7 @@ final class Leader {
             cluster.term().mark(),
             jobs.horizon(),
             cluster.roster().heartbeatTicks(),
+            appointments.routeFor(heartbeat),
             jobs.all().stream()
                 .flatMap(job -> job.directiveFor(heartbeat.worker()).stream())
                 .toList()));
@@ -150,7 +167,7 @@ final class Leader {
 
   private void vet(Message.Heartbeat heartbeat) {
     String name = heartbeat.worker().name();
-    if (halted.isEmpty() && vetted.add(name) && cluster.term().isBehind(heartbeat.seen())) {
+    if (halted.isEmpty() && isAhead(name, heartbeat.seen())) {
       halted =
           Optional.of(
               name
@@ -161,6 +178,23 @@ final class Leader {
       LOG.error(halted.get());
       close();
     }
+  }
+
+  private boolean isAhead(String worker, Message.Mark seen) {
+    Message.Mark own = cluster.term().mark();
+    if (!vetted.add(worker) && seen.term() == own.term() && seen.revision() <= own.revision()) {
+      following.add(worker);
+    }
+    return !following.contains(worker) && cluster.term().isBehind(seen);
+  }
+
+  /** The members of the largest running job. */
+  private Optional<List<Member>> seated() {
+    return jobs.all().stream()
+        .filter(job -> job.state() == JobState.RUNNING)
+        .flatMap(job -> job.record().owners.get().stream())
+        .map(JobRecord.Owners::members)
+        .max(Comparator.comparingInt(List::size));
   }
 
   private void with(String name, Consumer<Reply> client, Consumer<JobRun> action) {

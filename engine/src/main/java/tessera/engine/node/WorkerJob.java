@@ -9,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.engine.checkpoint.PieceStore;
 import tessera.engine.exchange.Peers;
+import tessera.engine.exchange.Tree;
 import tessera.engine.port.Network.Connection;
 import tessera.engine.port.Ports;
 import tessera.engine.round.Holdings;
@@ -30,6 +31,7 @@ final class WorkerJob {
   private final Runnable onFailure;
   private String name = "";
   private long epoch;
+  private boolean root;
   private @Nullable WorkerEpoch current;
   private CompletableFuture<Optional<Holdings>> holdings =
       CompletableFuture.completedFuture(Optional.empty());
@@ -58,6 +60,7 @@ final class WorkerJob {
     LOG.info(
         "{}: epoch {} with {} workers", name, Long.toHexString(nextEpoch), plan.members().size());
     epoch = nextEpoch;
+    root = self == Tree.ROOT;
     failure = failure.filter(WorkerJob::isViolation);
     current =
         new WorkerEpoch(
@@ -69,6 +72,11 @@ final class WorkerJob {
             self,
             holdings,
             cause -> failed(crowded ? excused(cause) : cause));
+  }
+
+  /** Whether this is the worker that the controller sends the epoch's orders to. */
+  boolean isRoot() {
+    return current != null && root;
   }
 
   /** Whether it has left its epoch, but a kernel, which nothing can stop, is still running. */

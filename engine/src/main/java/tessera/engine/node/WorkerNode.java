@@ -25,7 +25,6 @@ import tessera.engine.wire.Request;
  */
 public final class WorkerNode {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
-  private static final int RECONNECT_TICKS = 4 * Ticks.PER_SECOND;
 
   private final Ports ports;
   private final WorkerSettings settings;
@@ -34,9 +33,9 @@ public final class WorkerNode {
   private final HighWaterMark mark;
   private final LogFile log;
   private final Map<Long, WorkerJob> jobs = new TreeMap<>();
-  private final Map<String, Integer> silentTicks = new TreeMap<>();
-  private int heartbeatTicks = 1;
-  private int ticksSinceHeartbeat;
+  private final Uplink uplink;
+  private final GoBetween goBetween;
+  private long beats;
 
   public WorkerNode(Ports ports, WorkerSettings settings) {
     this.ports = ports;
@@ -45,7 +44,9 @@ public final class WorkerNode {
     store = new PieceStore(ports, peers, settings.stateDirectory());
     mark = new HighWaterMark(ports, settings.stateDirectory());
     log = new LogFile(ports, settings.stateDirectory());
-    settings.controllers().forEach(address -> silentTicks.put(address, 0));
+    uplink = new Uplink(peers, settings.member(), settings.controllers());
+    goBetween =
+        new GoBetween(ports.scheduler(), peers, settings.member().address(), uplink::sendDirectly);
   }
 
   public void start() {
@@ -60,35 +61,34 @@ public final class WorkerNode {
   private void tick() {
     peers.tick(settings.controllers());
     jobs.values().forEach(WorkerJob::tick);
-    for (String controller : settings.controllers()) {
-      if (silentTicks.merge(controller, 1, Integer::sum) % (RECONNECT_TICKS + heartbeatTicks)
-          == 0) {
-        peers.reset(controller);
-      }
+    if (jobs.values().stream().anyMatch(WorkerJob::isRoot)) {
+      uplink.keepLines();
     }
-    if (++ticksSinceHeartbeat >= heartbeatTicks) {
+
+    goBetween.tick();
+    if (uplink.tick()) {
       heartbeat();
     }
   }
 
   private void heartbeat() {
-    ticksSinceHeartbeat = 0;
-    Message.Heartbeat heartbeat =
+
+    uplink.send(
         new Message.Heartbeat(
             settings.member(),
+            ++beats,
             settings.pid(),
             settings.stateDirectory(),
             settings.starved(),
             mark.seen(),
-            jobs.values().stream().map(WorkerJob::progress).toList());
-    settings.controllers().forEach(controller -> peers.send(controller, heartbeat));
+            jobs.values().stream().map(WorkerJob::progress).toList()));
   }
 
   private void directed(Message.Directive directive) {
-    if (!mark.advanceTo(directive.mark())) {
+    if (!uplink.isCurrent(directive) || !mark.advanceTo(directive.mark())) {
       return;
     }
-    heartbeatTicks = directive.heartbeatTicks();
+    uplink.follow(directive);
     for (long id : List.copyOf(jobs.keySet())) {
       WorkerJob job = Objects.requireNonNull(jobs.get(id));
       directive.about(id).ifPresent(job::directed);
@@ -101,6 +101,7 @@ public final class WorkerNode {
   }
 
   private void received(Connection from, Message.Envelope envelope, Payload payload) {
+
     if (envelope.body().orElse(null) instanceof EpochMessage.Begin(Plan plan)) {
       int self = plan.members().indexOf(settings.member());
       if (self < 0 || Term.of(envelope.epoch()) < mark.seen().term()) {
@@ -125,19 +126,28 @@ public final class WorkerNode {
       switch (message) {
         case Message.Envelope envelope -> WorkerNode.this.received(from, envelope, payload);
         case Message.Directive directive -> {
-          silentTicks.replace(directive.leader(), 0);
+          uplink.heardFrom(directive.leader());
           directed(directive);
         }
-        case Message.Presence presence -> silentTicks.replace(presence.controller().address(), 0);
+        case Message.Directives(List<Message.Directive> directives) ->
+            directives.forEach(this::carried);
+        case Message.Heartbeat heartbeat -> goBetween.received(from, heartbeat);
+        case Message.Presence presence -> uplink.heardFrom(presence.controller().address());
+        case Message.Summons(String controller) -> {
+          uplink.summonedBy(controller);
+          heartbeat();
+        }
         case Message.Fetch fetch -> store.received(from, fetch);
         case Message.Fetched fetched -> store.received(fetched, payload);
-        case Message.Ask(long id, Request.Log request) ->
-            log.answer(request, reply -> Peers.reply(from, new Message.Answer(id, reply)));
+        case Message.Ask(long id, Request.Log request) -> {
+          uplink.keepLines();
+          log.answer(request, reply -> Peers.reply(from, new Message.Answer(id, reply)));
+        }
         case Message.Hello _,
             Message.Detour _,
             Message.Seek _,
             Message.Offer _,
-            Message.Heartbeat _,
+            Message.Heartbeats _,
             Message.Ask _,
             Message.Answer _ ->
             LOG.debug("a worker has no use for a {}", message.getClass().getSimpleName());
@@ -148,6 +158,15 @@ public final class WorkerNode {
     public void lost(String address, boolean refused) {
       jobs.values().forEach(job -> job.lost(address));
       store.lost(address);
+      goBetween.lost(address, refused);
+    }
+
+    private void carried(Message.Directive directive) {
+      if (directive.route().worker().equals(settings.member())) {
+        directed(directive);
+      } else {
+        goBetween.passOn(directive);
+      }
     }
   }
 }

@@ -27,12 +27,15 @@ public sealed interface Message {
       implements Message {}
 
   /**
-   * From a worker to every controller, several times a second.
+   * From a worker to every controller, directly or through go-betweens, about every second or more
+   * often.
    *
+   * @param beat counts this process's heartbeats, so that copies and late ones can be told
    * @param starved whether it began because its previous incarnation ran out of memory
    */
   record Heartbeat(
       Member worker,
+      long beat,
       long pid,
       String stateDirectory,
       boolean starved,
@@ -46,12 +49,31 @@ public sealed interface Message {
    * @param horizon a job whose id is below this and that is not listed has been forgotten
    */
   record Directive(
-      String leader, Mark mark, long horizon, int heartbeatTicks, List<JobDirective> jobs)
+      String leader,
+      Mark mark,
+      long horizon,
+      int heartbeatTicks,
+      Route route,
+      List<JobDirective> jobs)
       implements Message {
     public Optional<JobDirective> about(long job) {
       return jobs.stream().filter(each -> each.job() == job).findFirst();
     }
   }
+
+  /**
+   * From a go-between to every controller: what it has heard since its last bundle.
+   *
+   * @param refusing workers whose connections to it closed, and whose ports then refused another
+   */
+  record Heartbeats(String goBetween, List<Heartbeat> heartbeats, List<Member> refusing)
+      implements Message {}
+
+  /** From the leader to a go-between, and from there to the workers that they are for. */
+  record Directives(List<Directive> directives) implements Message {}
+
+  /** From a controller that misses a worker's heartbeats: it is to send them directly. */
+  record Summons(String controller) implements Message {}
 
   /** A controller's sign of life: to the others, and from a standby in answer to a heartbeat. */
   record Presence(Status.Controller controller) implements Message {}
@@ -84,6 +106,19 @@ public sealed interface Message {
 
   /** The sender could carry a detour to these addresses. */
   record Offer(String via, List<String> addresses) implements Message {}
+
+  /**
+   * Where a worker is to send its heartbeats.
+   *
+   * @param beat the heartbeat that this answers
+   * @param direct whether to the controllers themselves, besides any go-betweens
+   * @param working the go-betweens through which the leader has lately heard the worker
+   */
+  record Route(
+      Member worker, long beat, boolean direct, List<String> goBetweens, List<String> working) {
+    /** A worker relies on go-betweens alone only while it can lose one. */
+    public static final int ENOUGH_WAYS = 2;
+  }
 
   /** How far the record has come: the leader's term, and how many writes there have ever been. */
   record Mark(long term, long revision) {}

@@ -32,11 +32,15 @@ public record Shape(
     return new Shape(controllers, workers, 1, racks, sessionNanos, tuning);
   }
 
-  /** Sends a few workers down the paths that a thousand take: relays, deep trees, full windows. */
+  /**
+   * Sends a few workers down the paths that a thousand take: relays, deep trees, go-betweens, full
+   * windows.
+   */
   private static Tuning cramped(Chance chance) {
     return new Tuning(
         chance.between(1, 3),
         chance.oneIn(3) ? Tuning.DEFAULT.mostDirect() : chance.between(1, 3),
+        2,
         (int) chance.span(1, 1 << 20));
   }
 }

@@ -60,6 +60,12 @@ public final class Ensemble {
     return record;
   }
 
+  /** Loses the record and the count of terms, as empty disks under every controller would. */
+  public void erase() {
+    record.clear();
+    terms = 0;
+  }
+
   /** The machine of the controller that holds the present term, if its session has not ended. */
   public @Nullable Machine leader() {
     return leader == null ? null : leader.holder.life.machine();

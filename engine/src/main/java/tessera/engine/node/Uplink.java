@@ -1,0 +1,154 @@
+package tessera.engine.node;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import tessera.engine.exchange.Peers;
+import tessera.engine.exchange.Ticks;
+import tessera.engine.wire.Member;
+import tessera.engine.wire.Message;
+
+/**
+ * A worker's ways to the controllers. Lives on the loop.
+ *
+ * <pre>
+ * direct --the leader names go-betweens--> both --it hears through two of them--> indirect
+ *                                           ^-- too few work, a summons, or no leader --'
+ * </pre>
+ *
+ * <p>Every heartbeat goes to all the worker's go-betweens, so nothing has to be noticed or opened
+ * when one of them fails. A silent leader is no reason to go direct at once: a thousand handshakes
+ * are the last thing that it, or its successor, needs.
+ */
+final class Uplink {
+  private static final int RECONNECT_TICKS = 4 * Ticks.PER_SECOND;
+  private static final int SUMMONED_TICKS = 3 * Ticks.PER_SECOND;
+
+  /** The least; each worker adds up to half as much again, so that they do not all call at once. */
+  private static final int LEADERLESS_TICKS = 10 * Ticks.PER_SECOND;
+
+  private static final int HANG_UP_TICKS = 3 * Ticks.PER_SECOND;
+
+  /** The direct way to one controller. Each number counts ticks. */
+  private static final class Line {
+    int silent;
+    int summoned;
+    int untilHangUp;
+  }
+
+  private final Peers peers;
+  private final int leaderlessLimit;
+  private final Map<String, Line> lines = new LinkedHashMap<>();
+  private final Map<String, Long> lastWorkedTicks = new TreeMap<>();
+  private Message.Route route;
+  private int heartbeatTicks = 1;
+  private long tick;
+  private long directedTick;
+  private long sentTick;
+  private boolean sentDirectly;
+
+  Uplink(Peers peers, Member self, List<String> controllers) {
+    this.peers = peers;
+    leaderlessLimit = LEADERLESS_TICKS + Math.floorMod(self.incarnation(), LEADERLESS_TICKS / 2);
+    controllers.forEach(controller -> lines.put(controller, new Line()));
+    route = new Message.Route(self, 0, true, List.of(), List.of());
+  }
+
+  /** Returns whether a heartbeat is due. */
+  boolean tick() {
+    tick++;
+    boolean direct = isDirect();
+    lines.forEach((controller, line) -> tick(controller, line, direct));
+    return tick - sentTick >= heartbeatTicks || (direct && !sentDirectly);
+  }
+
+  void send(Message.Heartbeat heartbeat) {
+    sentTick = tick;
+    sentDirectly = isDirect();
+    lines.forEach(
+        (controller, line) -> {
+          if (sentDirectly || line.summoned > 0) {
+            send(controller, heartbeat);
+          }
+        });
+    route.goBetweens().forEach(goBetween -> peers.send(goBetween, heartbeat));
+  }
+
+  void sendDirectly(Message message) {
+    lines.keySet().forEach(controller -> send(controller, message));
+  }
+
+  /** Whether it is meant for this process, and no later heartbeat has been answered already. */
+  boolean isCurrent(Message.Directive directive) {
+    return directive.route().worker().equals(route.worker())
+        && directive.route().beat() >= route.beat();
+  }
+
+  void follow(Message.Directive directive) {
+    // While nobody directed, nobody could say which ways worked.
+    boolean afterGap = tick - directedTick > RECONNECT_TICKS / 2 + heartbeatTicks;
+    route = directive.route();
+    heartbeatTicks = directive.heartbeatTicks();
+    directedTick = tick;
+    lastWorkedTicks.keySet().retainAll(route.goBetweens());
+    for (String goBetween : route.goBetweens()) {
+      long worked = lastWorkedTicks.computeIfAbsent(goBetween, _ -> tick);
+      if (afterGap || route.working().contains(goBetween) || !peers.isOpen(goBetween)) {
+        lastWorkedTicks.put(goBetween, tick);
+      } else if (tick - worked > RECONNECT_TICKS + heartbeatTicks) {
+        lastWorkedTicks.put(goBetween, tick);
+        peers.reset(goBetween);
+      }
+    }
+  }
+
+  /** Something came straight from a controller. */
+  void heardFrom(String controller) {
+    Line line = lines.get(controller);
+    if (line != null) {
+      line.silent = 0;
+      line.untilHangUp = HANG_UP_TICKS + heartbeatTicks;
+    }
+  }
+
+  /** A controller misses this worker's heartbeats, and gets them directly for a while. */
+  void summonedBy(String controller) {
+    heardFrom(controller);
+    Line line = lines.get(controller);
+    if (line != null) {
+      line.summoned = SUMMONED_TICKS;
+    }
+  }
+
+  /** A controller needs its connection for more than heartbeats. */
+  void keepLines() {
+    lines.values().forEach(line -> line.untilHangUp = HANG_UP_TICKS + heartbeatTicks);
+  }
+
+  private void tick(String controller, Line line, boolean direct) {
+    if (direct || line.summoned > 0) {
+      line.summoned = Math.max(0, line.summoned - 1);
+      if (++line.silent % (RECONNECT_TICKS + heartbeatTicks) == 0) {
+        peers.reset(controller);
+      }
+    } else if (line.untilHangUp > 0 && --line.untilHangUp == 0) {
+      line.silent = 0;
+      peers.hangUp(controller);
+    }
+  }
+
+  private void send(String controller, Message message) {
+    Line line = lines.get(controller);
+    if (line != null) {
+      line.untilHangUp = HANG_UP_TICKS + heartbeatTicks;
+      peers.send(controller, message);
+    }
+  }
+
+  private boolean isDirect() {
+    return route.direct()
+        || tick - directedTick > leaderlessLimit
+        || route.goBetweens().stream().noneMatch(peers::isOpen);
+  }
+}
