@@ -21,4 +21,51 @@
       <artifactId>jspecify</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <executions>
+          <execution>
+            <!-- Frames.BUILD: of the sources, so that it does not depend on who compiles them. -->
+            <id>checksum-of-sources</id>
+            <phase>generate-resources</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <property name="work" value="${project.build.directory}/antrun"/>
+                <property name="into" value="${project.build.outputDirectory}/tessera/engine/wire"/>
+                <concat destfile="${work}/sources" encoding="UTF-8">
+                  <sort>
+                    <fileset dir="${project.basedir}/..">
+                      <include name="api/src/main/**/*.java"/>
+                      <include name="client/src/main/**/*.java"/>
+                      <include name="engine/src/main/**/*.java"/>
+                      <include name="gateway/src/main/**/*.java"/>
+                      <include name="jobs/src/main/**/*.java"/>
+                      <include name="node/src/main/**/*.java"/>
+                      <include name="storage/src/main/**/*.java"/>
+                    </fileset>
+                  </sort>
+                  <filterchain>
+                    <deletecharacters chars="\r"/>
+                  </filterchain>
+                </concat>
+                <checksum file="${work}/sources" algorithm="SHA-256" property="checksum"/>
+                <echo file="${work}/build" message="${checksum}"/>
+                <!-- Only if it has changed: a newer file would have everything compiled again. -->
+                <copy todir="${into}" overwrite="true">
+                  <fileset file="${work}/build">
+                    <different targetdir="${into}"/>
+                  </fileset>
+                </copy>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -20,6 +20,7 @@ import tessera.cli.run.DemoCommand;
 import tessera.cli.run.ResumeCommand;
 import tessera.cli.run.RunCommand;
 import tessera.cli.run.TrainCommand;
+import tessera.engine.record.Term;
 import tessera.engine.wire.Frames;
 
 /** The root command, and the list of those beneath it. */
@@ -88,7 +89,8 @@ final class TesseraCommand {
     public String[] getVersion() {
       String release = Main.class.getPackage().getImplementationVersion();
       return new String[] {
-        "tessera " + release + " (protocol " + Frames.VERSION + ", Java " + Runtime.version() + ")"
+        "tessera %s (build %x, stored format %d, Java %s)"
+            .formatted(release, Frames.BUILD, Term.FORMAT, Runtime.version())
       };
     }
   }

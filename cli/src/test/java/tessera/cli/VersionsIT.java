@@ -14,9 +14,10 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.engine.wire.Frames;
 
-/** This release beside another one, which is made by compiling one constant differently. */
+/** This release beside another one, which is made by changing one file in its engine. */
 class VersionsIT {
   private static final int OTHER = 9999;
+  private static final int OTHER_BUILD = Frames.BUILD ^ 1;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path work;
@@ -27,27 +28,36 @@ class VersionsIT {
   }
 
   @Test
-  void nodesOfDifferentProtocolsRefuseEachOtherAndBothSayWhy() throws Exception {
-    Path other = releaseWithAnother("wire", "Frames", "VERSION");
-    String refusal = "version %d of Tessera's protocol and this node speaks %d; use one release";
+  void nodesOfDifferentBuildsRefuseEachOtherAndBothSayWhy() throws Exception {
+    Path changes = work.resolve("changes");
+    Path checksum =
+        Files.createDirectories(changes.resolve("tessera/engine/wire")).resolve("build");
+    Files.writeString(checksum, Integer.toHexString(OTHER_BUILD).substring(1));
+    Path other = releaseWith(changes);
+    String refusal = "build %x of Tessera and this process runs %x; use one release";
     List<Object> place = List.of("--cluster", work.resolve("cluster"));
     try (TestCluster cluster = new TestCluster(work, 1, 1)) {
       Command worker = Command.startFrom(other, work, "worker", place, "--state", "stranger");
       Path log = work.resolve("cluster/console/controller-0.txt");
-      eventually().until(() -> worker.err().contains(refusal.formatted(Frames.VERSION, OTHER)));
+      eventually().until(() -> worker.err().contains(refusal.formatted(Frames.BUILD, OTHER_BUILD)));
       eventually()
-          .until(() -> Command.read(log).contains(refusal.formatted(OTHER, Frames.VERSION)));
+          .until(() -> Command.read(log).contains(refusal.formatted(OTHER_BUILD, Frames.BUILD)));
       assertThat(cluster.client().status().workers()).hasSize(1);
 
       Command status = Command.startFrom(other, work, "status", place);
-      eventually().until(() -> status.err().contains(refusal.formatted(Frames.VERSION, OTHER)));
+      assertThat(status.exitsWith(1).err()).contains(refusal.formatted(Frames.BUILD, OTHER_BUILD));
       assertThat(status.out()).isEmpty();
     }
   }
 
   @Test
   void aRecordOfAnotherFormatIsRefusedAndLeftAsItWas() throws Exception {
-    Path other = releaseWithAnother("record", "Term", "FORMAT");
+    String term =
+        Files.readString(
+            Markdown.ROOT.resolve("engine/src/main/java/tessera/engine/record/Term.java"));
+    Path other =
+        releaseWith(
+            Tools.compile(work, "Term", term.replaceFirst("FORMAT = \\d+", "FORMAT = " + OTHER)));
     try (TestCluster cluster = new TestCluster(work, 1, 1)) {
       cluster.start("run", "counters", "--detach").succeeds();
       cluster.start("table", "update", "counters", "counts", 7, 42).succeeds();
@@ -66,20 +76,14 @@ class VersionsIT {
     }
   }
 
-  private Path releaseWithAnother(String folder, String type, String constant) throws IOException {
+  private Path releaseWith(Path changes) throws IOException {
     Path lib = Files.createDirectories(work.resolve("other/lib"));
     Files.copy(Command.HOME.resolve("tessera"), lib.resolveSibling("tessera"));
-    String source =
-        Files.readString(
-            Markdown.ROOT.resolve("engine/src/main/java/tessera/engine", folder, type + ".java"));
-    Path classes =
-        Tools.compile(
-            work, type, source.replaceFirst(constant + " = \\d+", constant + "=" + OTHER));
     try (Stream<Path> files = Files.list(Command.HOME.resolve("lib"))) {
       for (Path file : files.filter(each -> !each.toString().endsWith(".aot")).toList()) {
         Path copy = Files.copy(file, lib.resolve(file.getFileName()));
         if (copy.getFileName().toString().startsWith("tessera-engine")) {
-          Tools.run("jar", "uf", copy, "-C", classes, ".");
+          Tools.run("jar", "uf", copy, "-C", changes, ".");
         }
       }
     }

@@ -3,7 +3,6 @@ package tessera.client;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 import tessera.engine.port.Network;
 import tessera.engine.port.Scheduler;
 import tessera.engine.wire.Frames;
@@ -24,6 +23,8 @@ final class ControllerLine implements Network.Receiver {
     void answered(ControllerLine line, long id, Reply reply);
 
     void broke(ControllerLine line);
+
+    void unintelligible(ControllerLine line, String reason);
   }
 
   private final String address;
@@ -76,8 +77,8 @@ final class ControllerLine implements Network.Receiver {
         scheduler.post(() -> answered(from, answer));
       }
     } catch (WireException e) {
-      LoggerFactory.getLogger(ControllerLine.class)
-          .warn("Cannot understand the controller at {}: {}", address, e.getMessage());
+      String reason = "cannot understand the controller at " + address + ": " + e.getMessage();
+      scheduler.post(() -> listener.unintelligible(this, reason));
       from.close();
     }
   }

@@ -1,11 +1,14 @@
 package tessera.client;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import tessera.client.RequestException.Reason;
 import tessera.engine.port.Network;
 import tessera.engine.port.Scheduler;
@@ -30,6 +33,7 @@ final class LeaderLine implements ControllerLine.Listener {
   private final String addresses;
   private final List<ControllerLine> lines;
   private final Map<Long, Question> open = new LinkedHashMap<>();
+  private final Set<ControllerLine> strangers = new HashSet<>();
   private boolean closed;
   private @Nullable ControllerLine leading;
   private long lastId = ControllerLine.PROBE;
@@ -72,8 +76,7 @@ final class LeaderLine implements ControllerLine.Listener {
     return CompletableFuture.runAsync(
         () -> {
           lines.forEach(ControllerLine::close);
-          open.values().forEach(question -> question.abandon(CLOSED));
-          open.clear();
+          abandonAll(CLOSED);
         },
         scheduler::post);
   }
@@ -121,6 +124,7 @@ final class LeaderLine implements ControllerLine.Listener {
 
   @Override
   public void answered(ControllerLine line, long id, Reply reply) {
+    strangers.remove(line);
     Question question = open.get(id);
     if (reply instanceof Reply.NotLeader) {
       broke(line);
@@ -143,6 +147,24 @@ final class LeaderLine implements ControllerLine.Listener {
         sendIfDue(question, now);
       }
     }
+  }
+
+  /** One such controller may be in the middle of an upgrade. If all are, waiting will not help. */
+  @Override
+  public void unintelligible(ControllerLine line, String reason) {
+    if (strangers.add(line) && lines.size() > 1) {
+      LoggerFactory.getLogger(LeaderLine.class).warn(reason);
+    }
+    if (strangers.size() == lines.size()) {
+      strangers.clear();
+      abandonAll(reason);
+    }
+  }
+
+  private void abandonAll(String reason) {
+    List<Question> abandoned = List.copyOf(open.values());
+    open.clear();
+    abandoned.forEach(question -> question.abandon(reason));
   }
 
   @Override

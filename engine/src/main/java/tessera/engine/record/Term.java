@@ -15,12 +15,13 @@ import tessera.engine.wire.Wire;
  * being written down. Lives on the loop.
  */
 public final class Term {
-  /** Of everything in the record. Raise it when a recorded type changes. */
-  private static final int FORMAT = 1;
+  /** Of the record, and of the checkpoints that it points at. */
+  public static final int FORMAT = 2;
 
   private static final int COUNTER_BITS = 38;
   private static final String HEAD = "head";
 
+  /** Every release must be able to read this, so it never changes. */
   private record Head(int format, long revision) {}
 
   private final Records records;

@@ -1,11 +1,19 @@
 package tessera.engine.wire;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 
-/** A frame is the protocol's version, one message, and then its payload, if it has one. */
+/** A frame is its sender's build, one message, and then its payload, if it has one. */
 public final class Frames {
-  /** Nodes talk only to their own version. Its place at the start of a frame never changes. */
-  public static final int VERSION = 1;
+  /**
+   * A checksum of the sources, which the engine's {@code pom.xml} works out. Nodes talk only to
+   * their own build: besides messages, they must agree on payloads, hashes and bundled jobs. Its
+   * place at the start of a frame never changes.
+   */
+  public static final int BUILD = readBuild();
 
   /** The most bytes of a jar, an argument, shared values or aggregates: each goes in one frame. */
   public static final int MAX_VALUE_BYTES = 48 << 20;
@@ -26,18 +34,18 @@ public final class Frames {
   /** The frame up to its payload. */
   public static ByteBuffer head(Message message) {
     WireWriter out = new WireWriter();
-    out.number(VERSION);
+    out.number(BUILD);
     Format.of(Message.class).write(message, out);
     return ByteBuffer.wrap(out.toArray());
   }
 
   /** Decodes a frame, keeping no reference to it, or throws {@link WireException}. */
   public static Frame decode(ByteBuffer frame) {
-    int version = Wire.read(Integer.class, frame);
-    if (version != VERSION) {
+    int build = Wire.read(Integer.class, frame);
+    if (build != BUILD) {
       throw new WireException(
-          "it speaks version %d of Tessera's protocol and this node speaks %d; use one release on all machines"
-              .formatted(version, VERSION));
+          "it runs build %x of Tessera and this process runs %x; use one release on all machines"
+              .formatted(build, BUILD));
     }
     Message message = Wire.read(Message.class, frame);
     if (!frame.hasRemaining()) {
@@ -49,5 +57,18 @@ public final class Frames {
     Payload payload = Payload.withRoomFor(frame.remaining());
     payload.buffer().put(frame);
     return new Frame(message, payload);
+  }
+
+  /** Always of one length, so that a simulated seed plays alike before and after any edit. */
+  private static int readBuild() {
+    try (InputStream checksum = Frames.class.getResourceAsStream("build")) {
+      if (checksum == null) {
+        throw new IllegalStateException("the engine was not built by Maven; run \"mvn compile\"");
+      }
+      return 1 << 28
+          | Integer.parseInt(new String(checksum.readNBytes(7), StandardCharsets.US_ASCII), 16);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
  * name a class, and a length is believed only if that many bytes follow.
  *
  * <p>Components, enum constants and permitted types go by position, so changing any of them changes
- * the format: raise {@link Frames#VERSION}, and the record's version if the type is recorded.
+ * the format. If the type is stored, {@code StoredFormatsTest} then asks for a new format number.
  */
 public final class Wire {
   private Wire() {}
