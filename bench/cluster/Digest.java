@@ -1,106 +1,225 @@
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.math.BigDecimal;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import tessera.api.Aggregate;
+import tessera.api.Codec;
+import tessera.api.Job;
+import tessera.api.Kernel;
+import tessera.api.Options;
 import tessera.api.Partitioner;
+import tessera.api.Program;
+import tessera.api.Shared;
+import tessera.api.Tables;
 import tessera.engine.port.FileStore;
+import tessera.jobs.ledger.LedgerReference;
 import tessera.storage.Storage;
 
 /**
- * Sums up an output too large for one machine to read: its lines, the sum of its second column, and
- * a hash that does not depend on the order of lines or on how they are cut into files.
+ * Sums up an output: its lines, the sum of its second column, and a hash that does not depend on
+ * the order of lines or on how they are cut into files. As a job it reads each part on a machine
+ * that holds it, so billions of lines take seconds and open no new paths.
  *
  * <pre>
- * java -cp 'TESSERA/lib/*' Digest.java share OUTPUT INDEX COUNT   on each of COUNT machines
- * java -cp 'TESSERA/lib/*' Digest.java total OUTPUT COUNT         once they have ended
+ * tessera run --jar rig.jar DigestJob --input OUTPUT --cluster CLUSTER   as a note event
+ * java Digest OUTPUT                                    the same in one plain process
+ * java Digest ROUNDS SENDERS UPDATES KEYS               what that ledger must give
  * </pre>
  */
-public final class Digest {
+public final class Digest implements Job {
   private static final FileStore FILES = Storage.files();
+  private static final Codec<String> TEXT =
+      Codec.of((text, out) -> out.writeUTF(text), in -> in.readUTF());
 
-  private long lines;
-  private long hash;
-  private BigDecimal sum = BigDecimal.ZERO;
+  /** Sums as Kahan did, or billions of tiny ranks would lose their last digits. */
+  private static final class Total {
+    static final Codec<Total> CODEC =
+        Codec.of(
+            (total, out) -> {
+              out.writeLong(total.lines);
+              out.writeLong(total.hash);
+              out.writeDouble(total.sum);
+            },
+            in -> {
+              Total total = new Total();
+              total.lines = in.readLong();
+              total.hash = in.readLong();
+              total.sum = in.readDouble();
+              return total;
+            });
+
+    long lines;
+    long hash;
+    double sum;
+    double lost;
+
+    void addLine(byte[] text, int start, int end) {
+      lines++;
+      hash += hashOf(text, start, end);
+      int from = start;
+      while (text[from++] != ' ') {}
+      int to = from;
+      while (to < end && text[to] != ' ') {
+        to++;
+      }
+      double value =
+          Double.parseDouble(new String(text, from, to - from, StandardCharsets.ISO_8859_1)) - lost;
+      double next = sum + value;
+      lost = (next - sum) - value;
+      sum = next;
+    }
+
+    Total addFile(String location) {
+      byte[] text = new byte[4 << 20];
+      try (FileStore.Reader file = FILES.open(location)) {
+        int length;
+        for (long position = 0; (length = file.read(position, text, 0, text.length)) > 0; ) {
+          int start = 0;
+          for (int i = 0; i < length; i++) {
+            if (text[i] == '\n') {
+              addLine(text, start, i);
+              start = i + 1;
+            }
+          }
+          if (start == 0) {
+            throw new IOException(location + " ends in the middle of a line");
+          }
+          position += start;
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return this;
+    }
+
+    Total plus(Total other) {
+      lines += other.lines;
+      hash += other.hash;
+      sum += other.sum;
+      return this;
+    }
+
+    @Override
+    public String toString() {
+      return String.format(Locale.ROOT, "lines=%d hash=%016x sum=%.12f", lines, hash, sum);
+    }
+  }
+
+  @Override
+  public Program declare(Tables tables, Options options) {
+    String output = options.location("--input");
+    Aggregate<Map<Integer, String>> hosts =
+        tables.aggregate(
+            "hosts",
+            Codec.mapOf(Codec.INT, TEXT),
+            (some, others) -> {
+              Map<Integer, String> all = new TreeMap<>(some);
+              all.putAll(others);
+              return all;
+            });
+    Shared<List<List<String>>> shares = tables.shared("shares", Codec.listOf(Codec.listOf(TEXT)));
+    Aggregate<Total> total = tables.aggregate("total", Total.CODEC, Total::plus);
+    Kernel<Codec.Nothing> locate =
+        tables.kernel("locate", at -> at.update(hosts, Map.of(at.index(), hostName())));
+    Kernel<Codec.Nothing> read =
+        tables.kernel(
+            "read",
+            at -> {
+              for (String part : at.get(shares).get(at.index())) {
+                at.update(total, new Total().addFile(output + "/" + part));
+              }
+            });
+    return controller -> {
+      try {
+        controller.pass(locate);
+        controller.set(shares, deal(output, controller.get(hosts).orElseThrow()));
+        controller.pass(read);
+        controller.note(controller.get(total).orElseThrow() + centroids(output));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    };
+  }
 
   public static void main(String[] arguments) throws IOException {
-    String output = arguments[1];
-    if (FILES.describe(output + "/_SUCCESS").isEmpty()) {
-      throw new IOException(output + " has no _SUCCESS");
-    }
-    Digest digest = new Digest();
-    if (arguments[0].equals("share")) {
-      digest.share(output, Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
+    Total total = new Total();
+    if (arguments.length == 1) {
+      parts(arguments[0]).parallelStream()
+          .map(part -> new Total().addFile(part.location()))
+          .forEachOrdered(total::plus);
+      System.out.println(total + centroids(arguments[0]));
     } else {
-      digest.total(output, Integer.parseInt(arguments[2]));
+      long[] size = List.of(arguments).stream().mapToLong(Long::parseLong).toArray();
+      for (String line : LedgerReference.lines(size[0], size[1], size[2], size[3])) {
+        total.addLine(line.getBytes(StandardCharsets.US_ASCII), 0, line.length());
+      }
+      System.out.println(total);
     }
     System.exit(0);
   }
 
-  /** Leaves its result as a file's name, so that one listing gathers them all. */
-  private void share(String output, int index, int count) throws IOException {
-    List<FileStore.Entry> parts =
-        FILES.list(output).stream().filter(entry -> entry.name().startsWith("part-")).toList();
-    for (int part = index; part < parts.size(); part += count) {
-      try (FileStore.Reader file = FILES.open(parts.get(part).location())) {
-        add(new BufferedReader(new InputStreamReader(streamOf(file), StandardCharsets.US_ASCII)));
-      }
+  /** Gives each part to the least busy machine that holds its start, or else to any. */
+  private static List<List<String>> deal(String output, Map<Integer, String> hosts)
+      throws IOException {
+    Map<String, List<FileStore.Block>> blocks = FILES.blocks(output);
+    Map<String, Integer> partitions = new TreeMap<>();
+    hosts.forEach((partition, host) -> partitions.merge(host, partition, Math::min));
+    List<List<String>> shares =
+        IntStream.range(0, hosts.size()).<List<String>>mapToObj(_ -> new ArrayList<>()).toList();
+    Comparator<Integer> byLoad = Comparator.comparingInt(partition -> shares.get(partition).size());
+    for (FileStore.Entry part : parts(output)) {
+      int reader =
+          blocks.getOrDefault(part.location(), List.of()).stream()
+              .limit(1)
+              .flatMap(block -> block.hosts().stream())
+              .filter(partitions::containsKey)
+              .map(partitions::get)
+              .sorted()
+              .min(byLoad)
+              .orElseGet(() -> partitions.values().stream().min(byLoad).orElseThrow());
+      shares.get(reader).add(part.name());
     }
-    FILES.makeDirectory("%s.digest/%d_%d_%d_%s".formatted(output, index, lines, hash, sum));
+    return shares;
   }
 
-  private void add(BufferedReader part) throws IOException {
-    double total = 0;
-    double lost = 0;
-    for (String line = part.readLine(); line != null; line = part.readLine()) {
-      long lineHash = 0;
-      for (int i = 0; i < line.length(); i++) {
-        lineHash = (lineHash ^ line.charAt(i)) * 0x100000001b3L + 1;
-      }
-      lines++;
-      hash += Partitioner.mix(lineHash);
-      // Kahan's summation: millions of tiny ranks would otherwise lose their last digits.
-      double value = Double.parseDouble(line.split(" ")[1]) - lost;
-      double next = total + value;
-      lost = (next - total) - value;
-      total = next;
+  private static List<FileStore.Entry> parts(String output) throws IOException {
+    if (FILES.describe(output + "/_SUCCESS").isEmpty()) {
+      throw new IOException(output + " has no _SUCCESS");
     }
-    sum = sum.add(BigDecimal.valueOf(total));
+    return FILES.list(output).stream().filter(entry -> entry.name().startsWith("part-")).toList();
   }
 
-  private void total(String output, int count) throws IOException {
-    List<FileStore.Entry> shares = FILES.list(output + ".digest");
-    if (shares.size() != count) {
-      throw new IOException(shares.size() + " of " + count + " shares of " + output + " are there");
+  private static String centroids(String output) throws IOException {
+    FileStore.Entry entry = FILES.describe(output + "/centroids.fvecs").orElse(null);
+    if (entry == null) {
+      return "";
     }
-    for (FileStore.Entry share : shares) {
-      String[] fields = share.name().split("_");
-      lines += Long.parseLong(fields[1]);
-      hash += Long.parseLong(fields[2]);
-      sum = sum.add(new BigDecimal(fields[3]));
+    byte[] bytes = new byte[Math.toIntExact(entry.bytes())];
+    try (FileStore.Reader file = FILES.open(entry.location())) {
+      return " centroids=%016x".formatted(hashOf(bytes, 0, file.read(0, bytes, 0, bytes.length)));
     }
-    System.out.printf("%s lines=%d hash=%016x sum=%.12f%n", output, lines, hash, sum);
   }
 
-  private static InputStream streamOf(FileStore.Reader file) {
-    return new java.io.BufferedInputStream(
-        new InputStream() {
-          private long position;
+  private static long hashOf(byte[] bytes, int start, int end) {
+    long hash = 0;
+    for (int i = start; i < end; i++) {
+      hash = (hash ^ bytes[i]) * 0x100000001b3L + 1;
+    }
+    return Partitioner.mix(hash);
+  }
 
-          @Override
-          public int read() {
-            throw new UnsupportedOperationException("read through the buffer");
-          }
-
-          @Override
-          public int read(byte[] into, int offset, int length) throws IOException {
-            int read = file.read(position, into, offset, length);
-            position += read;
-            return read == 0 ? -1 : read;
-          }
-        },
-        4 << 20);
+  private static String hostName() {
+    try {
+      return InetAddress.getLocalHost().getHostName();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

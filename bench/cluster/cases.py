@@ -1,0 +1,77 @@
+"""The cases that can be named, as WORKLOAD[:SIZE][+FAULT][@DEADLINE_SECONDS]."""
+import random
+import re
+from typing import NamedTuple
+
+from layout import KIT
+
+SEED = "9"
+LEDGER_ROUNDS = 60
+LEDGER = [str(LEDGER_ROUNDS), "1000", "500", "100000"]
+WORKLOADS = ("warm", "web", "rmat", "hubs", "kmeans", "ledger", "empty")
+
+# What is done to the victim, and at which point of the job.
+FAULTS = {
+    "death": ("die", "in-round-15"),
+    "death-output": ("die", "in-output"),
+    "death-loading": ("die", "in-loading"),
+    "controller": ("die", "in-round-15"),
+    "pause": ("pause", "in-round-15"),
+    "slow": ("slow", "starting"),
+    "crash-checkpoint": ("crash", "in-checkpoint-15"),
+}
+
+
+class Strike(NamedTuple):
+    host: str
+    action: str
+    point: str
+
+
+class Case:
+    def __init__(self, machine, table, number, text):
+        words = re.fullmatch(r"(\w+)(?::(\d+[KM]))?(?:\+([\w-]+))?(?:@(\d+))?", text)
+        if not words or words[1] not in WORKLOADS or words[3] not in (None, "chaos", *FAULTS):
+            raise SystemExit(f"{text}: expected one of {WORKLOADS}, and perhaps +chaos or one of {tuple(FAULTS)}")
+        self.machine, self.workload, self.fault = machine, words[1], words[3]
+        each = {"warm": 4, "web": 67, "kmeans": 1.5}.get(self.workload)
+        self.size = words[2] or (f"{int(each * len(machine.workers))}M" if each else "500M")
+        self.deadline = int(words[4] or 200)
+        self.table, self.number = table, number
+        self.name = "-".join(filter(None, (table, str(number), self.workload, self.fault)))
+        self.data = self.workload if self.workload in ("ledger", "empty") else f"{self.workload}-{self.size}"
+        self.input, self.output = f"{machine.store}/in/{self.data}", f"{machine.store}/out/{self.name}"
+
+    def generator(self):
+        """The arguments of "tessera generate", if the case reads files."""
+        if self.workload == "kmeans":
+            return ["vectors", "--count", self.size, "--dimensions", "128", "--seed", SEED]
+        if self.workload in ("warm", "web"):
+            return ["graph", "--shape", "web", "--links", self.size, "--seed", SEED]
+        return None
+
+    def job(self):
+        """The arguments of "tessera run"."""
+        rmat = f"generated:rmat?links={self.size}&seed={SEED}"
+        if self.workload == "empty":
+            return ["--jar", KIT / "rig.jar", "EmptyRounds", "--rounds", "200", "--checkpoint-every", "0"]
+        return {
+            "warm": ["pagerank", "--input", self.input, "--iterations", "15"],
+            "web": ["pagerank", "--input", self.input],
+            "rmat": ["pagerank", "--input", rmat],
+            "hubs": ["pagerank", "--input", rmat + "&hubs=3"],
+            "kmeans": ["kmeans", "--input", self.input, "--k", "256", "--iterations", "20"],
+            "ledger": ["ledger", *map("=".join, zip(("--rounds", "--senders", "--updates", "--keys"), LEDGER))],
+        }[self.workload] + ["--output", self.output, "--checkpoint-every", "5"]
+
+    def strikes(self):
+        """Every machine draws the same victims. Within a table they differ, as far as there are workers."""
+        dice = random.Random(f"{self.table} {self.machine.head}")
+        order = dice.sample(self.machine.workers, len(self.machine.workers))
+        if self.fault == "chaos":
+            actions = dice.sample(["crash", "short-pause", "cut"] * 3, min(9, len(order) // 3))
+            rounds = sorted(dice.sample(range(2, LEDGER_ROUNDS - 2), len(actions)))
+            return [Strike(order[-1 - i], action, f"in-round-{rounds[i]}") for i, action in enumerate(actions)]
+        if self.fault == "controller":
+            return [Strike(host, "die", f"leading-{host}") for host in self.machine.controllers]
+        return [Strike(order[self.number % len(order)], *FAULTS[self.fault])] if self.fault else []

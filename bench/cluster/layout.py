@@ -1,0 +1,112 @@
+"""Which machine does what, where its files are, and how its processes start and stop."""
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+KIT = Path(__file__).resolve().parent
+
+
+def hosts(text):
+    """Reads 'a,b[1-3]' as a, b1, b2, b3."""
+    found = []
+    for word in text.split(","):
+        span = re.fullmatch(r"(.*)\[(\d+)-(\d+)]", word)
+        found += [f"{span[1]}{n}" for n in range(int(span[2]), int(span[3]) + 1)] if span else [word]
+    return found
+
+
+class Machine:
+    """One machine's view of its cluster. The head runs the NameNode and the client."""
+
+    def __init__(self, options):
+        self.host, self.head = options.host, options.head
+        self.controllers, self.workers = hosts(options.controllers), hosts(options.workers)
+        self.package, self.jars, self.state, self.results = options.package, options.jars, options.state, options.results
+        self.subnet = options.subnet
+        self.home = self.state / "kit"
+        self.cluster = self.home / "cluster"
+        self.tessera = self.home / "tessera/tessera"
+        self.store = f"hdfs://{self.head}:8020"
+        self.role = "head" if self.host == self.head else "controller" if self.host in self.controllers else "worker"
+
+    def up(self):
+        """Starts this kit's Tessera with an empty disk, unless it runs. The same head's HDFS is kept."""
+        store, build = f"{self.role} of {self.head}", f"{KIT} {self.role} of {self.controllers}"
+        if self.remembered("build") != build:
+            self.check_package()
+            self.erase("worker", "controller")
+            self.install()
+        if self.remembered("store") != store:
+            self.erase("namenode", "datanode")
+        (self.state / "build").write_text(build)
+        (self.state / "store").write_text(store)
+        self.start_missing()
+
+    def remembered(self, name):
+        return (self.state / name).read_text() if (self.state / name).exists() else None
+
+    def check_package(self):
+        expected = (KIT / "checksums").read_text()
+        names = [line.split(" ", 2)[2] for line in expected.splitlines()]
+        if subprocess.run(["cksum", *names], cwd=self.package, capture_output=True, text=True).stdout != expected:
+            raise SystemExit(f"{self.package} is not the build that {KIT} was packed for")
+        # A cache counts only if it is newer than the jars, and a copy may have changed their order.
+        for cache in self.package.glob("lib/*.aot"):
+            cache.touch()
+
+    def install(self):
+        """Lays out what the machine script expects."""
+        shutil.rmtree(self.home, ignore_errors=True)
+        shutil.copytree(KIT / "cluster", self.cluster)
+        (self.home / "tessera").symlink_to(self.package)
+        (self.home / "hdfs").mkdir()
+        for file in (KIT / "hdfs", KIT / "find-jdk.sh", *self.jars.glob("*.jar")):
+            (self.home / "hdfs" / file.name).symlink_to(file)
+        settings = self.cluster / "cluster.properties"
+        settings.write_text(re.sub(r"CONTROLLER(\d)", lambda place: self.controllers[int(place[1])], settings.read_text()))
+
+    def servers(self):
+        """This machine's servers, each with its arguments for the machine script."""
+        if self.role == "head":
+            return {"namenode": [self.host]}
+        if self.role == "controller":
+            return {"controller": [str(self.controllers.index(self.host))]}
+        return {"worker": [self.host], "datanode": [self.host, self.head]}
+
+    def start_missing(self):
+        for server, arguments in self.servers().items():
+            if not self.pids(server):
+                log = self.results / f"{server}.log"
+                subprocess.run([KIT / "machine", self.home, self.state, log, server, *arguments],
+                               check=True, start_new_session=True)
+
+    def pids(self, server):
+        pattern = f"bin/java .*{self.state}/{server}[ /]"
+        return [int(pid) for pid in subprocess.run(["pgrep", "-f", pattern], capture_output=True).stdout.split()]
+
+    def signal(self, number, *servers):
+        for pid in [pid for server in servers for pid in self.pids(server)]:
+            try:
+                os.kill(pid, number)
+            except ProcessLookupError:
+                pass
+
+    def kill(self, *servers):
+        self.signal(signal.SIGKILL, *servers)
+        while any(self.pids(server) for server in servers):
+            time.sleep(0.05)
+
+    def erase(self, *servers):
+        self.kill(*servers)
+        for server in servers:
+            shutil.rmtree(self.state / server, ignore_errors=True)
+
+    def hdfs(self, command, *arguments):
+        return [self.home / "hdfs/hdfs", command, self.home / "hdfs", f"{self.head}:8020", *map(str, arguments)]
+
+    def java(self, *arguments):
+        return [Path(os.environ["JAVA_HOME"], "bin/java"), "-cp", f"{KIT}/rig.jar:{self.package}/lib/*", *map(str, arguments)]
