@@ -17,6 +17,9 @@ import tessera.engine.wire.Plan;
  *
  * <p>That may be the machine or its data. If moving the partitions moves the slowness with them,
  * they are remembered as heavy, and whoever owns them is not blamed.
+ *
+ * <p>A move is made only when it should pay: what counts is how much shorter rounds would have been
+ * without those who would leave. Among hundreds of machines, another is often nearly as slow.
  */
 public final class Stragglers {
   private static final double SLOW_FACTOR = 2.5;
@@ -25,6 +28,12 @@ public final class Stragglers {
   private static final long LEAST_LAG_MICROS = 20_000;
   private static final long LEAST_LOST_MICROS = 1_000_000;
   private static final int ROUNDS_OF_EVIDENCE = 3;
+
+  /** Nobody knows how many rounds are left, so a move must promise to pay within this many. */
+  private static final int ROUNDS_TO_PAY = 10;
+
+  /** A job that has lost the price of this many moves is a long one, and can wait for its gain. */
+  private static final int MOVES_OF_A_LONG_JOB = 4;
 
   private final BitSet heavy = new BitSet();
   private final Map<String, Evidence> evidence = new HashMap<>();
@@ -38,6 +47,13 @@ public final class Stragglers {
     Evidence plus(long lag) {
       return new Evidence(
           rounds + 1, lostMicros + Math.min(lag, worstMicros), Math.max(lag, worstMicros));
+    }
+
+    boolean pays(long moveMicros) {
+      return rounds >= ROUNDS_OF_EVIDENCE
+          && lostMicros >= Math.max(LEAST_LOST_MICROS, moveMicros)
+          && (lostMicros / (rounds - 1) * ROUNDS_TO_PAY >= moveMicros
+              || lostMicros >= MOVES_OF_A_LONG_JOB * moveMicros);
     }
   }
 
@@ -72,12 +88,11 @@ public final class Stragglers {
       return List.of();
     }
     judgedStep = step;
-    int[] owned = new int[timings.size()];
-    Arrays.stream(plan.owners()).forEach(owner -> owned[owner]++);
+    int[] owned = plan.placement().partitionCounts();
     long[] micros = new long[timings.size()];
     Arrays.setAll(
         micros, worker -> computeMicros(timings.get(worker), step) / Math.max(1, owned[worker]));
-    return judge(plan, micros, owned, Math.max(LEAST_LOST_MICROS, moveMicros));
+    return judge(plan, micros, owned, moveMicros);
   }
 
   /** How long a worker has lately taken over a partition, where 1 is the median. */
@@ -85,7 +100,7 @@ public final class Stragglers {
     return paces.getOrDefault(worker.name(), 1.0);
   }
 
-  private List<Member> judge(Plan plan, long[] micros, int[] owned, long worthMicros) {
+  private List<Member> judge(Plan plan, long[] micros, int[] owned, long moveMicros) {
     // Workers with no partitions would make any that has one look slow.
     long[] sorted =
         IntStream.range(0, micros.length)
@@ -94,48 +109,73 @@ public final class Stragglers {
             .sorted()
             .toArray();
     long median = sorted[(sorted.length - 1) / 2];
-    boolean worthMoving = false;
-    evenRounds++;
+    BitSet slow = new BitSet();
     for (int worker = 0; worker < micros.length; worker++) {
       Member member = plan.members().get(worker);
       if (micros[worker] * owned[worker] >= LEAST_LAG_MICROS / 4) {
         paces.put(member.name(), 0.7 * pace(member) + 0.3 * micros[worker] / Math.max(1, median));
       }
       long lag = (micros[worker] - median) * owned[worker];
-      if (micros[worker] < SLOW_FACTOR * median || lag < LEAST_LAG_MICROS) {
+      if (micros[worker] >= SLOW_FACTOR * median && lag >= LEAST_LAG_MICROS) {
+        slow.set(worker);
+      } else {
         evidence.remove(member.name());
-        continue;
       }
-      evenRounds = 0;
-      Evidence against =
-          evidence.merge(member.name(), new Evidence(1, 0, lag), (before, _) -> before.plus(lag));
-      worthMoving |=
-          against.rounds >= ROUNDS_OF_EVIDENCE
-              && against.lostMicros >= worthMicros
-              && !ownsHeavy(plan, worker);
     }
+    evenRounds = slow.isEmpty() ? evenRounds + 1 : 0;
     if (evenRounds >= ROUNDS_OF_EVIDENCE) {
       heavy.clear();
     }
-    return worthMoving ? slowest(plan) : List.of();
+    long without = slow.isEmpty() ? 0 : roundWithoutSlowest(plan, micros, owned);
+    boolean worthMoving = false;
+    for (int worker : slow.stream().toArray()) {
+      long lag = Math.max(0, micros[worker] * owned[worker] - without);
+      Evidence against =
+          evidence.merge(
+              plan.members().get(worker).name(),
+              new Evidence(1, 0, lag),
+              (before, _) -> before.plus(lag));
+      worthMoving |= against.pays(moveMicros) && !ownsHeavy(plan, worker);
+    }
+    if (!worthMoving) {
+      return List.of();
+    }
+    List<Integer> leaving = slowest(plan, mostLeavers(plan));
+    Placement placement = plan.placement();
+    leaving.forEach(worker -> Arrays.stream(placement.partitionsOf(worker)).forEach(heavy::set));
+    return leaving.stream().map(plan.members()::get).toList();
+  }
+
+  /** What the round would have taken had the slowest left their work to the others. */
+  private long roundWithoutSlowest(Plan plan, long[] micros, int[] owned) {
+    // Two that are equally slow must not excuse each other, though they leave one at a time.
+    long accused = plan.members().stream().filter(this::isAccused).count();
+    List<Integer> leaving = slowest(plan, Math.max(accused, mostLeavers(plan)));
+    long slowestLeft =
+        IntStream.range(0, micros.length)
+            .filter(worker -> !leaving.contains(worker))
+            .mapToLong(worker -> micros[worker] * owned[worker])
+            .max()
+            .orElse(0);
+    return slowestLeft * micros.length / Math.max(1, micros.length - leaving.size());
   }
 
   /** A move costs the same for one worker as for several, so the next slowest leave with it. */
-  private List<Member> slowest(Plan plan) {
+  private List<Integer> slowest(Plan plan, long most) {
     List<Member> members = plan.members();
-    List<Integer> leaving =
-        IntStream.range(0, members.size())
-            .filter(
-                worker ->
-                    isAccused(members.get(worker)) || pace(members.get(worker)) >= ALSO_SLOW_FACTOR)
-            .filter(worker -> !ownsHeavy(plan, worker))
-            .boxed()
-            .sorted(Comparator.comparingDouble(worker -> -pace(members.get(worker))))
-            .limit(Math.max(1, members.size() / WORKERS_PER_LEAVER))
-            .toList();
-    Placement placement = plan.placement();
-    leaving.forEach(worker -> Arrays.stream(placement.partitionsOf(worker)).forEach(heavy::set));
-    return leaving.stream().map(members::get).toList();
+    return IntStream.range(0, members.size())
+        .filter(
+            worker ->
+                isAccused(members.get(worker)) || pace(members.get(worker)) >= ALSO_SLOW_FACTOR)
+        .filter(worker -> !ownsHeavy(plan, worker))
+        .boxed()
+        .sorted(Comparator.comparingDouble(worker -> -pace(members.get(worker))))
+        .limit(most)
+        .toList();
+  }
+
+  private static int mostLeavers(Plan plan) {
+    return Math.max(1, plan.members().size() / WORKERS_PER_LEAVER);
   }
 
   private boolean isAccused(Member worker) {

@@ -26,6 +26,15 @@ public record Placement(int[] owners, List<Machine> machines) {
     return owners[partition];
   }
 
+  /** How many partitions each worker has. */
+  public int[] partitionCounts() {
+    int[] counts = new int[workers()];
+    for (int owner : owners) {
+      counts[owner]++;
+    }
+    return counts;
+  }
+
   /** A worker's partitions, ascending. */
   public int[] partitionsOf(int worker) {
     return IntStream.range(0, owners.length).filter(p -> owners[p] == worker).toArray();

@@ -1,0 +1,79 @@
+package tessera.engine.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tessera.engine.step.Activity;
+import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.Member;
+import tessera.engine.wire.Message;
+import tessera.engine.wire.Plan;
+
+class StragglersTest {
+  private static final long EPOCH = 7;
+  private static final long MOVE_MICROS = 6_000_000;
+  private static final int NEVER = -1;
+
+  @Test
+  void aMachineAtAQuarterSpeedLeavesWithinAFewRounds() {
+    assertThat(roundOfMove(200, 30, (worker, _) -> worker == 5 ? 4000 : 1000)).isBetween(3, 5);
+  }
+
+  @Test
+  void twoSlowMachinesDoNotExcuseEachOther() {
+    assertThat(roundOfMove(8, 30, (worker, _) -> worker < 2 ? 4000 : 1000)).isBetween(3, 8);
+  }
+
+  @Test
+  void aMoveThatWouldGainLittleIsMadeOnlyInALongJob() {
+    // In each round some other machine is nearly as slow as the one that always is.
+    IntBinaryOperator millis = (worker, round) -> worker == 0 ? 1400 : worker == round ? 1200 : 500;
+
+    assertThat(roundOfMove(200, 30, millis)).isEqualTo(NEVER);
+    assertThat(roundOfMove(200, 199, millis)).isGreaterThan(100);
+  }
+
+  private static int roundOfMove(int workers, int rounds, IntBinaryOperator millis) {
+    List<Member> members =
+        IntStream.range(0, workers)
+            .mapToObj(i -> new Member("w" + i, i, "h" + i + ":1", "", 1, 1 << 30))
+            .toList();
+    JobSpec spec = new JobSpec("job", 1, "", new byte[0], List.of(), "", 0, 5, "", 0);
+    Plan plan =
+        new Plan(1, spec, 1, "", members, IntStream.range(0, workers).toArray(), 1, 1, 1, 1);
+    Roster roster = new Roster();
+    Stragglers stragglers = new Stragglers();
+    for (int round = 1; round <= rounds; round++) {
+      for (int worker = 0; worker < workers; worker++) {
+        roster.heard(heartbeat(members.get(worker), round, millis.applyAsInt(worker, round)));
+      }
+      if (!stragglers.tick(roster, plan, EPOCH, 1, MOVE_MICROS).isEmpty()) {
+        return round;
+      }
+    }
+    return NEVER;
+  }
+
+  private static Message.Heartbeat heartbeat(Member worker, int round, int millis) {
+    List<Message.Timing> timings = List.of(new Message.Timing(round, 1000L * millis, 0, 0));
+    Message.JobProgress progress =
+        new Message.JobProgress(
+            1,
+            EPOCH,
+            round,
+            Activity.NONE,
+            timings,
+            Map.of(),
+            List.of(),
+            List.of(),
+            "",
+            Optional.empty());
+    return new Message.Heartbeat(
+        worker, round, 1, "", false, new Message.Mark(1, 1), List.of(progress));
+  }
+}
