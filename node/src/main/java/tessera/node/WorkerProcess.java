@@ -18,6 +18,7 @@ import tessera.engine.wire.Member;
 import tessera.node.cluster.Address;
 import tessera.node.cluster.ClusterDirectory;
 import tessera.node.cluster.ControllerPorts;
+import tessera.node.net.Gauge;
 
 /** A worker on real threads, sockets and disks. */
 public final class WorkerProcess extends NodeProcess {
@@ -80,6 +81,7 @@ public final class WorkerProcess extends NodeProcess {
             Restart.happened(),
             cluster.controllers());
     process.scheduler().post(() -> new WorkerNode(ports, settings).start());
+    Thread.ofPlatform().daemon().name("warm-gauge").start(Gauge::warm);
     LOG.info("{} listens at {} with {} threads", name, process.address(), options.threads());
     return process;
   }

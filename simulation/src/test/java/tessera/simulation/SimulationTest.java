@@ -21,6 +21,7 @@ class SimulationTest {
           "a drained worker was taken away",
           "a failed job was resumed",
           "a go-between reported a refusal",
+          "a machine's speed was measured",
           "a serving job stopped for want of its checkpoint",
           "a serving job waited for disks that were gone",
           "a task was interrupted in I/O",

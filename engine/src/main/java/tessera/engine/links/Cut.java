@@ -1,6 +1,11 @@
 package tessera.engine.links;
 
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import tessera.engine.step.Placement;
 
 /**
@@ -11,29 +16,29 @@ import tessera.engine.step.Placement;
  * @param most the highest
  */
 record Cut(long input, long least, long most, long[] starts, int[] partitions) {
-  /**
-   * Cuts ranges of equal cost: first one for each worker, so that a costly page upsets no worker's
-   * total more than it must, and then one for each of the worker's partitions.
-   *
-   * @param workers every worker, in the order in which they get ranges
-   */
+  /** Cuts each worker's stretches into a range for each of its partitions, as even as may be. */
   static Cut of(
-      long input, long least, long most, Sample sample, Placement placement, int[] workers) {
-    Costs costs = new Costs(sample);
-    int[][] owned = Arrays.stream(workers).mapToObj(placement::partitionsOf).toArray(int[][]::new);
+      long input,
+      long least,
+      long most,
+      Costs costs,
+      List<Stretch> stretches,
+      Placement placement) {
+    int[] counts = partitionCounts(costs, stretches, placement);
+    int[] used = new int[placement.workers()];
     long[] starts = new long[placement.partitions()];
     int[] partitions = new int[placement.partitions()];
     int ranges = 0;
-    int from = 0;
-    int sharesLeft = placement.partitions();
-    for (int[] own : owned) {
-      int to = own.length == 0 ? from : costs.endOfShare(from, costs.count, own.length, sharesLeft);
-      sharesLeft -= own.length;
-      for (int i = 0; i < own.length; i++) {
-        int end = costs.endOfShare(from, to, 1, own.length - i);
+    for (int i = 0; i < counts.length; i++) {
+      Stretch stretch = stretches.get(i);
+      int[] own = placement.partitionsOf(stretch.worker());
+      int from = stretch.from();
+      for (int left = counts[i]; left > 0; left--) {
+        int partition = own[used[stretch.worker()]++];
+        int end = costs.endOfPart(from, stretch.to(), 1.0 / left);
         if (end > from) {
-          starts[ranges] = ranges == 0 ? 0 : costs.ids[from];
-          partitions[ranges++] = own[i];
+          starts[ranges] = ranges == 0 ? 0 : costs.idAt(from);
+          partitions[ranges++] = partition;
         }
         from = end;
       }
@@ -42,6 +47,35 @@ record Cut(long input, long least, long most, long[] starts, int[] partitions) {
     ranges = Math.max(1, ranges);
     return new Cut(
         input, least, most, Arrays.copyOf(starts, ranges), Arrays.copyOf(partitions, ranges));
+  }
+
+  /** Each stretch gets a partition, and the others go where a worker's partitions are largest. */
+  private static int[] partitionCounts(Costs costs, List<Stretch> stretches, Placement placement) {
+    int[] counts = new int[stretches.size()];
+    Arrays.fill(counts, 1);
+    Comparator<Integer> bySize =
+        Comparator.comparingLong(each -> stretches.get(each).cost(costs) / counts[each]);
+    int[] partitions = placement.partitionCounts();
+    IntStream.range(0, counts.length)
+        .boxed()
+        .collect(Collectors.groupingBy(each -> stretches.get(each).worker()))
+        .forEach(
+            (worker, own) -> {
+              for (int left = partitions[worker] - own.size(); left > 0; left--) {
+                counts[Collections.max(own, bySize)]++;
+              }
+            });
+    return counts;
+  }
+
+  /** What each partition costs, by the sample that it was cut from. */
+  long[] sizes(Costs costs, int allPartitions) {
+    long[] sizes = new long[allPartitions];
+    for (int range = 0; range < starts.length; range++) {
+      int end = range + 1 < starts.length ? costs.placeOf(starts[range + 1]) : costs.places();
+      sizes[partitions[range]] = costs.between(costs.placeOf(starts[range]), end);
+    }
+    return sizes;
   }
 
   Ranges ranges() {
@@ -63,46 +97,5 @@ record Cut(long input, long least, long most, long[] starts, int[] partitions) {
     return input == other.input
         && Arrays.equals(starts, other.starts)
         && Arrays.equals(partitions, other.partitions);
-  }
-
-  /** The distinct ids of a sample in order, with the cost of all that lies before each. */
-  private static final class Costs {
-    private final long[] ids;
-    private final long[] before;
-    private int count;
-
-    Costs(Sample sample) {
-      long[] sources = Bits.sortUnsigned(sample.sources().clone());
-      long[] pages = Bits.sortUnsigned(sample.pages().clone());
-      ids = new long[sources.length + pages.length];
-      before = new long[ids.length + 1];
-      int source = 0;
-      int page = 0;
-      while (source < sources.length || page < pages.length) {
-        if (page == pages.length
-            || (source < sources.length
-                && Long.compareUnsigned(sources[source], pages[page]) < 0)) {
-          add(sources[source++], sample.linksEach());
-        } else {
-          add(pages[page++], sample.pagesEach() * Sample.PAGE_COST);
-        }
-      }
-    }
-
-    private void add(long id, long cost) {
-      if (count == 0 || ids[count - 1] != id) {
-        ids[count++] = id;
-        before[count] = before[count - 1];
-      }
-      before[count] += cost;
-    }
-
-    /** Where the first {@code shares} out of {@code of} end, as nearly as whole ids allow. */
-    int endOfShare(int from, int to, int shares, int of) {
-      long aim = before[from] + (before[to] - before[from]) * shares / of;
-      int found = Arrays.binarySearch(before, from, to + 1, aim);
-      int above = found >= 0 ? found : -found - 1;
-      return found < 0 && aim - before[above - 1] < before[above] - aim ? above - 1 : above;
-    }
   }
 }

@@ -15,18 +15,16 @@ final class Footprint {
 
   private static final double USABLE_HEAP = 0.9;
 
+  /** The estimate is a lower bound, and a dead worker's partitions may come on top. */
+  private static final double HEADROOM = 2.5;
+
   private Footprint() {}
 
   /** Refuses links of which some worker could not hold its share. */
   static void check(
       LinkInput input, long links, long pages, long packedBytes, Placement placement) {
-    int orders = input.use() == LinkInput.Use.BOTH ? 2 : 1;
-    long held = links * orders * (Integer.BYTES + (input.weighted() ? Double.BYTES : 0));
-    double needed = (held + Math.max(packedBytes, pages * PAGE_BYTES)) / USABLE_HEAP;
-    int[] owned = new int[placement.workers()];
-    for (int owner : placement.owners()) {
-      owned[owner]++;
-    }
+    double needed = needed(input, links, pages, packedBytes);
+    int[] owned = placement.partitionCounts();
     double total = placement.machines().stream().mapToLong(Placement.Machine::heapBytes).sum();
     for (int worker = 0; worker < owned.length; worker++) {
       double share = needed * owned[worker] / placement.partitions();
@@ -47,6 +45,13 @@ final class Footprint {
     }
   }
 
+  /** The largest part of the links that each worker can be given with plenty of room to spare. */
+  static double[] mostShares(
+      LinkInput input, long links, long pages, long packedBytes, Placement placement) {
+    double needed = HEADROOM * Math.max(1, needed(input, links, pages, packedBytes));
+    return placement.machines().stream().mapToDouble(each -> each.heapBytes() / needed).toArray();
+  }
+
   /** Stops a worker that is reading more than was expected before its heap runs out. */
   static void checkLoading(long packedBytes, long heapBytes) {
     if (packedBytes > USABLE_HEAP * heapBytes) {
@@ -57,6 +62,12 @@ final class Footprint {
               + size((double) heapBytes)
               + ": add workers or give them more memory");
     }
+  }
+
+  private static double needed(LinkInput input, long links, long pages, long packedBytes) {
+    int orders = input.use() == LinkInput.Use.BOTH ? 2 : 1;
+    long held = links * orders * (Integer.BYTES + (input.weighted() ? Double.BYTES : 0));
+    return (held + Math.max(packedBytes, pages * PAGE_BYTES)) / USABLE_HEAP;
   }
 
   private static String size(double bytes) {

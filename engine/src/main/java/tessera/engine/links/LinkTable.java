@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Links;
 import tessera.engine.port.LinkSource;
@@ -24,14 +25,17 @@ public final class LinkTable implements InputTable {
 
   private final Links links;
   private final LinkSource source;
+  private final LongToDoubleFunction gauge;
   private volatile @Nullable HeldLinks heldLinks;
 
   /** What one step parsed for the very next to shuffle. */
   private volatile @Nullable Parsed parsed;
 
-  public LinkTable(Links links, LinkSource source) {
+  /** The gauge is {@link tessera.engine.port.Scheduler#gauge}. */
+  public LinkTable(Links links, LinkSource source, LongToDoubleFunction gauge) {
     this.links = links;
     this.source = source;
+    this.gauge = gauge;
   }
 
   public Links links() {
@@ -72,11 +76,15 @@ public final class LinkTable implements InputTable {
     Parsed before = parsed;
     parsed = null;
     return switch (Wire.decode(Order.class, common)) {
+      case Order.Gauge order -> {
+        heldLinks = null;
+        yield new GaugeStep(gauge, order, worker);
+      }
       case Order.Parse parse -> {
         heldLinks = null;
         Parsed fresh = nothingParsed(parse.links(), placement, worker);
         parsed = fresh;
-        yield new ParseStep(links.input(), source, parse, Reading.decode(own), fresh);
+        yield new ParseStep(links.input(), source, worker, parse, Reading.decode(own), fresh);
       }
       case Order.Survey survey -> new SurveyStep(under(survey.cut(), placement), placement, worker);
       case Order.Shuffle shuffle ->

@@ -3,7 +3,6 @@ package tessera.engine.links;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,7 +20,7 @@ import tessera.engine.wire.Wire;
  * The controller's side of loading, for one epoch.
  *
  * <pre>
- * the first time:  parse, cut ranges, shuffle, introduce
+ * the first time:  gauge, parse, cut ranges, shuffle, introduce
  * in later epochs: survey, shuffle what is missing from the splits that fed it, introduce
  * </pre>
  */
@@ -29,6 +28,9 @@ final class Loader {
   private static final long SPLIT_BYTES = 32 << 20;
   private static final long LEAST_SPLIT_BYTES = 1 << 20;
   private static final int SPLITS_A_LANE = 8;
+
+  /** A worker reads up to this many shares from its own disk before others read from it. */
+  private static final int MOST_SHARES_READ = 2;
 
   /**
    * What is recorded of a load.
@@ -62,7 +64,12 @@ final class Loader {
     Footprint.check(input, expected, 0, expected * Footprint.LEAST_PACKED_BYTES, placement);
 
     long samples = Math.clamp(128L * placement.partitions(), 1 << 15, 1 << 18);
-    Readers readers = new Readers(readings, placement);
+    Order gauge = new Order.Gauge(expected / lanes());
+    Speeds speeds = Speeds.of(placement, run(gauge, Map.of(), GaugeStep.Report.class).speeds());
+    double[] mostRead =
+        Footprint.mostShares(
+            input, expected, 0, expected * Footprint.LEAST_PACKED_BYTES, placement);
+    Readers readers = readers(readings, readings, speeds.readingShares(mostRead), mostRead);
     Order parse = new Order.Parse(Math.max(1, expected / samples), expected);
     ParseStep.Report parsed = run(parse, readers.encode(), ParseStep.Report.class);
     ParseStep.Extent[] extents = new ParseStep.Extent[readings.size()];
@@ -74,13 +81,20 @@ final class Loader {
     Sample sample = parsed.sample();
     Footprint.check(input, links, sample.estimatePages(), parsed.packedBytes(), placement);
 
-    int[] workers = bySourcesRead(readers, extents);
+    double[] mostOwned =
+        Footprint.mostShares(input, links, sample.estimatePages(), parsed.packedBytes(), placement);
+    double[] shares = speeds.refinedBy(parsed.speeds()).owningShares(mostOwned);
+    Costs costs = new Costs(sample);
+    List<Stretch> stretches =
+        Division.of(costs, splitsRead(readers, extents), shares, placement.partitionCounts());
     Cut cut =
-        Cut.of(fingerprint(readings), parsed.least(), parsed.most(), sample, placement, workers);
+        Cut.of(fingerprint(readings), parsed.least(), parsed.most(), costs, stretches, placement);
+
     int[] all = IntStream.range(0, placement.partitions()).toArray();
     long[] bundles = sorted(run(new Order.Shuffle(cut, all, links), Map.of(), long[].class));
     Map<String, Long> counts = introduce(new Order.Introduce(bundles, bundles, all));
-    return new Loaded(counts, Wire.encode(Layout.class, layout(splitBytes, cut, extents)));
+    byte[] layout = Wire.encode(Layout.class, layout(splitBytes, cut, extents));
+    return new Loaded(counts, layout, cut.sizes(costs, placement.partitions()));
   }
 
   /** Brings back what was lost of an earlier load. */
@@ -94,7 +108,7 @@ final class Loader {
       long pages = recorded.counts().getOrDefault(LinkTable.PAGES, 0L);
       Footprint.check(input, links, pages, 0, placement);
       Order shuffle = new Order.Shuffle(layout.cut(), held.missing(), lost);
-      Readers readers = new Readers(feeding(held.missing(), layout), placement);
+      Readers readers = rereaders(held.missing(), layout);
       bundles = Bits.concatenate(bundles, run(shuffle, readers.encode(), long[].class));
     }
     bundles = sorted(bundles);
@@ -106,7 +120,7 @@ final class Loader {
     }
   }
 
-  private List<Reading> feeding(int[] missing, Layout layout) throws IOException {
+  private Readers rereaders(int[] missing, Layout layout) throws IOException {
     List<Reading> readings = split(layout.splitBytes());
     if (fingerprint(readings) != layout.cut().input()) {
       throw changed();
@@ -118,12 +132,29 @@ final class Loader {
       boolean lost = Arrays.binarySearch(missing, partitions[range]) >= 0;
       missingBefore[range + 1] = missingBefore[range] + (lost ? 1 : 0);
     }
-    return readings.stream()
-        .filter(
-            each ->
-                missingBefore[layout.lastRanges()[each.index()] + 1]
-                    > missingBefore[layout.firstRanges()[each.index()]])
-        .toList();
+    List<Reading> feeding =
+        readings.stream()
+            .filter(
+                each ->
+                    missingBefore[layout.lastRanges()[each.index()] + 1]
+                        > missingBefore[layout.firstRanges()[each.index()]])
+            .toList();
+    // What is read again is sent on at once, so memory sets no limit.
+    double[] unlimited = new double[placement.workers()];
+    Arrays.fill(unlimited, 1);
+    double[] shares = Speeds.of(placement, List.of()).readingShares(unlimited);
+    return readers(feeding, readings, shares, unlimited);
+  }
+
+  private Readers readers(
+      List<Reading> wanted, List<Reading> all, double[] shares, double[] mostShares) {
+    double bytes = all.stream().mapToDouble(Reading::cost).sum();
+    double[] mostBytes = new double[shares.length];
+    for (int worker = 0; worker < shares.length; worker++) {
+      double most = MOST_SHARES_READ * Math.max(shares[worker], 1.0 / shares.length);
+      mostBytes[worker] = bytes * Math.clamp(mostShares[worker], shares[worker], most);
+    }
+    return new Readers(wanted, placement, shares, mostBytes);
   }
 
   private List<Reading> split(long splitBytes) throws IOException {
@@ -142,26 +173,24 @@ final class Loader {
   /** Smaller than usual if some lanes would otherwise have little to read. */
   private long splitBytesFor(List<Reading> readings) {
     long bytes = readings.stream().mapToLong(each -> each.split().bytes()).sum();
-    long lanes = placement.machines().stream().mapToLong(Placement.Machine::lanes).sum();
-    return Math.clamp(bytes / (lanes * SPLITS_A_LANE), LEAST_SPLIT_BYTES, SPLIT_BYTES);
+    return Math.clamp(bytes / (lanes() * SPLITS_A_LANE), LEAST_SPLIT_BYTES, SPLIT_BYTES);
   }
 
-  /** The workers in the order that lets each keep most of what it read, if the input is sorted. */
-  private int[] bySourcesRead(Readers readers, ParseStep.Extent[] extents) {
-    long[] middles = new long[placement.workers()];
-    for (int worker = 0; worker < middles.length; worker++) {
-      long[] read =
-          readers.of(worker).stream()
-              .filter(each -> !each.lone() && extents[each.index()].count() > 0)
-              .mapToLong(each -> extents[each.index()].least())
-              .toArray();
-      middles[worker] = read.length == 0 ? -1 : Bits.sortUnsigned(read)[read.length / 2];
+  private long lanes() {
+    return placement.machines().stream().mapToLong(Placement.Machine::lanes).sum();
+  }
+
+  private List<Division.Read> splitsRead(Readers readers, ParseStep.Extent[] extents) {
+    List<Division.Read> read = new ArrayList<>();
+    for (int worker = 0; worker < placement.workers(); worker++) {
+      for (Reading reading : readers.of(worker)) {
+        ParseStep.Extent extent = extents[reading.index()];
+        if (!reading.lone() && extent.count() > 0) {
+          read.add(new Division.Read(worker, extent.least(), extent.most()));
+        }
+      }
     }
-    return IntStream.range(0, middles.length)
-        .boxed()
-        .sorted(Comparator.comparing(worker -> middles[worker], Long::compareUnsigned))
-        .mapToInt(Integer::intValue)
-        .toArray();
+    return read;
   }
 
   private static Layout layout(long splitBytes, Cut cut, ParseStep.Extent[] extents) {

@@ -2,6 +2,9 @@ package tessera.engine.links;
 
 /** What every worker is told about a step of loading. {@link Loader} gives their sequence. */
 sealed interface Order {
+  /** Say how fast you are, if that is worth finding out for so many links. */
+  record Gauge(long linksEachLane) implements Order {}
+
   /**
    * Forget everything, then read and sample your splits.
    *

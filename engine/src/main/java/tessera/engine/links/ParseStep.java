@@ -26,19 +26,30 @@ final class ParseStep implements Step {
   record Extent(int split, long count, long least, long most) {}
 
   /** What was read, with the lowest and highest of all ids. */
-  record Report(List<Extent> extents, long least, long most, long packedBytes, Sample sample) {
+  record Report(
+      List<Extent> extents,
+      long least,
+      long most,
+      long packedBytes,
+      Sample sample,
+      List<Speeds.Speed> speeds) {
     Report with(Report other) {
       return new Report(
           Stream.concat(extents.stream(), other.extents.stream()).toList(),
           Bits.minUnsigned(least, other.least),
           Bits.maxUnsigned(most, other.most),
           packedBytes + other.packedBytes,
-          sample.with(other.sample));
+          sample.with(other.sample),
+          Stream.concat(speeds.stream(), other.speeds.stream()).toList());
     }
   }
 
+  /** Less reading than this says little about a machine. */
+  private static final long LEAST_TIMED_NANOS = 300_000_000;
+
   private final LinkInput input;
   private final LinkSource source;
+  private final int worker;
   private final Order.Parse order;
   private final List<Reading> readings;
   private final Parsed parsed;
@@ -47,11 +58,13 @@ final class ParseStep implements Step {
   ParseStep(
       LinkInput input,
       LinkSource source,
+      int worker,
       Order.Parse order,
       List<Reading> readings,
       Parsed parsed) {
     this.input = input;
     this.source = source;
+    this.worker = worker;
     this.order = order;
     this.readings = readings;
     this.parsed = parsed;
@@ -68,8 +81,13 @@ final class ParseStep implements Step {
 
   @Override
   public byte[] finish(Lanes lanes) {
+    Report all = parsers.stream().map(Parser::report).reduce(Report::with).orElseThrow();
+    double links = all.extents.stream().mapToLong(Extent::count).sum();
+    long nanos = parsers.stream().mapToLong(parser -> parser.nanos).sum();
+    Speeds.Speed speed = new Speeds.Speed(worker, nanos < LEAST_TIMED_NANOS ? 0 : links / nanos);
     return Wire.encode(
-        Report.class, parsers.stream().map(Parser::report).reduce(Report::with).orElseThrow());
+        Report.class,
+        new Report(all.extents, all.least, all.most, all.packedBytes, all.sample, List.of(speed)));
   }
 
   @Override
@@ -87,6 +105,7 @@ final class ParseStep implements Step {
     private final List<Extent> extents = new ArrayList<>();
     private final Bounds all = new Bounds();
     private long packedBytes;
+    private long nanos;
 
     Parser() {
       parsed.links().add(links);
@@ -94,6 +113,7 @@ final class ParseStep implements Step {
     }
 
     void read(Reading reading, Lane lane) throws IOException {
+      long startNanos = lane.nowNanos();
       Bounds sources = new Bounds();
       Run run = Run.blank(reading.lone() ? 1 : columns);
       reading.read(
@@ -110,6 +130,7 @@ final class ParseStep implements Step {
             }
             keep(values, count, run, reading.lone() ? lonePages : links);
           });
+      nanos += lane.nowNanos() - startNanos;
       extents.add(new Extent(reading.index(), sources.count, sources.least(), sources.most()));
       if (sources.count > 0) {
         all.add(new long[] {sources.least(), sources.most()}, 2);
@@ -125,7 +146,7 @@ final class ParseStep implements Step {
     }
 
     Report report() {
-      return new Report(extents, all.least(), all.most(), packedBytes, drawing.sample());
+      return new Report(extents, all.least(), all.most(), packedBytes, drawing.sample(), List.of());
     }
   }
 

@@ -1,127 +1,204 @@
 package tessera.engine.links;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import tessera.engine.step.Placement;
 import tessera.engine.wire.Wire;
 
 /**
- * Decides who reads which split: each worker its fair share of the bytes, on its own machine where
- * the store says where splits lie, and in long stretches, so that an input in the order of its
- * sources is mostly read by those who will own it.
+ * Decides who reads which split. A split is read on a machine that holds it: sending its text would
+ * cost that machine more than parsing it, and would open a new path. Within that, each worker gets
+ * its share of the bytes, in long stretches, so that an input in the order of its sources is mostly
+ * read by those who will own it.
  */
 final class Readers {
-  /** Stretches of this many splits on one host are as good as any longer ones. */
-  private static final int LOOKAHEAD = 16;
+  /** A worker with no more than this, in its shares, keeps what it has. */
+  private static final double NEAR_ENOUGH = 1.05;
+
+  private static final int MOST_PASSES = 200;
+  private static final int NOBODY = Lots.NONE;
 
   private final List<Reading> readings;
-  private final List<List<Reading>> assigned = new ArrayList<>();
-  private final double[] room;
+  private final int[][] holders;
+  private final double[] fairBytes;
+  private final double[] mostBytes;
+  private final int[] readerOf;
+  private final long[] bytes;
+  private final List<NavigableSet<Integer>> assigned = new ArrayList<>();
 
-  Readers(List<Reading> readings, Placement placement) {
+  /**
+   * Deals the splits out.
+   *
+   * @param shares each worker's part of the work; they add up to 1
+   * @param mostBytes the most that each is to read, even if others must then read from afar
+   */
+  Readers(List<Reading> readings, Placement placement, double[] shares, double[] mostBytes) {
     this.readings = readings;
-    double bytes = readings.stream().mapToDouble(Readers::cost).sum();
-    double lanes = placement.machines().stream().mapToInt(Placement.Machine::lanes).sum();
-    room = new double[placement.workers()];
-    Map<String, List<Integer>> onHost = new HashMap<>();
-    for (int worker = 0; worker < room.length; worker++) {
-      Placement.Machine machine = placement.machines().get(worker);
-      room[worker] = bytes * machine.lanes() / lanes;
-      onHost.computeIfAbsent(machine.host(), _ -> new ArrayList<>()).add(worker);
-      assigned.add(new ArrayList<>());
-    }
-    List<Integer> left = IntStream.range(0, readings.size()).boxed().toList();
-    // Long stretches first, or stray copies would use up the room of the hosts that hold them.
-    for (int stretch = LOOKAHEAD; stretch > 0; stretch /= 2) {
-      left = assignLocally(left, stretch, onHost);
-    }
-    assignInStretches(left.stream().map(readings::get).toList());
+    this.mostBytes = mostBytes;
+    holders = holders(readings, placement);
+    double all = readings.stream().mapToDouble(Reading::cost).sum();
+    fairBytes = Arrays.stream(shares).map(share -> share * all).toArray();
+    readerOf = new int[readings.size()];
+    Arrays.fill(readerOf, NOBODY);
+    bytes = new long[shares.length];
+    Arrays.stream(shares).forEach(_ -> assigned.add(new TreeSet<>()));
+
+    assignLots(new Lots(readings, holders, shares.length));
+    for (int pass = 0; pass < MOST_PASSES && evenOut(); pass++) {}
+    shedExcess();
+    assignInStretches();
   }
 
   List<Reading> of(int worker) {
-    return assigned.get(worker);
+    return assigned.get(worker).stream().map(readings::get).toList();
   }
 
   /** What each worker is told, with its largest splits first so that its lanes end together. */
   Map<Integer, byte[]> encode() {
     Map<Integer, byte[]> own = new TreeMap<>();
-    for (int worker = 0; worker < room.length; worker++) {
+    for (int worker = 0; worker < bytes.length; worker++) {
       List<Reading> largestFirst =
           of(worker).stream()
-              .sorted(Comparator.comparingInt(reading -> -Bits.toHold(cost(reading))))
+              .sorted(Comparator.comparingInt(reading -> -Bits.toHold(reading.cost())))
               .toList();
       own.put(worker, Wire.encode(Reading.Assignment.class, new Reading.Assignment(largestFirst)));
     }
     return own;
   }
 
-  /** Returns the splits that lie in no stretch this long on the machine of a worker with room. */
-  private List<Integer> assignLocally(
-      List<Integer> splits, int stretch, Map<String, List<Integer>> onHost) {
-    List<Integer> left = new ArrayList<>();
-    for (int split : splits) {
-      Reading reading = readings.get(split);
-      int best = -1;
-      for (String host : reading.split().hosts()) {
-        if (onHost.containsKey(host) && stretchOn(host, split) >= stretch) {
-          for (int worker : onHost.getOrDefault(host, List.of())) {
-            // Workers of one host take turns by whole stretches, and hosts by the room they have.
-            if (room[worker] >= cost(reading) / 2.0) {
-              best = best < 0 || room[worker] > room[best] ? worker : best;
-              break;
-            }
-          }
+  /** For each split, ascending. Where all workers hold it, that says nothing, and none is named. */
+  private static int[][] holders(List<Reading> readings, Placement placement) {
+    Map<String, List<Integer>> onHost = new HashMap<>();
+    for (int worker = 0; worker < placement.workers(); worker++) {
+      String host = placement.machines().get(worker).host();
+      onHost.computeIfAbsent(host, _ -> new ArrayList<>()).add(worker);
+    }
+    return readings.stream()
+        .map(
+            reading ->
+                reading.split().hosts().stream()
+                    .flatMap(host -> onHost.getOrDefault(host, List.of()).stream())
+                    .mapToInt(Integer::intValue)
+                    .sorted()
+                    .toArray())
+        .map(workers -> workers.length == placement.workers() ? new int[0] : workers)
+        .toArray(int[][]::new);
+  }
+
+  /** Paired lots first. The others stay whole if a holder has room, and are scattered if not. */
+  private void assignLots(Lots lots) {
+    int[] workers = lots.workers();
+    for (int i = 0; i < workers.length; i++) {
+      Lots.Lot lot = lots.all().get(i);
+      for (int split = lot.from(); split < lot.to(); split++) {
+        assign(split, workers[i]);
+      }
+    }
+    for (int i = 0; i < workers.length; i++) {
+      Lots.Lot lot = lots.all().get(i);
+      int whole = soonestDone(lot.holders(), lot.bytes());
+      boolean fits = whole != NOBODY && bytes[whole] + lot.bytes() <= mostBytes[whole];
+      for (int split = lot.from(); workers[i] == NOBODY && split < lot.to(); split++) {
+        assign(split, fits ? whole : soonestDone(holders[split], cost(split)));
+      }
+    }
+  }
+
+  /** Each worker that has too much hands over a split, if it can. Says whether any did. */
+  private boolean evenOut() {
+    boolean moved = false;
+    for (int giver = 0; giver < bytes.length; giver++) {
+      moved |= time(giver, 0) > NEAR_ENOUGH && handOver(giver);
+    }
+    return moved;
+  }
+
+  /** From the end of a stretch, to whichever of its other holders would be done soonest. */
+  private boolean handOver(int giver) {
+    int best = NOBODY;
+    double soonest = time(giver, 0);
+    for (int split : assigned.get(giver)) {
+      if (!isReadBy(giver, split - 1) || !isReadBy(giver, split + 1)) {
+        double time = time(soonestDone(holders[split], cost(split)), cost(split));
+        if (time < soonest) {
+          best = split;
+          soonest = time;
         }
       }
-      if (best < 0) {
-        left.add(split);
-      } else {
-        assign(best, reading);
+    }
+    if (best != NOBODY) {
+      assign(best, soonestDone(holders[best], cost(best)));
+    }
+    return best != NOBODY;
+  }
+
+  private void shedExcess() {
+    for (int worker = 0; worker < bytes.length; worker++) {
+      NavigableSet<Integer> own = assigned.get(worker);
+      while (!own.isEmpty() && bytes[worker] - cost(own.last()) > mostBytes[worker]) {
+        assign(own.last(), NOBODY);
       }
     }
-    return left;
   }
 
-  /** How many of the splits around this one, without a gap, lie on the host too. */
-  private int stretchOn(String host, int index) {
-    int stretch = 1;
-    for (int direction = -1; direction <= 1; direction += 2) {
-      for (int step = 1; step <= LOOKAHEAD && liesOn(host, index + direction * step); step++) {
-        stretch++;
-      }
-    }
-    return stretch;
-  }
-
-  private boolean liesOn(String host, int index) {
-    return index >= 0
-        && index < readings.size()
-        && readings.get(index).split().hosts().contains(host);
-  }
-
-  /** What one worker takes too much or too little is passed on to the next. */
-  private void assignInStretches(List<Reading> remaining) {
+  /** Deals out the rest. What one worker takes too much or too little is passed on to the next. */
+  private void assignInStretches() {
     int worker = 0;
-    for (Reading reading : remaining) {
-      while (worker + 1 < room.length && room[worker] < cost(reading) / 2.0) {
-        room[worker + 1] += room[worker];
+    double room = fairBytes[0] - bytes[0];
+    for (int split : IntStream.range(0, readerOf.length).filter(this::isUnread).toArray()) {
+      while (worker + 1 < bytes.length && room < cost(split) / 2.0) {
         worker++;
+        room += fairBytes[worker] - bytes[worker];
       }
-      assign(worker, reading);
+      assign(split, worker);
+      room -= cost(split);
     }
   }
 
-  private void assign(int worker, Reading reading) {
-    assigned.get(worker).add(reading);
-    room[worker] -= cost(reading);
+  private int soonestDone(int[] workers, long moreBytes) {
+    int best = NOBODY;
+    for (int worker : workers) {
+      best = best == NOBODY || time(worker, moreBytes) < time(best, moreBytes) ? worker : best;
+    }
+    return best;
   }
 
-  private static long cost(Reading reading) {
-    return Math.max(1, reading.split().bytes());
+  /**
+   * How long a worker would read for, where 1 is what all would if the splits were shared fairly.
+   */
+  private double time(int worker, long moreBytes) {
+    return (bytes[worker] + moreBytes) / fairBytes[worker];
+  }
+
+  private void assign(int split, int worker) {
+    if (!isUnread(split)) {
+      assigned.get(readerOf[split]).remove(split);
+      bytes[readerOf[split]] -= cost(split);
+    }
+    readerOf[split] = worker;
+    if (worker != NOBODY) {
+      assigned.get(worker).add(split);
+      bytes[worker] += cost(split);
+    }
+  }
+
+  private boolean isUnread(int split) {
+    return readerOf[split] == NOBODY;
+  }
+
+  private boolean isReadBy(int worker, int split) {
+    return split >= 0 && split < readerOf.length && readerOf[split] == worker;
+  }
+
+  private long cost(int split) {
+    return readings.get(split).cost();
   }
 }

@@ -32,6 +32,11 @@ record Reading(int index, Split split, boolean lone) {
     return input.weighted() ? 3 : 2;
   }
 
+  /** What reading it takes, in bytes of text. */
+  long cost() {
+    return Math.max(1, split.bytes());
+  }
+
   /** Hands over each link, and its reverse if the input is undirected, or else each lone page. */
   void read(LinkSource source, LinkInput input, Lane lane, Sink sink) throws IOException {
     boolean weighted = input.weighted() && !lone;

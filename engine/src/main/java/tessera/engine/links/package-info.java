@@ -1,11 +1,13 @@
 /**
  * The table of links: how it is loaded, held and sent along.
  *
- * <p><b>Loading</b> is ordered by {@code Loader}. Workers parse their splits into packed {@code
- * Run}s ({@code ParseStep}); ids are cut into ranges of equal cost, one for each partition ({@code
- * Cut}); links go to the owners of their sources ({@code ShuffleStep}), who sort them by target
- * ({@code BundleBuilder}); and each partition is told once which of its pages every sender's values
- * are for ({@code IntroduceStep}). After a fault, {@code SurveyStep} finds what must be done again.
+ * <p><b>Loading</b> is ordered by {@code Loader}. Workers say how fast they are ({@code GaugeStep},
+ * {@code Speeds}) and parse the splits that lie with them ({@code Readers}) into packed {@code
+ * Run}s ({@code ParseStep}); each worker is to own its share of the ids, and mostly those that it
+ * read ({@code Division}), as one range for each of its partitions ({@code Cut}); links go to the
+ * owners of their sources ({@code ShuffleStep}), who sort them by target ({@code BundleBuilder});
+ * and each partition is told once which of its pages every sender's values are for ({@code
+ * IntroduceStep}). After a fault, {@code SurveyStep} finds what must be done again.
  *
  * <p><b>A worker holds</b> {@code Bundle}s: partitions that it loaded together, its {@code
  * LinkPartition}s, with one {@code Route} for all of their links.

@@ -5,12 +5,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import tessera.engine.record.JobRecord;
 import tessera.engine.record.JobRecord.Owners;
+import tessera.engine.step.InputTable;
 import tessera.engine.wire.Member;
 
 /** Decides who owns which partitions, moving as few as it can. */
@@ -19,9 +18,6 @@ final class Assignment {
   private static final int PARTITIONS_PER_WORKER = 8;
 
   private static final int LARGE_CLUSTER = 256;
-
-  /** From this size even an idle spare takes only one at a time, so that they load side by side. */
-  private static final int SPREADING_CLUSTER = 32;
 
   private Assignment() {}
 
@@ -40,7 +36,12 @@ final class Assignment {
     // Before anything is loaded, nothing is lost by dealing the partitions out afresh.
     return record.inputs.get().isEmpty()
         ? first(members, record.spec().partitions())
-        : next(before, members, moving && !before.members().containsAll(members), pace);
+        : next(
+            before,
+            members,
+            moving && !before.members().containsAll(members),
+            pace,
+            sizes(record.inputs.get().get(), before.owners().length));
   }
 
   /** Consecutive partitions for each worker, in equal numbers. */
@@ -58,21 +59,46 @@ final class Assignment {
    *
    * @param even whether survivors also give up what they have beyond an even share
    * @param pace how long a worker takes over a partition, where 1 is usual
+   * @param sizes how much work each partition is; none is 0
    */
   static Owners next(
-      Owners before, List<Member> members, boolean even, ToDoubleFunction<Member> pace) {
+      Owners before,
+      List<Member> members,
+      boolean even,
+      ToDoubleFunction<Member> pace,
+      double[] sizes) {
     Map<Member, Integer> numbers = new HashMap<>();
     members.forEach(member -> numbers.put(member, numbers.size()));
     int[] owners =
         Arrays.stream(before.owners())
             .map(owner -> numbers.getOrDefault(before.members().get(owner), -1))
             .toArray();
-    int[] loads = new int[members.size()];
+    if (even) {
+      evenOut(owners, members.size());
+    } else {
+      new Takers(owners, sizes, members.stream().mapToDouble(pace).toArray()).takeOrphans();
+    }
+    return new Owners(members, owners, Math.max(before.mostWorkers(), members.size()));
+  }
+
+  /**
+   * All alike but for what the inputs say. Even a partition that they leave empty costs a little.
+   */
+  private static double[] sizes(JobRecord.Inputs inputs, int partitions) {
+    double[] sizes = new double[partitions];
+    Arrays.fill(sizes, 1);
+    for (InputTable.Loaded input : inputs.loaded()) {
+      for (int partition = 0; partition < input.sizes().length; partition++) {
+        sizes[partition] += (double) input.sizes()[partition];
+      }
+    }
+    return sizes;
+  }
+
+  private static void evenOut(int[] owners, int workers) {
+    int[] loads = new int[workers];
     Arrays.stream(owners).filter(owner -> owner >= 0).forEach(owner -> loads[owner]++);
-    int[] quotas =
-        even
-            ? evenQuotas(loads, owners.length)
-            : quotas(loads, owners.length, members.stream().mapToDouble(pace).toArray());
+    int[] quotas = evenQuotas(loads, owners.length);
     int taker = 0;
     for (int partition = owners.length - 1; partition >= 0; partition--) {
       int owner = owners[partition];
@@ -87,7 +113,6 @@ final class Assignment {
         owners[partition] = taker;
       }
     }
-    return new Owners(members, owners, Math.max(before.mostWorkers(), members.size()));
   }
 
   /** An even share for each. Those who have most now keep the odd ones, so that fewest move. */
@@ -99,29 +124,6 @@ final class Assignment {
         .sorted(Comparator.comparingInt(worker -> -loads[worker]))
         .limit(partitions % loads.length)
         .forEach(worker -> quotas[worker]++);
-    return quotas;
-  }
-
-  /**
-   * Adds the partitions that have no owner. The slowest machine sets a round's time, so a fast one
-   * often takes another for free; but none goes past an even share, for its memory's sake.
-   */
-  private static int[] quotas(int[] loads, int partitions, double[] paces) {
-    int[] quotas = loads.clone();
-    int share = Math.ceilDiv(partitions, loads.length);
-    boolean spread = loads.length >= SPREADING_CLUSTER;
-    Queue<Integer> takers =
-        new PriorityQueue<>(
-            Comparator.<Integer, Boolean>comparing(worker -> quotas[worker] >= share)
-                .thenComparingInt(worker -> spread ? quotas[worker] - loads[worker] : 0)
-                .thenComparingDouble(worker -> (quotas[worker] + 1) * paces[worker])
-                .thenComparing(Comparator.reverseOrder()));
-    IntStream.range(0, quotas.length).forEach(takers::add);
-    for (int left = partitions - Arrays.stream(loads).sum(); left > 0; left--) {
-      int taker = takers.remove();
-      quotas[taker]++;
-      takers.add(taker);
-    }
     return quotas;
   }
 }

@@ -17,7 +17,9 @@ public final class InputTables {
   /** A job's input tables, as yet empty, in the same order on every node: links, points, values. */
   public static List<InputTable> of(Declarations job, Ports ports) {
     List<InputTable> inputs = new ArrayList<>();
-    job.allLinks().forEach(links -> inputs.add(new LinkTable(links, ports.links())));
+    job.allLinks()
+        .forEach(
+            links -> inputs.add(new LinkTable(links, ports.links(), ports.scheduler()::gauge)));
     job.allPoints().forEach(points -> inputs.add(new PointTable(points, ports.files())));
     job.allValues().forEach(values -> inputs.add(new ValueTable(values, ports.links())));
     return inputs;

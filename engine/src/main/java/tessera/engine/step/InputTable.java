@@ -43,6 +43,11 @@ public interface InputTable {
    *
    * @param counts sizes for the program and the {@code loaded} event, such as {@code pages}
    * @param layout whatever it takes to load any partition the same way again
+   * @param sizes how much work each partition is, in any unit; empty if all are alike
    */
-  record Loaded(Map<String, Long> counts, byte[] layout) {}
+  record Loaded(Map<String, Long> counts, byte[] layout, long[] sizes) {
+    public Loaded(Map<String, Long> counts, byte[] layout) {
+      this(counts, layout, new long[0]);
+    }
+  }
 }

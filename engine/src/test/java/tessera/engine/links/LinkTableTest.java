@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,7 @@ class LinkTableTest {
   private final ListedLinks source = new ListedLinks();
   private LinkInput input = new LinkInput("links", Optional.empty(), false, false, Use.SEND_ALONG);
   private Random random = new Random(1);
+  private DoubleSupplier gauge = () -> 0;
 
   static IntStream seeds() {
     return IntStream.range(0, 60);
@@ -40,6 +42,7 @@ class LinkTableTest {
   void anyHistoryOfEpochsLeavesEveryLinkHeldOnce(int seed) throws IOException {
     random = new Random(Bits.fold(0, seed));
     drawGraph(seed);
+    gauge = () -> seed % 2 * (1 + random.nextInt(5));
     Probe probe = new Probe(source, input);
     List<LinkTable> all = new ArrayList<>(workers(1 + random.nextInt(5)));
     LinkTable[] owners = new LinkTable[1 + random.nextInt(20)];
@@ -121,6 +124,28 @@ class LinkTableTest {
   }
 
   @Test
+  void aSlowWorkerReadsAndOwnsLessUnlessTheOthersAreShortOfMemory() throws IOException {
+    for (int i = 0; i < 200_000; i++) {
+      source.add(i / 10, i / 1000 * 100 + random.nextInt(100));
+    }
+    List<LinkTable> workers = new ArrayList<>(workers(3));
+    workers.add(new LinkTable(new Links(0, "links", input), source, _ -> 1));
+    gauge = () -> 4;
+    FakeSteps steps = new FakeSteps(workers, evenly(16, 4), random);
+
+    table().load(steps, Optional.empty());
+    assertThat(workers.getLast().heldLinks().bundles().getFirst().links())
+        .isBetween(14_000L, 17_500L);
+    assertThat(steps.remoteBytes).isLessThan(50_000);
+    new Probe(source, input).check(steps);
+
+    steps.heapBytes = 1_300_000;
+    table().load(steps, Optional.empty());
+    assertThat(workers.getLast().heldLinks().bundles().getFirst().links())
+        .isBetween(47_000L, 53_000L);
+  }
+
+  @Test
   void aChangedInputIsNotMixedWithTheOld() throws IOException {
     IntStream.range(0, 100).forEach(i -> source.add(i, i + 1));
     Loaded loaded = table().load(new FakeSteps(workers(2), evenly(4, 2), random), Optional.empty());
@@ -198,7 +223,7 @@ class LinkTableTest {
   }
 
   private LinkTable table() {
-    return new LinkTable(new Links(0, "links", input), source);
+    return new LinkTable(new Links(0, "links", input), source, _ -> gauge.getAsDouble());
   }
 
   private List<LinkTable> workers(int count) {

@@ -15,7 +15,8 @@ class AssignmentTest {
   void aDeathMovesOnlyTheDeadWorkersPartitionsAndTheFastestTakeThem() {
     Owners before = Assignment.first(workers(0, 64), 0);
     Owners after =
-        Assignment.next(before, workers(1, 64), false, w -> w.incarnation() <= 8 ? 0.6 : 1);
+        Assignment.next(
+            before, workers(1, 64), false, w -> w.incarnation() <= 8 ? 0.6 : 1, alike(before));
 
     assertThat(moved(before, after)).isEqualTo(8);
     assertThat(Arrays.copyOf(loads(after), 8)).containsOnly(9);
@@ -25,7 +26,8 @@ class AssignmentTest {
   void noWorkerIsGivenMoreThanAnEvenShareHoweverFastItIs() {
     Owners before = Assignment.first(workers(0, 4), 0);
     Owners after =
-        Assignment.next(before, workers(1, 4), false, w -> w.incarnation() == 1 ? 0.1 : 1);
+        Assignment.next(
+            before, workers(1, 4), false, w -> w.incarnation() == 1 ? 0.1 : 1, alike(before));
 
     assertThat(loads(after)).containsExactlyInAnyOrder(11, 11, 10);
   }
@@ -33,7 +35,7 @@ class AssignmentTest {
   @Test
   void aNewcomerGetsAnEvenShareAndNothingElseMoves() {
     Owners before = Assignment.first(workers(0, 4), 0);
-    Owners after = Assignment.next(before, workers(0, 5), true, _ -> 1);
+    Owners after = Assignment.next(before, workers(0, 5), true, _ -> 1, alike(before));
 
     assertThat(loads(after)).containsExactly(7, 7, 6, 6, 6);
     assertThat(moved(before, after)).isEqualTo(6);
@@ -56,6 +58,23 @@ class AssignmentTest {
     List<Member> last = seating.seat(alive, Optional.of(workers(0, 6)));
 
     assertThat(seating.seat(alive, Optional.empty())).isEqualTo(last).isNotEqualTo(alive);
+  }
+
+  @Test
+  void aWorkerThatWasGivenLittleForBeingSlowIsNotTakenForIdle() {
+    Owners before = Assignment.first(workers(0, 64), 0);
+    double[] sizes = alike(before);
+    Arrays.fill(sizes, 8, 16, 0.25);
+
+    Owners after =
+        Assignment.next(before, workers(1, 64), false, w -> w.incarnation() == 1 ? 0.8 : 1, sizes);
+
+    assertThat(loads(after)[0]).isEqualTo(8);
+    assertThat(Arrays.stream(loads(after)).max()).hasValue(9);
+  }
+
+  private static double[] alike(Owners owners) {
+    return Arrays.stream(owners.owners()).mapToDouble(_ -> 1).toArray();
   }
 
   private static List<Member> workers(int from, int to) {
