@@ -45,6 +45,11 @@ machine, Spark's round took 0.82 s; ours could not run yet, so there is no quiet
 one-core figure we expected 75 ms of computing a round, and saw 140-190 on the busy machine. Another
 15-50 ms goes outside the kernels, where centroids and sums travel; with two limbs we saw 100.
 
+**On a quiet machine** we expected the ratio to rise, and [it fell to 3.3](../docs/performance.md#k-means). A second VM
+of that kind, which had AVX2 but not AVX-512, spent about 0.27 s of a round in the kernels, and 15 to 70 ms outside
+them. One worker of 16 threads, fewer partitions, no checkpoints, a small young generation and no start-up caches each
+left the kernels' time alone, and 4 cores took 0.88 s. So it is the arithmetic, at 1,700 to 2,200 ns a point.
+
 **What failed.** The first round takes 1.1-1.6 s, while the SIMD loops are compiled. We guessed that
 many threads in uncompiled code starve the compiler, and made the first batches take turns (a994f03).
 The first round fell from 1.16-1.27 s to 0.91-1.22, but whole jobs took 3.6-4.7 s against 4.0-4.2, so
