@@ -93,7 +93,7 @@ public final class Exchange {
   public Traffic run(long number, Step step, Runnable sent) throws IOException {
     CompletableFuture<Long> relayed = new CompletableFuture<>();
     CompletableFuture<Long> merged = new CompletableFuture<>();
-    Inlet.Handler handler = (batch, slot) -> unpack(number, step, batch, relayBatches.get(slot));
+    Inlet.Handler handler = (batch, slot) -> unpack(number, step, batch, slot);
     scope.post(
         () -> {
           inlets[Grid.TO_RELAY].open(handler, relayed);
@@ -102,15 +102,17 @@ public final class Exchange {
     lanes.begin(number, step::receive);
     step.send(lanes);
     sent.run();
+    long bytesSent = lanes.bytesSent();
     long received = 0;
     if (targets[Grid.TO_RELAY].length > 0) {
       finish(number, Grid.TO_RELAY, laneBatches);
       received += scope.await(relayed);
+      step.release(lanes);
     }
     finish(
         number, Grid.TO_OWNER, Stream.concat(laneBatches.stream(), relayBatches.stream()).toList());
     received += scope.await(merged);
-    return new Traffic(lanes.bytesSent(), received, lanes.waitedNanos());
+    return new Traffic(bytesSent, received, lanes.waitedNanos());
   }
 
   private void finish(long number, int hop, List<OpenBatches> openBatches) {
@@ -129,7 +131,8 @@ public final class Exchange {
         });
   }
 
-  private void unpack(long number, Step step, Payload batch, OpenBatches onward) {
+  private void unpack(long number, Step step, Payload batch, int slot) {
+    OpenBatches onward = relayBatches.get(slot);
     ByteBuffer parcel = batch.contents();
     for (int at = 0; at < batch.length(); ) {
       parcel.limit(batch.length());
@@ -139,7 +142,7 @@ public final class Exchange {
       at = start + length;
       if (destination == self) {
         step.receive(parcel.limit(at).position(start));
-      } else {
+      } else if (!step.hold(parcel.limit(at).position(start), slot)) {
         onward.begin(number, destination, length).put(batch.array(), start, length);
         onward.end();
       }

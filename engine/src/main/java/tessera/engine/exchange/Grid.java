@@ -26,8 +26,13 @@ public record Grid(int workers, int columns) {
       return destination;
     }
     int relay = at - at % columns + destination % columns;
-    // The last row may be short, and then borrows the relay above.
-    return relay < workers ? relay : relay - columns;
+    if (relay < workers) {
+      return relay;
+    }
+    // The last row is short. Each of its workers borrows from another row, or one relay would
+    // carry two rows.
+    int fullRows = workers / columns;
+    return at % columns % fullRows * columns + destination % columns;
   }
 
   int hop(int at, int destination) {

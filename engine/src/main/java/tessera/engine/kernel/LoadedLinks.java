@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import tessera.api.DoubleTable;
@@ -15,6 +16,7 @@ import tessera.api.Table;
 import tessera.engine.links.LinkTable;
 import tessera.engine.links.Scan;
 import tessera.engine.links.Wave;
+import tessera.engine.links.Weir;
 import tessera.engine.step.Lanes;
 import tessera.engine.step.Placement;
 import tessera.engine.table.Fold;
@@ -35,6 +37,9 @@ final class LoadedLinks {
   /** By table, one for each time that a kernel sends to it in one round. */
   private final Map<Integer, List<Wave>> waves = new TreeMap<>();
 
+  /** By table, for the values that this worker relays. */
+  private final Map<Integer, Weir> weirs = new ConcurrentSkipListMap<>();
+
   private final AtomicLong bytesInWaves = new AtomicLong();
 
   LoadedLinks(LinkTable links, HeldTables tables, Placement placement, int worker) {
@@ -50,7 +55,7 @@ final class LoadedLinks {
 
   /** Callable from any thread. */
   long bytesInWaves() {
-    return bytesInWaves.get();
+    return bytesInWaves.get() + weirs.values().stream().mapToLong(Weir::bytes).sum();
   }
 
   /** Asked for at most once by each kernel. */
@@ -72,16 +77,17 @@ final class LoadedLinks {
       long silence = weighs && !fold.isExact() ? UNSENT : fold.identity();
       Consumer<Scan> combiner = weighs ? weighing(fold) : combining(fold);
       Arrivals local = new Arrivals(tables.numbers(table));
-      ofTable.add(new Wave(links, placement, worker, silence, header(table), combiner, local));
+      ofTable.add(
+          new Wave(links, placement, worker, silence, header(table.index()), combiner, local));
       bytesInWaves.addAndGet(ofTable.getLast().bytes());
     }
     return ofTable.get(earlier);
   }
 
-  private byte[] header(Table table) {
+  private byte[] header(int table) {
     ByteBuffer header =
         ByteBuffer.allocate(Parcels.HEADER_BYTES + Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    return Parcels.Kind.LINKS.begin(header, links.links().index()).putInt(table.index()).array();
+    return Parcels.Kind.LINKS.begin(header, links.links().index()).putInt(table).array();
   }
 
   private static Consumer<Scan> combining(Fold fold) {
@@ -109,6 +115,23 @@ final class LoadedLinks {
       for (Wave wave : ofTable) {
         wave.send(lanes);
       }
+    }
+  }
+
+  /** Is offered a parcel of values to relay, from where {@link #receive} takes one. */
+  boolean hold(ByteBuffer parcel, int slot) {
+    int table = Parcels.readBelow(parcel, tables.all().size());
+    return weirs.computeIfAbsent(table, this::newWeir).hold(parcel, slot);
+  }
+
+  private Weir newWeir(int table) {
+    Fold fold = ((NumberTable) tables.all().get(table)).fold();
+    return new Weir(links, placement, worker, fold.identity(), fold::apply, header(table));
+  }
+
+  void release(Lanes lanes) throws IOException {
+    for (Weir weir : weirs.values()) {
+      weir.release(lanes);
     }
   }
 

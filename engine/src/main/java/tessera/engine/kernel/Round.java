@@ -113,6 +113,23 @@ final class Round implements Step {
     }
   }
 
+  @Override
+  public boolean hold(ByteBuffer parcel, int slot) {
+    try {
+      return Parcels.readKind(parcel) == Parcels.Kind.LINKS
+          && addressee(workshop.links(), parcel).hold(parcel, slot);
+    } catch (RuntimeException e) {
+      throw blame("", e);
+    }
+  }
+
+  @Override
+  public void release(Lanes lanes) throws IOException {
+    for (LoadedLinks links : workshop.links()) {
+      links.release(lanes);
+    }
+  }
+
   private static <T> T addressee(List<T> all, ByteBuffer parcel) {
     return all.get(Parcels.readBelow(parcel, all.size()));
   }

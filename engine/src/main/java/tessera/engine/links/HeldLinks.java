@@ -3,7 +3,10 @@ package tessera.engine.links;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,7 @@ final class HeldLinks {
   private final Ranges ranges;
   private final @Nullable LinkPartition[] members;
   private final List<Bundle> bundles = new ArrayList<>();
+  private final SortedMap<Integer, Confluence> confluences = new TreeMap<>();
   private long[] heard = new long[0];
   private volatile long bytes;
   private volatile List<Popular> popular = List.of();
@@ -55,6 +59,18 @@ final class HeldLinks {
     return heard;
   }
 
+  /** By partition, for those whose values this worker can combine if they pass it. */
+  SortedMap<Integer, Confluence> confluences() {
+    return confluences;
+  }
+
+  /** Replaces what is known of the values for partitions that have just been sent all keys. */
+  void learn(int[] partitions, Map<Integer, Confluence> learnt) {
+    Arrays.stream(partitions).forEach(confluences::remove);
+    confluences.putAll(learnt);
+    refresh();
+  }
+
   void add(Bundle bundle) {
     bundles.add(bundle);
     refresh();
@@ -88,6 +104,8 @@ final class HeldLinks {
     popular = bundles.stream().flatMap(bundle -> bundle.popular().stream()).toList();
     Arrays.fill(members, null);
     members().forEach(member -> members[member.partition()] = member);
-    bytes = bundles.stream().mapToLong(Bundle::bytes).sum();
+    bytes =
+        bundles.stream().mapToLong(Bundle::bytes).sum()
+            + confluences.values().stream().mapToLong(Confluence::bytes).sum();
   }
 }

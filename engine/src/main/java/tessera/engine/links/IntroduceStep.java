@@ -7,7 +7,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import tessera.api.BadInputException;
 import tessera.engine.step.Lane;
 import tessera.engine.step.Lanes;
@@ -18,7 +21,8 @@ import tessera.engine.wire.Wire;
 /**
  * Sends bundles' keys to the partitions that their values will go to. A bare partition's pages are
  * the union of all keys and its own sources, in the order of their ids, so they are numbered alike
- * whoever owns it and however the other partitions are bundled.
+ * whoever owns it and however the other partitions are bundled. Relays learn from the keys that
+ * pass them which values they can combine.
  */
 final class IntroduceStep implements Step {
   /** What the workers hold in all. */
@@ -32,20 +36,31 @@ final class IntroduceStep implements Step {
   private final int worker;
   private final Order.Introduce order;
 
-  /** By partition, then by bundle. */
-  private final Map<Integer, Map<Long, List<KeyBlock>>> received = new TreeMap<>();
+  private final boolean sendsAlong;
+  private final BitSet bare = new BitSet();
 
-  IntroduceStep(HeldLinks heldLinks, Placement placement, int worker, Order.Introduce order) {
+  /** By partition, then by bundle. */
+  private final Map<Integer, SortedMap<Long, List<KeyBlock>>> received = new TreeMap<>();
+
+  /** Likewise, the keys of routes that this worker relayed to bare partitions. */
+  private final Map<Integer, SortedMap<Long, List<KeyBlock>>> passed = new TreeMap<>();
+
+  IntroduceStep(
+      HeldLinks heldLinks,
+      Placement placement,
+      int worker,
+      Order.Introduce order,
+      boolean sendsAlong) {
     this.heldLinks = heldLinks;
     this.placement = placement;
     this.worker = worker;
     this.order = order;
+    this.sendsAlong = sendsAlong;
+    Arrays.stream(order.bare()).forEach(bare::set);
   }
 
   @Override
   public void send(Lanes lanes) throws IOException {
-    BitSet bare = new BitSet();
-    Arrays.stream(order.bare()).forEach(bare::set);
     List<Delivery> deliveries = new ArrayList<>();
     for (Bundle bundle : heldLinks.bundles()) {
       boolean stranger = Arrays.binarySearch(order.strangers(), bundle.identity()) >= 0;
@@ -80,20 +95,49 @@ final class IntroduceStep implements Step {
   @Override
   public void receive(ByteBuffer parcel) {
     long bundle = parcel.getLong();
+    file(bundle, read(parcel), received);
+  }
+
+  @Override
+  public boolean hold(ByteBuffer parcel, int slot) {
+    long bundle = parcel.getLong();
+    KeyBlock block = read(parcel);
+    if (sendsAlong && block.channel() == KeyBlock.ROUTE && bare.get(block.partition())) {
+      file(bundle, block, passed);
+    }
+    return false;
+  }
+
+  private static KeyBlock read(ByteBuffer parcel) {
     KeyBlock block =
         new KeyBlock(
             parcel.getInt(), parcel.getInt(), parcel.getInt(), new byte[parcel.remaining()]);
     parcel.get(block.runs());
-    synchronized (received) {
-      received
-          .computeIfAbsent(block.partition(), _ -> new TreeMap<>())
-          .computeIfAbsent(bundle, _ -> new ArrayList<>())
-          .add(block);
-    }
+    return block;
+  }
+
+  private synchronized void file(
+      long bundle, KeyBlock block, Map<Integer, SortedMap<Long, List<KeyBlock>>> into) {
+    into.computeIfAbsent(block.partition(), _ -> new TreeMap<>())
+        .computeIfAbsent(bundle, _ -> new ArrayList<>())
+        .add(block);
+  }
+
+  private void learnConfluences(Lanes lanes) throws IOException {
+    List<Integer> partitions = List.copyOf(passed.keySet());
+    Map<Integer, Confluence> learnt = new ConcurrentSkipListMap<>();
+    lanes.forEach(
+        partitions.size(),
+        (_, item) ->
+            Confluence.of(Objects.requireNonNull(passed.get(partitions.get(item))))
+                .ifPresent(confluence -> learnt.put(partitions.get(item), confluence)));
+    passed.clear();
+    heldLinks.learn(order.bare(), learnt);
   }
 
   @Override
   public byte[] finish(Lanes lanes) throws IOException {
+    learnConfluences(lanes);
     List<LinkPartition> members = heldLinks.members();
     LinkPartition.Settled[] states = new LinkPartition.Settled[members.size()];
     lanes.forEach(members.size(), (lane, item) -> states[item] = settle(members.get(item), lane));
@@ -106,7 +150,7 @@ final class IntroduceStep implements Step {
   }
 
   private LinkPartition.Settled settle(LinkPartition member, Lane lane) {
-    Map<Long, List<KeyBlock>> keys = received.getOrDefault(member.partition(), Map.of());
+    Map<Long, List<KeyBlock>> keys = received.getOrDefault(member.partition(), new TreeMap<>());
     LinkPartition.Settled state =
         member.isBare() ? member.withPages(union(member, keys, lane)) : member.settled();
     Map<Long, int[][]> added = new TreeMap<>();

@@ -1,6 +1,9 @@
 package tessera.engine.links;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Links;
@@ -18,6 +21,11 @@ public final class LinkPartition {
   private @Nullable Sources sources;
   private @Nullable Settled settled;
   private long[] unpacked = new long[0];
+
+  /** What each relay last combined, by the first of its bundles. */
+  private final Map<Long, Combined> combined = new HashMap<>();
+
+  private record Combined(long[] bundles, int[] pages) {}
 
   /**
    * A partition with its pages.
@@ -81,6 +89,25 @@ public final class LinkPartition {
     return unpacked;
   }
 
+  /**
+   * The page of each key on one bundle's channel, or on the routes of several that a relay has
+   * combined. For several, hold this member's monitor.
+   */
+  int[] pagesOf(long[] bundles, int channel) {
+    Inflow inflow = settled().inflow();
+    if (bundles.length == 1) {
+      return inflow.pages(bundles[0], channel);
+    }
+    Combined known = combined.get(bundles[0]);
+    if (known == null || !Arrays.equals(known.bundles, bundles)) {
+      List<int[]> each =
+          Arrays.stream(bundles).mapToObj(one -> inflow.pages(one, channel)).toList();
+      known = new Combined(bundles, Confluence.union(each));
+      combined.put(bundles[0], known);
+    }
+    return known.pages;
+  }
+
   boolean isBare() {
     return settled == null;
   }
@@ -118,6 +145,7 @@ public final class LinkPartition {
   void settle(Settled state) {
     settled = state;
     sources = null;
+    combined.clear();
   }
 
   long bytes() {

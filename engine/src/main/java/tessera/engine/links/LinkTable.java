@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongToDoubleFunction;
 import org.jspecify.annotations.Nullable;
+import tessera.api.LinkInput;
 import tessera.api.Links;
 import tessera.engine.port.LinkSource;
 import tessera.engine.step.HotKey;
@@ -98,7 +99,12 @@ public final class LinkTable implements InputTable {
               under(shuffle.cut(), placement),
               before != null ? before : nothingParsed(shuffle.links(), placement, worker));
       case Order.Introduce introduce ->
-          new IntroduceStep(heldLinks(), placement, worker, introduce);
+          new IntroduceStep(
+              heldLinks(),
+              placement,
+              worker,
+              introduce,
+              links.input().use() != LinkInput.Use.FOLLOW);
     };
   }
 

@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tessera.engine.step.Lane;
@@ -17,9 +16,8 @@ import tessera.engine.step.Placement;
  * partitions' slots, and then all lanes scan the routes. It is used again in every round of one
  * epoch.
  *
- * <p>After the caller's header, a parcel holds a partition, a bundle, a channel, the place of the
- * first key and a count, and then bare values in {@link Octets}: one for each key of a strip, or
- * the one value of a fan.
+ * <p>After the caller's header, a parcel holds a {@link Label} and then bare values: one for each
+ * key of a strip, or the one value of a fan.
  */
 public final class Wave {
   /** Where a parcel's values are to go. */
@@ -30,8 +28,6 @@ public final class Wave {
     /** Merges the value into each of the pages. */
     void mergeAll(int partition, int[] pages, long value);
   }
-
-  private static final int ADDRESS_BYTES = 4 * Integer.BYTES + Long.BYTES;
 
   private final LinkTable table;
   private final Placement placement;
@@ -117,15 +113,12 @@ public final class Wave {
 
   /** Takes a parcel from just after its header. */
   public static void receive(LinkTable table, ByteBuffer parcel, Destination destination) {
-    LinkPartition member = table.member(parcel.getInt());
-    long bundle = parcel.getLong();
-    int channel = parcel.getInt();
-    int firstKey = parcel.getInt();
-    int count = Objects.checkIndex(parcel.getInt(), KeyBlock.MAX_KEYS + 1);
+    Label label = Label.read(parcel);
+    LinkPartition member = table.member(label.partition());
     synchronized (member) {
-      long[] values = member.unpacked(Octets.padded(count));
-      Octets.unpack(parcel.array(), parcel.arrayOffset() + parcel.position(), values, count);
-      deliver(member, bundle, channel, firstKey, values, count, destination);
+      long[] values = member.unpacked(Octets.padded(label.count()));
+      label.unpack(parcel, values);
+      deliver(member, label, values, destination);
     }
   }
 
@@ -177,31 +170,19 @@ public final class Wave {
   private void send(Bundle bundle, int partition, int channel, int firstKey, int count, Lane lane) {
     long[] combined = scans[lane.index()].totals();
     int owner = placement.ownerOf(partition);
+    Label label = new Label(partition, new long[] {bundle.identity()}, channel, firstKey, count);
     if (owner == worker) {
-      deliver(
-          table.member(partition), bundle.identity(), channel, firstKey, combined, count, local);
-      return;
+      deliver(table.member(partition), label, combined, local);
+    } else {
+      label.send(header, combined, owner, lane);
     }
-    ByteBuffer parcel = lane.parcel(owner, header.length + ADDRESS_BYTES + Octets.maxBytes(count));
-    parcel.put(header).putInt(partition).putLong(bundle.identity());
-    parcel.putInt(channel).putInt(firstKey).putInt(count);
-    int end =
-        Octets.pack(combined, count, parcel.array(), parcel.arrayOffset() + parcel.position());
-    parcel.position(end - parcel.arrayOffset());
-    lane.send();
   }
 
   private static void deliver(
-      LinkPartition member,
-      long bundle,
-      int channel,
-      int firstKey,
-      long[] values,
-      int count,
-      Destination destination) {
-    int[] pages = member.settled().inflow().pages(bundle, channel);
-    if (channel == KeyBlock.ROUTE) {
-      destination.mergeEach(member.partition(), pages, firstKey, values, count);
+      LinkPartition member, Label label, long[] values, Destination destination) {
+    int[] pages = member.pagesOf(label.bundles(), label.channel());
+    if (label.channel() == KeyBlock.ROUTE) {
+      destination.mergeEach(member.partition(), pages, label.firstKey(), values, label.count());
     } else {
       destination.mergeAll(member.partition(), pages, values[0]);
     }

@@ -8,6 +8,16 @@ import org.junit.jupiter.api.Test;
 
 class GridTest {
   @Test
+  void aShortLastRowDoublesNoRelaysWork() {
+    for (int workers = 576; workers <= 625; workers++) {
+      Grid grid = new Grid(workers, 25);
+      for (int relay = 0; relay < workers; relay++) {
+        assertThat(grid.sources(relay, Grid.TO_RELAY).length).isLessThanOrEqualTo(26);
+      }
+    }
+  }
+
+  @Test
   void anyNumberOfWorkersReachEachOtherInTwoHopsAmongFewNeighbours() {
     for (int workers :
         IntStream.concat(IntStream.range(1, 70), IntStream.of(599, 1000)).toArray()) {

@@ -19,16 +19,24 @@ import tessera.engine.step.Placement;
 import tessera.engine.step.Step;
 import tessera.engine.step.Steps;
 
-/** One epoch on one thread: parcels arrive in random order, and it can end after any work item. */
+/**
+ * One epoch on one thread: parcels pass relays in random order, and it can end after any work item.
+ */
 final class FakeSteps implements Steps {
   static final int LANES = 3;
 
-  private record Parcel(int worker, ByteBuffer bytes) {}
+  private record Parcel(int sender, int worker, ByteBuffer bytes) {}
 
   final List<LinkTable> workers;
   long heapBytes = 1L << 32;
   long itemsLeft = Long.MAX_VALUE;
   long remoteBytes;
+
+  /** How many workers share a relay. */
+  int rowLength = 3;
+
+  long heldBytes;
+  long releasedBytes;
 
   private final int[] owners;
   private final Random random;
@@ -62,6 +70,12 @@ final class FakeSteps implements Steps {
         steps.get(worker).send(new FakeLanes(worker));
       }
       Collections.shuffle(inFlight, random);
+      inFlight.removeIf(parcel -> isHeld(parcel, steps));
+      long sentBytes = remoteBytes;
+      for (int worker = 0; worker < steps.size(); worker++) {
+        steps.get(worker).release(new FakeLanes(worker));
+      }
+      releasedBytes += remoteBytes - sentBytes;
       inFlight.forEach(parcel -> steps.get(parcel.worker()).receive(parcel.bytes()));
       inFlight.clear();
       byte[] report = steps.getFirst().finish(new FakeLanes(0));
@@ -73,6 +87,17 @@ final class FakeSteps implements Steps {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private boolean isHeld(Parcel parcel, List<Step> steps) {
+    int relay = parcel.sender() / rowLength * rowLength + parcel.worker() % rowLength;
+    if (relay >= steps.size() || relay == parcel.sender() || relay == parcel.worker()) {
+      return false;
+    }
+    ByteBuffer offered = parcel.bytes().duplicate().order(ByteOrder.LITTLE_ENDIAN);
+    boolean held = steps.get(relay).hold(offered, random.nextInt(LANES));
+    heldBytes += held ? parcel.bytes().remaining() : 0;
+    return held;
   }
 
   private final class FakeLanes implements Lanes, Lane {
@@ -109,7 +134,8 @@ final class FakeSteps implements Steps {
       if (maxBytes > MAX_PARCEL_BYTES) {
         throw new AssertionError("a parcel of " + maxBytes + " bytes");
       }
-      inFlight.add(new Parcel(to, ByteBuffer.allocate(maxBytes).order(ByteOrder.LITTLE_ENDIAN)));
+      inFlight.add(
+          new Parcel(worker, to, ByteBuffer.allocate(maxBytes).order(ByteOrder.LITTLE_ENDIAN)));
       return inFlight.getLast().bytes();
     }
 

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
 import tessera.api.LinkInput;
 import tessera.api.LinkInput.Use;
@@ -50,6 +51,7 @@ class LinkTableTest {
     Optional<Loaded> recorded = Optional.empty();
     for (int epoch = 0; epoch < 14; epoch++) {
       FakeSteps steps = disturb(all, owners);
+      steps.rowLength = 2 + seed % 3;
       steps.itemsLeft = epoch < 13 && random.nextBoolean() ? random.nextInt(120) : Long.MAX_VALUE;
       try {
         Loaded loaded = table().load(steps, recorded);
@@ -82,6 +84,45 @@ class LinkTableTest {
             workers.subList(1, 3), new int[] {0, 0, 1, 1, 0, 0, 0, 0, 1, 1, 1, 1}, random);
     table().load(steps, Optional.of(loaded));
     probe.check(steps);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, Bits.GOLDEN})
+  void relaysCombineAndGoOnCombiningAfterADeathWithoutLearningAgain(long stride)
+      throws IOException {
+    for (int i = 0; i < 600_000; i++) {
+      source.add(
+          stride * random.nextInt(90_000),
+          stride * (i % 5 == 0 ? 77 : random.nextInt(1 + random.nextInt(90_000))));
+    }
+    Probe probe = new Probe(source, input);
+    List<LinkTable> workers = new ArrayList<>(workers(16));
+    int[] owners = evenly(16, 16);
+    FakeSteps steps = new FakeSteps(workers, owners, random);
+    steps.rowLength = 4;
+    Loaded loaded = table().load(steps, Optional.empty());
+    probe.check(steps);
+    assertThat(steps.releasedBytes).isPositive().isLessThan(steps.heldBytes * 4 / 5);
+    Confluence known = workers.getFirst().heldLinks().confluences().get(4);
+
+    // The last worker takes the seat of the dead one, and its partition as well.
+    workers.set(1, workers.removeLast());
+    owners[15] = 1;
+    steps = new FakeSteps(workers, owners, random);
+    steps.rowLength = 4;
+    table().load(steps, Optional.of(loaded));
+    probe.check(steps);
+    assertThat(steps.releasedBytes).isPositive().isLessThan(steps.heldBytes * 9 / 10);
+    assertThat(workers.getFirst().heldLinks().confluences().get(4)).isNotNull().isSameAs(known);
+  }
+
+  @Test
+  void relaysOnlyForwardValuesThatShareNoTargets() throws IOException {
+    IntStream.range(0, 90_000).forEach(i -> source.add(i, i * 7919L % 90_000));
+    FakeSteps steps = new FakeSteps(workers(9), evenly(9, 9), random);
+    table().load(steps, Optional.empty());
+    new Probe(source, input).check(steps);
+    assertThat(steps.heldBytes).isZero();
   }
 
   @Test

@@ -45,7 +45,12 @@ final class Probe {
     Placement placement = steps.placement();
     Map<Long, Long> received = new HashMap<>();
     if (input.use() != LinkInput.Use.FOLLOW) {
-      steps.run(worker -> new Round(steps.workers.get(worker), placement, worker, received));
+      steps.run(
+          worker -> {
+            LinkTable table = steps.workers.get(worker);
+            Weir weir = new Weir(table, placement, worker, 0, Long::sum, new byte[0]);
+            return new Round(table, placement, worker, weir, received);
+          });
     }
     long pages = 0;
     for (int partition = 0; partition < placement.partitions(); partition++) {
@@ -97,7 +102,8 @@ final class Probe {
   }
 
   /** Sends each page's value along its links. */
-  private record Round(LinkTable table, Placement placement, int worker, Map<Long, Long> received)
+  private record Round(
+      LinkTable table, Placement placement, int worker, Weir weir, Map<Long, Long> received)
       implements Step, Wave.Destination {
     @Override
     public void send(Lanes lanes) throws IOException {
@@ -121,6 +127,16 @@ final class Probe {
     @Override
     public void receive(ByteBuffer parcel) {
       Wave.receive(table, parcel, this);
+    }
+
+    @Override
+    public boolean hold(ByteBuffer parcel, int slot) {
+      return weir.hold(parcel, slot);
+    }
+
+    @Override
+    public void release(Lanes lanes) throws IOException {
+      weir.release(lanes);
     }
 
     @Override

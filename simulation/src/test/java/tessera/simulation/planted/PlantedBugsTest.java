@@ -44,6 +44,12 @@ class PlantedBugsTest {
               "",
               "MergedExactlyOnce"),
           new PlantedBug(
+              "a relay that keeps its totals for the next round",
+              "engine/links/Weir",
+              "Arrays.fill(totals, silence); arrived.clear();",
+              "arrived.clear();",
+              "CrashesLeaveResultsIdentical"),
+          new PlantedBug(
               "a read of the pending version",
               "engine/table/HashedPartition",
               "return frozen.find(key) != LogIndex.ABSENT;",
