@@ -1,13 +1,7 @@
 package tessera.engine.exchange;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.function.IntFunction;
 import tessera.engine.step.Lanes;
 import tessera.engine.step.Step;
 import tessera.engine.wire.EpochMessage;
@@ -15,53 +9,34 @@ import tessera.engine.wire.Payload;
 import tessera.engine.wire.Plan;
 
 /**
- * Carries one worker's parcels through the steps of one epoch.
- *
- * <p>Counting goes hop by hop. A worker gives its relays their counts when its own sending is over.
- * It gives owners theirs only when, besides, all that it was to relay has come and gone. So a
- * worker whose last hop is whole has every parcel, and knows that every worker has finished
- * sending.
- *
- * <p>Nothing waits in a circle: a sender may wait for a relay and a relay for an owner, but an
- * owner only merges.
+ * Carries one worker's parcels through the steps of one epoch, each step on the grid that its order
+ * names: the plan's, or where that is direct, perhaps a square one over the same connections.
  */
 public final class Exchange {
   /**
-   * The bytes of parcels that a worker sent in a step, and of batches that it took in.
+   * The bytes of parcels that a worker sent of its own in a step, and of batches that it took in.
    *
    * @param readNanos how long its own work stood waiting for remote reads
    */
   public record Traffic(long bytesSent, long bytesReceived, long readNanos) {}
 
-  private final Scope scope;
   private final Streams streams;
   private final int self;
-  private final int[][] targets = new int[Grid.HOPS][];
-  private final Inlet[] inlets = new Inlet[Grid.HOPS];
-  private final Outlet[] outlets;
-  private final List<OpenBatches> laneBatches = new ArrayList<>();
-  private final List<OpenBatches> relayBatches = new ArrayList<>();
+  private final Mesh planned;
+  private final IntFunction<Mesh> meshOfWidth;
   private final StepLanes lanes;
 
   public Exchange(Scope scope, Streams streams, Questions questions, Plan plan, int self) {
-    this.scope = scope;
     this.streams = streams;
     this.self = self;
     Grid grid = Grid.of(plan);
-    int threads = plan.members().get(self).lanes();
-    outlets = new Outlet[grid.workers()];
-    for (int hop = 0; hop < Grid.HOPS; hop++) {
-      inlets[hop] = new Inlet(scope, streams, grid, self, hop, threads, plan.windowBytes());
-      targets[hop] = grid.targets(self, hop);
-      for (int target : targets[hop]) {
-        outlets[target] = new Outlet(scope, streams, target, hop, plan.windowBytes());
-      }
-    }
-    for (int i = 0; i < threads; i++) {
-      laneBatches.add(new OpenBatches(grid, self, outlets));
-      relayBatches.add(new OpenBatches(grid, self, outlets));
-    }
-    lanes = new StepLanes(scope, questions, self, laneBatches);
+    planned = new Mesh(scope, streams, plan, grid, self);
+    Mesh square =
+        grid.columns() == 1
+            ? new Mesh(scope, streams, plan, Grid.square(grid.workers()), self)
+            : planned;
+    meshOfWidth = columns -> columns == grid.columns() ? planned : square;
+    lanes = new StepLanes(scope, questions, self, plan.members().get(self).lanes());
   }
 
   public Lanes lanes() {
@@ -70,82 +45,23 @@ public final class Exchange {
 
   /** On the loop: connects to the neighbours. Of each pair, only the lower dials. */
   public void warm() {
-    Stream.of(targets)
-        .flatMapToInt(IntStream::of)
-        .filter(other -> other > self)
-        .forEach(streams::warm);
+    planned.neighbours().filter(other -> other > self).forEach(streams::warm);
   }
 
   public void received(int source, EpochMessage.Batch header, Payload batch) {
-    inlets[header.hop()].received(source, header, batch);
+    meshOfWidth.apply(header.columns()).received(source, header, batch);
   }
 
   public void received(int source, EpochMessage.Credit credit) {
-    outlets[source].credit(credit.bytes());
+    meshOfWidth.apply(credit.columns()).received(source, credit);
   }
 
   /**
    * From a task: has the step send, and returns once it has received every parcel.
    *
-   * @param number the step's, counted from 1 in the epoch
    * @param sent called when the step's own sending is over
    */
-  public Traffic run(long number, Step step, Runnable sent) throws IOException {
-    CompletableFuture<Long> relayed = new CompletableFuture<>();
-    CompletableFuture<Long> merged = new CompletableFuture<>();
-    Inlet.Handler handler = (batch, slot) -> unpack(number, step, batch, slot);
-    scope.post(
-        () -> {
-          inlets[Grid.TO_RELAY].open(handler, relayed);
-          inlets[Grid.TO_OWNER].open(handler, merged);
-        });
-    lanes.begin(number, step::receive);
-    step.send(lanes);
-    sent.run();
-    long bytesSent = lanes.bytesSent();
-    long received = 0;
-    if (targets[Grid.TO_RELAY].length > 0) {
-      finish(number, Grid.TO_RELAY, laneBatches);
-      received += scope.await(relayed);
-      step.release(lanes);
-    }
-    finish(
-        number, Grid.TO_OWNER, Stream.concat(laneBatches.stream(), relayBatches.stream()).toList());
-    received += scope.await(merged);
-    return new Traffic(bytesSent, received, lanes.waitedNanos());
-  }
-
-  private void finish(long number, int hop, List<OpenBatches> openBatches) {
-    List<List<Payload>> remaining = new ArrayList<>();
-    for (int target : targets[hop]) {
-      remaining.add(
-          openBatches.stream().map(each -> each.take(target)).filter(Objects::nonNull).toList());
-    }
-    scope.post(
-        () -> {
-          // Each starts just past itself, so that they do not all turn to one neighbour at once.
-          for (int i = 0; i < remaining.size(); i++) {
-            int turn = (self + i) % remaining.size();
-            outlets[targets[hop][turn]].finish(number, remaining.get(turn));
-          }
-        });
-  }
-
-  private void unpack(long number, Step step, Payload batch, int slot) {
-    OpenBatches onward = relayBatches.get(slot);
-    ByteBuffer parcel = batch.contents();
-    for (int at = 0; at < batch.length(); ) {
-      parcel.limit(batch.length());
-      int destination = parcel.getInt(at);
-      int length = parcel.getInt(at + Integer.BYTES);
-      int start = at + OpenBatches.HEADER_BYTES;
-      at = start + length;
-      if (destination == self) {
-        step.receive(parcel.limit(at).position(start));
-      } else if (!step.hold(parcel.limit(at).position(start), slot)) {
-        onward.begin(number, destination, length).put(batch.array(), start, length);
-        onward.end();
-      }
-    }
+  public Traffic run(EpochMessage.Order order, Step step, Runnable sent) throws IOException {
+    return meshOfWidth.apply(order.columns()).run(order.step(), step, lanes, sent);
   }
 }

@@ -20,6 +20,10 @@ public record Grid(int workers, int columns) {
     return new Grid(plan.members().size(), plan.columns());
   }
 
+  static Grid square(int workers) {
+    return new Grid(workers, (int) Math.ceil(Math.sqrt(workers)));
+  }
+
   /** Where something that is at one worker goes next on its way to another. */
   int next(int at, int destination) {
     if (hop(at, destination) == TO_OWNER) {

@@ -24,6 +24,7 @@ final class Inlet {
   private final Scope scope;
   private final Streams streams;
   private final TaskQueue tasks;
+  private final int columns;
   private final int hop;
   private final int sources;
   private final int creditBytes;
@@ -35,7 +36,11 @@ final class Inlet {
 
   private @Nullable Handler handler;
   private CompletableFuture<Long> whole = new CompletableFuture<>();
+
+  /** The step that is under way, or else the least that may come next: some take another grid. */
   private long step = 1;
+
+  private boolean underWay;
   private int finishedSources;
   private int unhandled;
   private long bytes;
@@ -43,6 +48,7 @@ final class Inlet {
   Inlet(Scope scope, Streams streams, Grid grid, int self, int hop, int slots, int windowBytes) {
     this.scope = scope;
     this.streams = streams;
+    columns = grid.columns();
     this.hop = hop;
     tasks = new TaskQueue(scope, hop == Grid.TO_RELAY ? "relay" : "merge", slots);
     sources = grid.sources(self, hop).length;
@@ -52,7 +58,11 @@ final class Inlet {
   }
 
   /** Starts on the next step. The future gets the bytes that came, once the hop is whole. */
-  void open(Handler stepHandler, CompletableFuture<Long> stepWhole) {
+  void open(long number, Handler stepHandler, CompletableFuture<Long> stepWhole) {
+    if (!turnTo(number)) {
+      scope.fail(new Violation("step " + number + " was ordered in step " + step));
+      return;
+    }
     handler = stepHandler;
     whole = stepWhole;
     early.forEach(arrival -> dispatch(stepHandler, arrival));
@@ -63,7 +73,7 @@ final class Inlet {
   void received(int source, EpochMessage.Batch header, Payload batch) {
     arrived[source]++;
     boolean last = header.total() != Outlet.NOT_LAST;
-    if (header.step() != step || (last && header.total() != arrived[source])) {
+    if (!turnTo(header.step()) || (last && header.total() != arrived[source])) {
       scope.fail(new Violation(header + " came as batch " + arrived[source] + " of step " + step));
       return;
     }
@@ -83,6 +93,15 @@ final class Inlet {
     closeIfWhole();
   }
 
+  /** Returns whether this is the step that is now under way. */
+  private boolean turnTo(long number) {
+    if (!underWay && number >= step) {
+      underWay = true;
+      step = number;
+    }
+    return number == step;
+  }
+
   private void dispatch(Handler stepHandler, Arrival arrival) {
     int length = arrival.batch.length();
     tasks.add(
@@ -96,7 +115,7 @@ final class Inlet {
   private void handled(int source, int length) {
     owedBytes[source] += length;
     if (owedBytes[source] >= creditBytes) {
-      streams.send(source, new EpochMessage.Credit(hop, owedBytes[source]));
+      streams.send(source, new EpochMessage.Credit(columns, hop, owedBytes[source]));
       owedBytes[source] = 0;
     }
     unhandled--;
@@ -109,6 +128,7 @@ final class Inlet {
       handler = null;
       finishedSources = 0;
       bytes = 0;
+      underWay = false;
       step++;
       whole.complete(total);
     }

@@ -15,6 +15,7 @@ final class Outlet {
   private final Scope scope;
   private final Streams streams;
   private final int neighbour;
+  private final int columns;
   private final int hop;
   private final int windowBytes;
 
@@ -24,10 +25,11 @@ final class Outlet {
   /** On the loop. */
   private int batches;
 
-  Outlet(Scope scope, Streams streams, int neighbour, int hop, int windowBytes) {
+  Outlet(Scope scope, Streams streams, Grid grid, int neighbour, int hop, int windowBytes) {
     this.scope = scope;
     this.streams = streams;
     this.neighbour = neighbour;
+    columns = grid.columns();
     this.hop = hop;
     this.windowBytes = windowBytes;
   }
@@ -72,6 +74,7 @@ final class Outlet {
 
   private void transmit(long step, Payload batch, boolean last) {
     batches++;
-    streams.send(neighbour, new EpochMessage.Batch(step, hop, last ? batches : NOT_LAST), batch);
+    streams.send(
+        neighbour, new EpochMessage.Batch(step, columns, hop, last ? batches : NOT_LAST), batch);
   }
 }

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.engine.step.Aborted;
 import tessera.engine.step.Lane;
@@ -23,18 +24,20 @@ final class StepLanes implements Lanes {
   private final List<StepLane> lanes = new ArrayList<>();
   private final AtomicReference<@Nullable Throwable> firstThrown = new AtomicReference<>();
   private Consumer<ByteBuffer> local = _ -> {};
+  private List<OpenBatches> batches = List.of();
   private long step;
 
-  StepLanes(Scope scope, Questions questions, int self, List<OpenBatches> openBatches) {
+  StepLanes(Scope scope, Questions questions, int self, int count) {
     this.scope = scope;
     this.questions = questions;
     this.self = self;
-    openBatches.forEach(batches -> lanes.add(new StepLane(lanes.size(), batches)));
+    IntStream.range(0, count).forEach(index -> lanes.add(new StepLane(index)));
   }
 
   /** Turns to the next step, whose parcels for this worker go straight to {@code receiver}. */
-  void begin(long nextStep, Consumer<ByteBuffer> receiver) {
+  void begin(long nextStep, List<OpenBatches> byLane, Consumer<ByteBuffer> receiver) {
     step = nextStep;
+    batches = byLane;
     local = receiver;
     for (StepLane lane : lanes) {
       lane.bytesSent = 0;
@@ -83,15 +86,13 @@ final class StepLanes implements Lanes {
 
   private final class StepLane implements Lane {
     private final int index;
-    private final OpenBatches batches;
     private final ByteBuffer own = ByteBuffer.allocate(MAX_PARCEL_BYTES);
     private boolean toSelf;
     private long bytesSent;
     private long waitedNanos;
 
-    StepLane(int index, OpenBatches batches) {
+    StepLane(int index) {
       this.index = index;
-      this.batches = batches;
     }
 
     void work(Work work, AtomicInteger next, int items) {
@@ -123,7 +124,7 @@ final class StepLanes implements Lanes {
       toSelf = worker == self;
       return toSelf
           ? own.clear().order(ByteOrder.LITTLE_ENDIAN)
-          : batches.begin(step, worker, maxBytes);
+          : batches.get(index).begin(step, worker, maxBytes);
     }
 
     @Override
@@ -131,7 +132,7 @@ final class StepLanes implements Lanes {
       if (toSelf) {
         local.accept(own.flip());
       } else {
-        bytesSent += batches.end();
+        bytesSent += batches.get(index).end();
       }
     }
 

@@ -14,6 +14,8 @@ import java.util.stream.Collectors;
 import tessera.engine.checkpoint.Manifest;
 import tessera.engine.checkpoint.Renewals;
 import tessera.engine.checkpoint.Restoration;
+import tessera.engine.exchange.Grid;
+import tessera.engine.exchange.Hops;
 import tessera.engine.exchange.Scope;
 import tessera.engine.membership.BrokenPaths;
 import tessera.engine.membership.Stragglers;
@@ -101,7 +103,8 @@ final class Epoch implements Script.Progress {
       partitionCounts.merge(plan.members().get(owner), 1, Integer::sum);
     }
     scope = new Scope(cluster.ports().scheduler(), outcome::failed);
-    barrier = new Barrier(scope, cluster.peers(), plan, stamp, saving::saved);
+    Hops hops = new Hops(Grid.of(plan), cluster.tuning().costs());
+    barrier = new Barrier(scope, cluster.peers(), plan, hops, stamp, saving::saved);
     paths = new BrokenPaths(cluster.roster(), cluster.exclusions(), plan.members(), stamp);
     moves = new Moves(cluster, record, saving, stragglers, this, outcome::outgrown);
     begunNanos = scope.nowNanos();

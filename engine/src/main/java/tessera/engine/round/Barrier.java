@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Violation;
+import tessera.engine.exchange.Hops;
 import tessera.engine.exchange.Peers;
 import tessera.engine.exchange.Scope;
 import tessera.engine.exchange.Streams;
@@ -33,6 +34,7 @@ import tessera.engine.wire.Status;
 public final class Barrier {
   private final Scope scope;
   private final Plan plan;
+  private final Hops hops;
   private final Streams streams;
   private final Consumer<EpochMessage.Saved> onSaved;
   private long step = -1;
@@ -40,9 +42,15 @@ public final class Barrier {
   private @Nullable CompletableFuture<Report> open;
 
   public Barrier(
-      Scope scope, Peers peers, Plan plan, long epoch, Consumer<EpochMessage.Saved> onSaved) {
+      Scope scope,
+      Peers peers,
+      Plan plan,
+      Hops hops,
+      long epoch,
+      Consumer<EpochMessage.Saved> onSaved) {
     this.scope = scope;
     this.plan = plan;
+    this.hops = hops;
     this.onSaved = onSaved;
     streams = new Streams(peers, plan, epoch, Plan.CONTROLLER, (_, message, _) -> receive(message));
   }
@@ -56,8 +64,18 @@ public final class Barrier {
   public Report run(EpochMessage.Work work, int input, byte[] common, Map<Integer, byte[]> own) {
     long bytes = common.length + own.values().stream().mapToLong(each -> each.length).sum();
     Frames.checkSize("a round's argument and shared values", bytes);
-    return scope.call(
-        report -> issue(report, () -> new EpochMessage.Order(step, work, input, common, own)));
+    // Loading is heavy, or else over in a few steps.
+    boolean round = work == EpochMessage.Work.ROUND;
+    int columns = round ? hops.columns() : plan.columns();
+    Report done =
+        scope.call(
+            report ->
+                issue(
+                    report, () -> new EpochMessage.Order(step, columns, work, input, common, own)));
+    if (round) {
+      hops.measured(done.bytesSent());
+    }
+    return done;
   }
 
   /** Has every worker save its frozen version. Only between steps. */

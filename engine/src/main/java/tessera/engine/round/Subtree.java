@@ -33,8 +33,14 @@ final class Subtree {
       streams.send(
           child,
           switch (message) {
-            case EpochMessage.Order(long step, var work, int input, byte[] common, var own) ->
-                new EpochMessage.Order(step, work, input, common, tree.within(child, own));
+            case EpochMessage.Order(
+                    long step,
+                    int columns,
+                    var work,
+                    int input,
+                    byte[] common,
+                    var own) ->
+                new EpochMessage.Order(step, columns, work, input, common, tree.within(child, own));
             case EpochMessage.Save(long checkpoint, var renewals) ->
                 new EpochMessage.Save(checkpoint, tree.within(child, renewals));
             default -> message;

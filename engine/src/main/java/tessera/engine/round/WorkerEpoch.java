@@ -209,7 +209,7 @@ public final class WorkerEpoch {
     long[] sentNanos = new long[1];
     Exchange.Traffic traffic =
         exchange.run(
-            order.step(),
+            order,
             work,
             () -> {
               sentNanos[0] = scope.nowNanos();

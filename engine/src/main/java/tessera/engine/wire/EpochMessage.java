@@ -9,8 +9,13 @@ public sealed interface EpochMessage {
   /** Down the tree: the epoch's first step, after which every member is ready for the others. */
   record Begin(Plan plan) implements EpochMessage {}
 
-  /** Down the tree: the next step. Each subtree is sent only its own workers' parts. */
-  record Order(long step, Work work, int input, byte[] common, Map<Integer, byte[]> own)
+  /**
+   * Down the tree: the next step. Each subtree is sent only its own workers' parts.
+   *
+   * @param columns the width of the grid that its parcels take
+   */
+  record Order(
+      long step, int columns, Work work, int input, byte[] common, Map<Integer, byte[]> own)
       implements EpochMessage {}
 
   /** What kind of step an order is for. */
@@ -25,10 +30,10 @@ public sealed interface EpochMessage {
       implements EpochMessage {}
 
   /** Parcels, in the payload. The last batch of a step on a hop says how many there were. */
-  record Batch(long step, int hop, int total) implements EpochMessage {}
+  record Batch(long step, int columns, int hop, int total) implements EpochMessage {}
 
   /** The sender has dealt with this many more bytes of the receiver's batches on a hop. */
-  record Credit(int hop, int bytes) implements EpochMessage {}
+  record Credit(int columns, int hop, int bytes) implements EpochMessage {}
 
   /** A read of a remote partition, which follows the same path as parcels. */
   record Question(int from, int to, long id, byte[] question) implements EpochMessage {}

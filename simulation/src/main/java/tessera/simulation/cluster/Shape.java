@@ -41,6 +41,7 @@ public record Shape(
         chance.between(1, 3),
         chance.oneIn(3) ? Tuning.DEFAULT.mostDirect() : chance.between(1, 3),
         2,
-        (int) chance.span(1, 1 << 20));
+        (int) chance.span(1, 1 << 20),
+        new Tuning.Costs(64, -1));
   }
 }

@@ -50,6 +50,12 @@ class PlantedBugsTest {
               "arrived.clear();",
               "CrashesLeaveResultsIdentical"),
           new PlantedBug(
+              "an inlet that expects the steps that took another grid",
+              "engine/exchange/Inlet",
+              "underWay = true; step = number;",
+              "underWay = true;",
+              "NothingReportsAViolation"),
+          new PlantedBug(
               "a read of the pending version",
               "engine/table/HashedPartition",
               "return frozen.find(key) != LogIndex.ABSENT;",
