@@ -36,6 +36,8 @@ final class Referee {
       Submission job = workload.submission();
       job.onEvent(event -> saved.checkEvent(job.spec().name(), event));
       job.onEvent(new NothingReportsAViolation(world)::checkEvent);
+      job.onEvent(
+          event -> event.get("kept_parts").ifPresent(_ -> world.reach("output parts were kept")));
       job.onStop(() -> job.failure().ifPresent(failure -> judge(workload, failure)));
     }
   }

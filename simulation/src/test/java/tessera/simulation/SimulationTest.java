@@ -37,6 +37,7 @@ class SimulationTest {
           "event: recovery",
           "faults during a recovery",
           "faults while output was published",
+          "output parts were kept",
           "outside reads answered",
           "outside updates acknowledged",
           "two controllers believed that they led");

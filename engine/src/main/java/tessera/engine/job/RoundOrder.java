@@ -11,6 +11,7 @@ import java.util.Map;
  * @param shared encoded values, by index, that were set since the epoch's previous round
  * @param partPrefix the location that a partition's output file is named by, with the partition's
  *     number in five or more digits and then {@code partSuffix} after it
+ * @param writingRound how many of the program's rounds before this one wrote output files
  */
 public record RoundOrder(
     long round,
@@ -18,7 +19,8 @@ public record RoundOrder(
     byte[] argument,
     Map<Integer, byte[]> shared,
     String partPrefix,
-    String partSuffix) {
+    String partSuffix,
+    int writingRound) {
   /** In place of a kernel: each service handles the {@link Calls} that a worker alone is told. */
   public static final int SERVE = -1;
 

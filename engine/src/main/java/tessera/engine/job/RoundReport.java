@@ -16,6 +16,12 @@ public record RoundReport(Outcome outcome, Map<Integer, byte[]> replies, long[] 
    * @param doubles each double aggregate, in the bits that its merge works on
    * @param objects the other aggregates that had an update, encoded, by index
    * @param parts the partitions that wrote an output file, which is durable
+   * @param keptParts those of them whose file an earlier epoch wrote, and how its name ends
    */
-  public record Outcome(long[] longs, long[] doubles, Map<Integer, byte[]> objects, int[] parts) {}
+  public record Outcome(
+      long[] longs,
+      long[] doubles,
+      Map<Integer, byte[]> objects,
+      int[] parts,
+      Map<Integer, String> keptParts) {}
 }

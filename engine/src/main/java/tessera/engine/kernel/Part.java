@@ -9,7 +9,7 @@ import tessera.api.Output;
  * A partition's output file for one round, which exists only if a line is written. Closing it
  * abandons the file unless it was committed.
  */
-sealed interface Part extends Output.Lines, Closeable permits PartLines, PartRows {
+sealed interface Part extends Output.Lines, Closeable permits ComparedPart, PartLines, PartRows {
   /** Makes the file durable, and says whether there is one. */
   boolean commit();
 

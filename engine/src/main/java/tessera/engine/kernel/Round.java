@@ -78,15 +78,13 @@ final class Round implements Step {
 
   private void runKernel(Consumer<Partition> body, int index, Lane lane) {
     Tally tally = tallyByLane.computeIfAbsent(lane.index(), _ -> new Tally(workshop.job()));
-    Part lines = parts.of(order, index, lane);
+    ComparedPart lines = parts.of(order, index, lane);
     KernelPartition partition = new KernelPartition(workshop, index, lane, tally, lines);
     busy.add(index);
     try (lines) {
       Headroom.hold();
       body.accept(partition);
-      if (lines.commit()) {
-        tally.addPart(index);
-      }
+      parts.commit(lines, order, index, tally);
     } catch (Aborted e) {
       throw e;
     } catch (Throwable e) {

@@ -24,21 +24,37 @@ import tessera.engine.wire.Wire;
 
 /** A worker's share of a job's tables, and the rounds that change them, for one epoch. */
 public final class TableShare implements Share {
+  private static final int HEAP_PER_HELD_BYTE = 32;
+
   private final Workshop workshop;
   private final Parts parts;
   private final AtomicLong rounds = new AtomicLong();
 
   /** The inputs are loaded, and start with the job's tables of links in the order declared. */
   public TableShare(
-      Declarations job, Placement placement, int worker, List<InputTable> inputs, Ports ports) {
+      Declarations job,
+      Placement placement,
+      int worker,
+      List<InputTable> inputs,
+      WrittenParts written,
+      Ports ports) {
     this(
         new Workshop(job, placement, worker, inputs),
-        new Parts(ports.files(), job.outputFormat(), ports.parquet()));
+        new Parts(
+            ports.files(),
+            job.outputFormat(),
+            ports.parquet(),
+            written,
+            mostHeldBytes(placement.machines().get(worker))));
   }
 
   TableShare(Workshop workshop, Parts parts) {
     this.workshop = workshop;
     this.parts = parts;
+  }
+
+  private static long mostHeldBytes(Placement.Machine machine) {
+    return Math.min(1 << 30, machine.heapBytes() / HEAP_PER_HELD_BYTE / machine.lanes());
   }
 
   @Override

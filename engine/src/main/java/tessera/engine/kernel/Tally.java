@@ -31,6 +31,7 @@ final class Tally {
   private final Map<Integer, Object> objects = new TreeMap<>();
   private final Map<Integer, byte[]> replies = new HashMap<>();
   private final TreeSet<Integer> parts = new TreeSet<>();
+  private final Map<Integer, String> keptParts = new HashMap<>();
 
   Tally(Declarations job) {
     this.job = job;
@@ -72,6 +73,10 @@ final class Tally {
     parts.add(partition);
   }
 
+  void keepPart(int partition, String suffix) {
+    keptParts.put(partition, suffix);
+  }
+
   void addReplies(Map<Integer, byte[]> more) {
     replies.putAll(more);
   }
@@ -89,6 +94,7 @@ final class Tally {
     addNumbers(other.longs, other.doubles, other.magnitudes);
     other.objects.keySet().forEach(index -> addObject(job.allAggregates().get(index), other));
     parts.addAll(other.parts);
+    keptParts.putAll(other.keptParts);
   }
 
   void add(RoundReport report) {
@@ -101,6 +107,7 @@ final class Tally {
     addNumbers(outcome.longs(), outcome.doubles(), report.magnitudes());
     outcome.objects().forEach((index, bytes) -> addEncoded(job.allAggregates().get(index), bytes));
     Arrays.stream(outcome.parts()).forEach(parts::add);
+    keptParts.putAll(outcome.keptParts());
     replies.putAll(report.replies());
   }
 
@@ -132,7 +139,8 @@ final class Tally {
             Arrays.copyOf(longs, longFolds.length),
             Arrays.copyOf(doubles, doubleFolds.length),
             encoded,
-            parts.stream().mapToInt(Integer::intValue).toArray()),
+            parts.stream().mapToInt(Integer::intValue).toArray(),
+            keptParts),
         replies,
         Arrays.copyOf(magnitudes, magnitudeCount));
   }

@@ -180,7 +180,13 @@ public final class ProgramRun implements Controller {
       RoundReport.Outcome outcome =
           rounds.run(
               new RoundOrder(
-                  round, kernel, argument, unsent, rounds.staging() + "/" + PART, suffix));
+                  round,
+                  kernel,
+                  argument,
+                  unsent,
+                  rounds.staging() + "/" + PART,
+                  suffix,
+                  products.writingRounds()));
       unsent.clear();
       observe(new Ran(fingerprint, outcome, outcome.parts().length == 0 ? "" : suffix));
       rounds.reached(round, numbered, history);
@@ -201,7 +207,9 @@ public final class ProgramRun implements Controller {
         String digits = Integer.toString(partition);
         String part = PART + "0".repeat(Math.max(0, 5 - digits.length())) + digits;
         String name = earlier == 0 ? part : part + "-" + earlier;
-        parts.put(name + job.outputFormat().extension(), part + ran.partSuffix());
+        parts.put(
+            name + job.outputFormat().extension(),
+            part + last.keptParts().getOrDefault(partition, ran.partSuffix()));
       }
       products = new Products(earlier + 1, parts, products.files());
     }

@@ -40,8 +40,6 @@ import tessera.engine.wire.Status;
 public final class JobRun {
   private static final Logger LOG = LoggerFactory.getLogger(JobRun.class);
 
-  private static final int WORKERS_WITH_ONE_TO_SPARE = 32;
-
   private final Cluster cluster;
   private final JobRecord record;
   private final Calls calls = new Calls();
@@ -51,6 +49,7 @@ public final class JobRun {
   private final Downtime downtime;
   private final MissingPieces missingPieces;
   private final Backoff backoff;
+  private final StorageFailures storageFailures;
   private final long firstStamp;
   private @Nullable Epoch epoch;
   private @Nullable Conclusion conclusion;
@@ -68,6 +67,7 @@ public final class JobRun {
     downtime = new Downtime(cluster.ports().scheduler(), record);
     missingPieces = new MissingPieces(cluster, record, saving.checkpoints(), downtime);
     backoff = new Backoff(cluster.roster());
+    storageFailures = new StorageFailures(cluster);
     firstStamp = cluster.term().nextStamp();
     endedBefore = firstStamp;
     saving.epochEnded(endedBefore);
@@ -107,6 +107,7 @@ public final class JobRun {
   public void tick() {
     if (epoch != null) {
       epoch.tick();
+      storageFailures.due().ifPresent(this::fail);
     } else {
       advance();
     }
@@ -129,12 +130,9 @@ public final class JobRun {
     if ((epoch != null && epoch.stamp == failedEpoch)
         || failure.kind() == Failure.Kind.VIOLATION
         || (failure.kind() == Failure.Kind.MEMORY && failedEpoch > firstStamp)) {
-      if (failure.kind() == Failure.Kind.STORAGE
-          && cluster.exclusions().eligible().size() >= WORKERS_WITH_ONE_TO_SPARE) {
-        // It may be this machine's paths to the store that are broken, and not the store.
-        cluster.exclusions().suspend(worker, "could not use the job's storage");
+      if (!storageFailures.gather(worker, failure)) {
+        fail(failure);
       }
-      fail(failure);
     }
   }
 
@@ -281,6 +279,7 @@ public final class JobRun {
   private void endEpoch() {
     if (epoch != null) {
       round = epoch.round();
+      storageFailures.leaveOutCulprits(epoch.plan.members().size());
       epoch.close();
       epoch = null;
       endedBefore = cluster.term().nextStamp();

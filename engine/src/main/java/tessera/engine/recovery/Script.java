@@ -217,6 +217,9 @@ final class Script implements Rounds {
     add.accept(Field.of("bytes_sent", step.bytesSent()));
     add.accept(Field.seconds("compute_seconds", 1000 * step.computeMicros()));
     add.accept(Field.seconds("exchange_seconds", 1000 * step.exchangeMicros()));
+    if (!outcome.keptParts().isEmpty()) {
+      add.accept(Field.of("kept_parts", outcome.keptParts().size()));
+    }
     job.allLongAggregates()
         .forEach(each -> add.accept(Field.of(each.name(), outcome.longs()[each.index()])));
     job.allDoubleAggregates()

@@ -7,16 +7,19 @@ import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.engine.checkpoint.PieceDirectory;
 import tessera.engine.job.Declarations;
+import tessera.engine.kernel.WrittenParts;
 import tessera.engine.output.OutputDirectory;
 import tessera.engine.port.Ports;
 import tessera.engine.step.InputTable;
 import tessera.engine.wire.Plan;
 
 /**
- * What a worker keeps of a job from one epoch to the next: its code, and the input that it has
- * loaded. One epoch at a time has it; the next waits until the last one's tasks have ended.
+ * What a worker keeps of a job from one epoch to the next: its code, the parts that it has written,
+ * and the input that it has loaded. One epoch at a time has it; the next waits until the last one's
+ * tasks have ended.
  */
-public record Holdings(Declarations job, long loadEpoch, List<InputTable> inputs) {
+public record Holdings(
+    Declarations job, long loadEpoch, List<InputTable> inputs, WrittenParts written) {
   /** Keeps what the plan can use of earlier holdings. On a task. */
   static Holdings carriedInto(Plan plan, Optional<Holdings> earlier, Ports ports)
       throws IOException {
@@ -26,7 +29,7 @@ public record Holdings(Declarations job, long loadEpoch, List<InputTable> inputs
     Declarations job =
         earlier.map(Holdings::job).orElseGet(() -> Declarations.of(plan.spec(), ports.jobs()));
     checkSameDirectories(job, plan, ports);
-    return new Holdings(job, plan.loadEpoch(), InputTables.of(job, ports));
+    return new Holdings(job, plan.loadEpoch(), InputTables.of(job, ports), new WrittenParts());
   }
 
   /** The controller made these at submit, under names that nothing else has. */

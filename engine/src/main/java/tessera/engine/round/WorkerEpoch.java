@@ -254,7 +254,7 @@ public final class WorkerEpoch {
           // Loading is over.
           ports.scheduler().releaseMemory();
         }
-        share = new TableShare(held.job(), placement, self, held.inputs(), ports);
+        share = new TableShare(held.job(), placement, self, held.inputs(), held.written(), ports);
         yield new RestoreStep(scope, ports.files(), store, plan, self, share(), own);
       }
       case ROUND -> share().round(order.common(), own);

@@ -45,7 +45,10 @@ final class FakeWorkers {
   final List<byte[]> parcels = new ArrayList<>();
   Placement placement;
   int questions;
+  String partSuffix = ".txt";
+  int writingRound;
 
+  private final WrittenParts written = new WrittenParts();
   private final Random random = new Random(1);
   private final List<Runnable> inFlight = new ArrayList<>();
   private List<Step> steps = List.of();
@@ -75,7 +78,7 @@ final class FakeWorkers {
       shares.add(
           new TableShare(
               new Workshop(job, placement, worker, _ -> new Thirds()),
-              new Parts(files, Output.Format.TEXT, null)));
+              new Parts(files, Output.Format.TEXT, null, written, 1 << 20)));
     }
   }
 
@@ -89,7 +92,9 @@ final class FakeWorkers {
   }
 
   Step begin(int worker, int kernelIndex, List<RoundOrder.Call> calls) {
-    RoundOrder order = new RoundOrder(round, kernelIndex, new byte[0], Map.of(), "part-", ".txt");
+    RoundOrder order =
+        new RoundOrder(
+            round, kernelIndex, new byte[0], Map.of(), "part-", partSuffix, writingRound);
     List<RoundOrder.Call> own =
         calls.stream().filter(call -> placement.ownerOf(call.partition()) == worker).toList();
     return shares

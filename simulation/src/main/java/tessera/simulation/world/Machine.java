@@ -14,6 +14,7 @@ public final class Machine {
   private int slowness = 1;
   private long lagNanos;
   private int mostConnections;
+  private boolean writesShared = true;
 
   Machine(World world, String name) {
     this.world = world;
@@ -96,6 +97,15 @@ public final class Machine {
 
   long lagNanos() {
     return lagNanos;
+  }
+
+  /** From now on it can create nothing in the shared store, though other machines can. */
+  public void refuseSharedWrites() {
+    writesShared = false;
+  }
+
+  boolean writesShared() {
+    return writesShared;
   }
 
   /** The most connections that a process here has had open at once. */

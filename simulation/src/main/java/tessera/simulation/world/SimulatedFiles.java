@@ -53,6 +53,9 @@ final class SimulatedFiles implements FileStore {
   @Override
   public Writer create(String location) throws IOException {
     Disk disk = reach(location);
+    if (location.startsWith(World.SHARED) && !machine.writesShared()) {
+      throw new IOException(location + ": No route to host");
+    }
     Disk.Content file = disk.create(location);
     world.observers().forEach(observer -> observer.created(machine, disk, location));
     return new FileWriter(disk, location, file);

@@ -1,0 +1,137 @@
+package tessera.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Codec;
+import tessera.api.Kernel;
+import tessera.api.LongTable;
+import tessera.api.Merge;
+import tessera.api.Options;
+import tessera.api.Output;
+import tessera.api.Partitioner;
+import tessera.api.Program;
+import tessera.api.Tables;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.invariant.Lines;
+import tessera.simulation.invariant.OutputIsWholeAndFinal;
+import tessera.simulation.world.Disk;
+import tessera.simulation.world.Machine;
+import tessera.simulation.world.Observer;
+
+/** Faults while the output is written cost only the parts of the workers that they strike. */
+class OutputFaultsTest {
+  private static final int WORKERS = 40;
+  private static final int PARTS_EACH = 3;
+  private static final int PARTS = PARTS_EACH * WORKERS;
+
+  private static final int KEYS = 30 * PARTS;
+
+  private int committed;
+
+  /** Like PageRank's, its last pass reads nothing from other workers, and so waits for none. */
+  private static Program squares(Tables tables, Options options) {
+    LongTable table = tables.longs("squares", Partitioner.hash(), Merge.sum());
+    Output output = tables.output();
+    Kernel<Codec.Nothing> fill =
+        tables.kernel(
+            "fill",
+            partition -> {
+              for (long key = partition.index(); key < KEYS; key += PARTS) {
+                partition.of(table).update(key, key * key);
+              }
+            });
+    Kernel<Codec.Nothing> write =
+        tables.kernel(
+            "write",
+            partition ->
+                partition
+                    .of(table)
+                    .forEach((key, value) -> partition.of(output).add(key).add(value).endLine()));
+    return controller -> {
+      controller.round(fill);
+      controller.pass(write);
+    };
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7, 39})
+  void survivorsOfADeathWriteNoPartTwice(int victim) {
+    SoleJob.Ending ending =
+        run(
+            victim,
+            cluster -> {
+              Machine doomed = cluster.workers().get(victim);
+              onPartCommitted(
+                  cluster,
+                  machine -> {
+                    if (machine.equals(doomed)) {
+                      cluster.world().timeline().after(1, doomed::cutPower);
+                    }
+                  });
+            });
+
+    assertThat(values(ending, "fault", "cause")).hasSize(1);
+    assertThat(values(ending, "pass", "kept_parts"))
+        .containsExactly(String.valueOf(PARTS - PARTS_EACH));
+    assertThat(committed).isBetween(PARTS + 1, PARTS + PARTS_EACH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void allWorkersThatCannotWriteAreLeftOutAtOnce(int seed) {
+    List<Integer> cutOff = List.of(10 + seed, 20 + seed, 30 + seed, 36 + seed);
+    SoleJob.Ending ending =
+        run(seed, cluster -> cutOff.forEach(at -> cluster.workers().get(at).refuseSharedWrites()));
+
+    assertThat(values(ending, "fault", "cause")).hasSize(1);
+    assertThat(values(ending, "recovery", "workers")).containsExactly("36");
+    assertThat(committed).isEqualTo(PARTS);
+  }
+
+  private SoleJob.Ending run(int seed, Consumer<Cluster> faults) {
+    SoleJob.Ending ending =
+        new SoleJob(() -> OutputFaultsTest::squares, List.of(), Map.of())
+            .run(
+                WORKERS,
+                PARTS,
+                seed,
+                stage -> {
+                  var _ = new OutputIsWholeAndFinal(stage.cluster().world(), SoleJob.OUTPUT);
+                  onPartCommitted(stage.cluster(), _ -> committed++);
+                  faults.accept(stage.cluster());
+                })
+            .requireDone();
+    assertThat(Lines.ofParts(ending.files()))
+        .isEqualTo(
+            LongStream.range(0, KEYS).mapToObj(key -> key + " " + key * key).sorted().toList());
+    return ending;
+  }
+
+  private static void onPartCommitted(Cluster cluster, Consumer<Machine> action) {
+    cluster
+        .world()
+        .addObserver(
+            new Observer() {
+              @Override
+              public void committed(Machine machine, Disk disk, String location) {
+                if (location.startsWith(SoleJob.OUTPUT) && location.contains("/part-")) {
+                  action.accept(machine);
+                }
+              }
+            });
+  }
+
+  private static List<String> values(SoleJob.Ending ending, String kind, String field) {
+    return ending.events().stream()
+        .filter(event -> event.kind().equals(kind))
+        .flatMap(event -> event.get(field).stream())
+        .toList();
+  }
+}
