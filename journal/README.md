@@ -22,6 +22,7 @@ are those of the day it was written, often from a busy machine.
 
 - [snapshot-cut](snapshot-cut.md): why a checkpoint cuts at a barrier, and is written behind later rounds.
 - [publishing](publishing.md): why a deposed leader can change nothing in an output, even on S3.
+- [stripes](stripes.md): what a checkpoint costs on one core, and which ways of making it cheaper paid.
 - [membership](membership.md): who is dead, slow or out of reach, and one remedy for all three.
 - [record-on-zookeeper](record-on-zookeeper.md): who leads, and how a former leader is fenced.
 - [old-disks](old-disks.md): keeping a controller with an old or empty disk from voting.

@@ -22,6 +22,7 @@ class SimulationTest {
           "a failed job was resumed",
           "a go-between reported a refusal",
           "a machine's speed was measured",
+          "a piece was saved as stripes",
           "a serving job stopped for want of its checkpoint",
           "a serving job waited for disks that were gone",
           "a task was interrupted in I/O",

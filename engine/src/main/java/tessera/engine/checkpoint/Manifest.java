@@ -1,5 +1,6 @@
 package tessera.engine.checkpoint;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.zip.CRC32C;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.PieceName;
 
@@ -20,10 +22,28 @@ import tessera.engine.wire.PieceName;
  */
 public record Manifest(
     long id, long round, byte[] history, List<Piece> pieces, List<Chain> chains, long bytes) {
-  /** A file, and the workers on whose disks it is; none if it is in shared storage. */
-  public record Piece(PieceName name, List<String> holders, long bytes) {
+  /**
+   * A file, and the workers on whose disks it is, its writer first; none if it is in shared
+   * storage.
+   *
+   * @param cellBytes 0 if every holder has a whole copy; otherwise see {@link Stripes}
+   */
+  public record Piece(PieceName name, List<String> holders, int cellBytes, long bytes) {
+    public boolean isStriped() {
+      return cellBytes > 0;
+    }
+
+    /**
+     * What these workers hold is as safe as this many copies: so many lost disks can destroy it.
+     */
     int copiesAmong(Set<String> workers) {
-      return (int) holders.stream().filter(workers::contains).count();
+      int present = (int) holders.stream().filter(workers::contains).count();
+      if (!isStriped()) {
+        return present;
+      }
+      int whole = workers.contains(holders.getFirst()) ? 1 : 0;
+      int spareStripes = present - whole - Stripes.across(holders.size(), cellBytes).width();
+      return whole + Math.max(0, 1 + spareStripes);
     }
   }
 
@@ -34,7 +54,18 @@ public record Manifest(
   public record Chain(int table, int partition, boolean lasting, List<Segment> segments) {}
 
   /** A stretch of a piece, with its CRC-32C. */
-  public record Segment(PieceName piece, long offset, long bytes, int crc) {}
+  public record Segment(PieceName piece, long offset, long bytes, int crc) {
+    long end() {
+      return offset + bytes;
+    }
+
+    boolean matches(List<ByteBuffer> content) {
+      CRC32C sum = new CRC32C();
+      content.forEach(part -> sum.update(part.duplicate()));
+      return content.stream().mapToLong(ByteBuffer::remaining).sum() == bytes
+          && (int) sum.getValue() == crc;
+    }
+  }
 
   /** What a job's first checkpoint builds on. */
   static final Manifest EMPTY = new Manifest(0, 0, new byte[0], List.of(), List.of(), 0);
@@ -54,7 +85,7 @@ public record Manifest(
     long written = 0;
     for (EpochMessage.PieceReport report : saved) {
       long pieceBytes = report.changes().stream().mapToLong(EpochMessage.ChainChange::bytes).sum();
-      nextPieces.add(new Piece(report.piece(), report.holders(), pieceBytes));
+      nextPieces.add(new Piece(report.piece(), report.holders(), report.cellBytes(), pieceBytes));
       written += pieceBytes;
       for (EpochMessage.ChainChange change : report.changes()) {
         nextChains.compute(

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -15,9 +16,15 @@ import tessera.engine.wire.Payload;
 import tessera.engine.wire.PieceName;
 import tessera.engine.wire.Plan;
 
-/** One attempt at writing a piece to all its holders at once, a bounded distance ahead of them. */
+/**
+ * One attempt at writing a piece to all its holders at once, a bounded distance ahead of them. It
+ * goes as {@link Stripes} if it may and is longer than one row of them, and otherwise as copies.
+ */
 final class PieceStream extends OutputStream {
-  private static final int CHUNKS_AHEAD = 32;
+  private static final int CHUNKS_AHEAD = 96;
+
+  /** No cell is larger than a neighbour's window, which tests shrink to have small pieces cut. */
+  private static final int LEAST_CELL_BYTES = 16;
 
   private record Unanswered(int holder, CompletableFuture<String> problem) {}
 
@@ -25,18 +32,27 @@ final class PieceStream extends OutputStream {
   private final Copies copies;
   private final Plan plan;
   private final PieceName piece;
-  private final List<Integer> holders;
+  private final Holders holders;
+  private final Stripes stripes;
   private final Queue<Unanswered> unanswered = new ArrayDeque<>();
   private final CRC32C crc = new CRC32C();
-  private final ByteBuffer chunk = ByteBuffer.allocate(Payload.CAPACITY);
+  private final ByteBuffer row;
   private long sentBytes;
+  private boolean striped;
 
-  PieceStream(Scope scope, Copies copies, Plan plan, PieceName piece, List<Integer> holders) {
+  PieceStream(Scope scope, Copies copies, Plan plan, PieceName piece, Holders holders) {
     this.scope = scope;
     this.copies = copies;
     this.plan = plan;
     this.piece = piece;
     this.holders = holders;
+    stripes =
+        holders.striped().isEmpty()
+            ? new Stripes(1, Payload.CAPACITY)
+            : Stripes.across(
+                holders.striped().size(),
+                Math.clamp(plan.windowBytes(), LEAST_CELL_BYTES, Payload.CAPACITY));
+    row = ByteBuffer.allocate(stripes.rowBytes());
   }
 
   /** Writes a snapshot as the piece's next segment. */
@@ -64,6 +80,16 @@ final class PieceStream extends OutputStream {
     }
   }
 
+  /** Where the piece went, once it is committed. */
+  EpochMessage.PieceReport report(List<EpochMessage.ChainChange> changes) {
+    List<Integer> used = striped ? holders.striped() : holders.copies();
+    return new EpochMessage.PieceReport(
+        piece,
+        plan.spec().checkpoints().isEmpty() ? used.stream().map(plan::nameOf).toList() : List.of(),
+        striped ? stripes.cellBytes() : 0,
+        changes);
+  }
+
   @Override
   public void write(int value) throws IOException {
     write(new byte[] {(byte) value}, 0, 1);
@@ -73,28 +99,59 @@ final class PieceStream extends OutputStream {
   public void write(byte[] bytes, int offset, int length) throws IOException {
     crc.update(bytes, offset, length);
     for (int done = 0; done < length; ) {
-      if (!chunk.hasRemaining()) {
+      if (!row.hasRemaining()) {
         send(false);
-        awaitAllBut(CHUNKS_AHEAD * holders.size());
+        awaitAllBut(CHUNKS_AHEAD);
       }
-      int part = Math.min(chunk.remaining(), length - done);
-      chunk.put(bytes, offset + done, part);
+      int part = Math.min(row.remaining(), length - done);
+      row.put(bytes, offset + done, part);
       done += part;
     }
   }
 
   private long length() {
-    return sentBytes + chunk.position();
+    return sentBytes + row.position();
   }
 
   private void send(boolean last) {
-    for (int holder : holders) {
-      Payload copy = Payload.withRoomFor(chunk.position());
-      copy.buffer().put(chunk.array(), 0, chunk.position());
-      unanswered.add(new Unanswered(holder, copies.append(holder, piece, sentBytes, copy, last)));
+    striped |= !last && !holders.striped().isEmpty();
+    (striped ? holders.striped().subList(0, 1) : holders.copies())
+        .forEach(holder -> sendWhole(holder, last));
+    if (striped) {
+      sendCells(last);
     }
-    sentBytes += chunk.position();
-    chunk.clear();
+    sentBytes += row.position();
+    row.clear();
+  }
+
+  private void sendWhole(int holder, boolean last) {
+    for (int at = 0; at < row.position(); at += Payload.CAPACITY) {
+      boolean ends = last && at + Payload.CAPACITY >= row.position();
+      append(holder, sentBytes + at, partOfRow(at, Payload.CAPACITY), ends);
+    }
+  }
+
+  private void sendCells(boolean last) {
+    List<Payload> cells = new ArrayList<>();
+    for (int stripe = 0; stripe < stripes.width(); stripe++) {
+      cells.add(partOfRow(stripe * stripes.cellBytes(), stripes.cellBytes()));
+    }
+    cells.add(Stripes.exclusiveOr(cells, cells.getFirst().length()));
+    for (int stripe = 0; stripe < cells.size(); stripe++) {
+      long offset = stripes.stripeBytes(stripe, sentBytes);
+      append(holders.striped().get(1 + stripe), offset, cells.get(stripe), last);
+    }
+  }
+
+  private Payload partOfRow(int at, int mostBytes) {
+    int bytes = Math.clamp(row.position() - at, 0, mostBytes);
+    Payload part = Payload.withRoomFor(bytes);
+    part.buffer().put(row.array(), at, bytes);
+    return part;
+  }
+
+  private void append(int holder, long offset, Payload bytes, boolean last) {
+    unanswered.add(new Unanswered(holder, copies.append(holder, piece, offset, bytes, last)));
   }
 
   private void awaitAllBut(int most) throws IOException {

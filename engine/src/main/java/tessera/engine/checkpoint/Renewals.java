@@ -77,7 +77,7 @@ public final class Renewals {
     for (Piece piece : Stream.concat(inherited, wasteful(base, uses)).distinct().toList()) {
       // No checkpoint is recorded with a piece that was given fewer copies than it could have now.
       boolean urgent =
-          ownDisks && piece.holders().size() < Math.min(CopyGroups.COPIES, members.size());
+          ownDisks && piece.holders().size() < Math.min(Holders.COPIES, members.size());
       for (Use use : uses.getOrDefault(piece.name(), List.of())) {
         int owner = owners[use.renewal.partition()];
         if (urgent || spent[owner] < paceBytes) {

@@ -17,13 +17,15 @@ public final class Restoration {
   record Order(
       List<Manifest.Chain> chains, List<Manifest.Piece> pieces, Map<String, String> addresses) {}
 
-  /** A copy that is missing or fails its checksum. The holder is empty for shared storage. */
+  /**
+   * A copy or stripe that is missing or fails its checksum. The holder is empty for shared storage.
+   */
   public record BadCopy(PieceName piece, String holder) {}
 
   /**
    * How a restore went.
    *
-   * @param lost pieces of which every copy is bad
+   * @param lost pieces of which too many copies or stripes are bad
    * @param unavailable pieces whose only hope is a holder that did not answer
    */
   public record Result(List<BadCopy> bad, List<PieceName> lost, List<PieceName> unavailable) {
@@ -66,12 +68,10 @@ public final class Restoration {
     return orders;
   }
 
-  /** A piece that cannot be had because none of its holders is alive. */
+  /** A piece that cannot be had because too few of its holders are alive. */
   public static Optional<Manifest.Piece> outOfReach(Manifest manifest, Set<String> alive) {
     return manifest.pieces().stream()
-        .filter(
-            piece ->
-                !piece.holders().isEmpty() && piece.holders().stream().noneMatch(alive::contains))
+        .filter(piece -> !piece.holders().isEmpty() && piece.copiesAmong(alive) == 0)
         .findFirst();
   }
 }

@@ -4,8 +4,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
-import java.nio.file.NoSuchFileException;
-import java.util.ArrayDeque;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -13,16 +12,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import tessera.engine.checkpoint.Restoration.BadCopy;
 import tessera.engine.checkpoint.Restoration.Result;
 import tessera.engine.exchange.Scope;
@@ -37,24 +32,15 @@ import tessera.engine.wire.Wire;
 
 /**
  * One worker's part in a restore. Each segment comes from the first copy that passes its checksum,
- * this worker's own if it has one; no byte reaches a table unchecked.
+ * this worker's own if it has one, or else from stripes; no byte reaches a table unchecked.
  */
 public final class RestoreStep implements Step {
-  private static final int FETCHES_AHEAD = 16;
-
-  /** Two, since one of them may be the holder itself. */
-  private static final int DETOURS = 2;
-
-  private final Scope scope;
-  private final PieceStore store;
-  private final long job;
-  private final String self;
-  private final Optional<PieceDirectory> shared;
+  private final int self;
+  private final String name;
   private final Share share;
-  private final List<String> detours;
   private final Restoration.Order order;
-  private final Map<PieceName, List<String>> holders = new HashMap<>();
-  private final Set<List<String>> silent = ConcurrentHashMap.newKeySet();
+  private final PieceSources sources;
+  private final Map<PieceName, Manifest.Piece> pieces = new HashMap<>();
   private final Queue<BadCopy> bad = new ConcurrentLinkedQueue<>();
   private final Queue<PieceName> lost = new ConcurrentLinkedQueue<>();
   private final Queue<PieceName> unavailable = new ConcurrentLinkedQueue<>();
@@ -68,28 +54,15 @@ public final class RestoreStep implements Step {
       int self,
       Share share,
       byte[] order) {
-    this.scope = scope;
-    this.store = store;
+    this.self = self;
     this.share = share;
-    this.self = plan.nameOf(self);
+    name = plan.nameOf(self);
     this.order =
         order.length == 0
             ? new Restoration.Order(List.of(), List.of(), Map.of())
             : Wire.decode(Restoration.Order.class, order);
-    job = plan.job();
-    int workers = plan.members().size();
-    detours =
-        IntStream.range(1, Math.min(workers, 1 + DETOURS))
-            .mapToObj(next -> plan.addressOf((self + next) % workers))
-            .toList();
-    shared = PieceDirectory.shared(files, plan.spec());
-    for (Manifest.Piece piece : this.order.pieces()) {
-      List<String> nearestFirst =
-          new ArrayList<>(shared.isPresent() ? List.of("") : piece.holders());
-      Collections.rotate(nearestFirst, self);
-      nearestFirst.sort(Comparator.comparing(holder -> !holder.equals(this.self)));
-      holders.put(piece.name(), nearestFirst);
-    }
+    sources = new PieceSources(scope, files, store, plan, self, this.order.addresses());
+    this.order.pieces().forEach(piece -> pieces.put(piece.name(), piece));
   }
 
   @Override
@@ -133,101 +106,77 @@ public final class RestoreStep implements Step {
   }
 
   private boolean restore(Manifest.Chain chain, Manifest.Segment segment) throws IOException {
-    List<String> untried = new ArrayList<>(holders.getOrDefault(segment.piece(), List.of()));
+    Search search = new Search(Objects.requireNonNull(pieces.get(segment.piece())), segment);
     // The only good copy may lie beyond a broken path, and then another worker fetches it.
-    if (restoreBy(List.of(), untried, chain, segment)) {
-      return true;
-    }
-    for (String detour : detours) {
-      if (restoreBy(List.of(detour), untried, chain, segment)) {
-        return true;
+    for (int way = 0; way < PieceSources.WAYS; way++) {
+      for (String holder : List.copyOf(search.unheard)) {
+        Optional<List<ByteBuffer>> bytes = search.ask(holder, way);
+        if (bytes.isPresent()) {
+          share.restore(chain.table(), chain.partition(), streamOf(bytes.get()));
+          search.held.forEach(Payload::recycle);
+          return true;
+        }
       }
     }
-    (untried.isEmpty() ? lost : unavailable).add(segment.piece());
+    (search.unheard.isEmpty() ? lost : unavailable).add(segment.piece());
     return false;
   }
 
-  /** Tries each holder by way of these addresses, and strikes off those whose copies are bad. */
-  private boolean restoreBy(
-      List<String> via, List<String> untried, Manifest.Chain chain, Manifest.Segment segment)
-      throws IOException {
-    for (String holder : List.copyOf(untried)) {
-      List<Payload> chunks = new ArrayList<>();
-      if (holder.isEmpty() || holder.equals(self)) {
-        read(segment, chunks);
-      } else if (!fetch(via, holder, segment, chunks)) {
-        continue;
+  /** The search for one segment among its piece's holders. */
+  private final class Search {
+    final List<String> unheard;
+    final List<Payload> held = new ArrayList<>();
+    private final Manifest.Piece piece;
+    private final Manifest.Segment segment;
+    private final Optional<StripedSegment> striped;
+
+    Search(Manifest.Piece piece, Manifest.Segment segment) {
+      this.piece = piece;
+      this.segment = segment;
+      unheard = new ArrayList<>(piece.holders().isEmpty() ? List.of("") : piece.holders());
+      if (piece.isStriped()) {
+        striped = Optional.of(new StripedSegment(piece, segment));
+      } else {
+        striped = Optional.empty();
+        Collections.rotate(unheard, self);
+        unheard.sort(Comparator.comparing(holder -> !holder.equals(name)));
       }
-      if (isIntact(segment, chunks)) {
-        List<InputStream> streams = new ArrayList<>();
-        chunks.forEach(
-            chunk -> streams.add(new ByteArrayInputStream(chunk.array(), 0, chunk.length())));
-        share.restore(
-            chain.table(),
-            chain.partition(),
-            new SequenceInputStream(Collections.enumeration(streams)));
-        chunks.forEach(Payload::recycle);
-        return true;
-      }
-      bad.add(new BadCopy(segment.piece(), holder));
-      untried.remove(holder);
     }
-    return false;
+
+    /** Returns the segment, if what this holder has completes it. */
+    Optional<List<ByteBuffer>> ask(String holder, int way) throws IOException {
+      int stripe = piece.isStriped() ? piece.holders().indexOf(holder) - 1 : -1;
+      Stretch stretch = stripe < 0 ? Stretch.of(segment) : striped.orElseThrow().stretchOf(stripe);
+      Optional<List<Payload>> answer = sources.read(holder, way, stretch);
+      if (answer.isEmpty()) {
+        return Optional.empty();
+      }
+      unheard.remove(holder);
+      List<Payload> chunks = answer.get();
+      List<ByteBuffer> bytes = chunks.stream().map(Payload::contents).toList();
+      if (!(stripe < 0 ? segment.matches(bytes) : stretch.isAllOf(chunks))) {
+        blame(holder);
+        return Optional.empty();
+      }
+      held.addAll(chunks);
+      return stripe < 0
+          ? Optional.of(bytes)
+          : striped
+              .orElseThrow()
+              .add(stripe, chunks, corrupt -> blame(piece.holders().get(1 + corrupt)));
+    }
+
+    private void blame(String holder) {
+      bad.add(new BadCopy(piece.name(), holder));
+    }
   }
 
-  /** Reads as much of the segment as there is. */
-  private void read(Manifest.Segment segment, List<Payload> chunks) throws IOException {
-    PieceDirectory directory = shared.orElse(store.directoryOf(job));
-    try (FileStore.Reader reader = directory.files().open(directory.locationOf(segment.piece()))) {
-      for (long at = 0; at < segment.bytes(); at += Payload.CAPACITY) {
-        PieceDirectory.read(reader, segment.offset() + at, chunkBytes(segment, at))
-            .ifPresent(chunks::add);
-      }
-    } catch (IOException e) {
-      // A worker's failing disk is one bad copy of several, but shared storage may yet come back.
-      if (shared.isPresent() && !(e instanceof NoSuchFileException)) {
-        throw e;
-      }
-    }
-  }
-
-  /** Fetches as much of the segment as the holder has, and returns whether it answered. */
-  private boolean fetch(
-      List<String> via, String holder, Manifest.Segment segment, List<Payload> chunks) {
-    String address = order.addresses().get(holder);
-    if (address == null || via.contains(address)) {
-      return false;
-    }
-    List<String> route = Stream.concat(via.stream(), Stream.of(address)).toList();
-    if (silent.contains(route)) {
-      return false;
-    }
-    Queue<CompletableFuture<PieceStore.Fetched>> asked = new ArrayDeque<>();
-    for (long at = 0; at < segment.bytes() || !asked.isEmpty(); ) {
-      for (; at < segment.bytes() && asked.size() < FETCHES_AHEAD; at += Payload.CAPACITY) {
-        asked.add(
-            store.fetch(
-                route, job, segment.piece(), segment.offset() + at, chunkBytes(segment, at)));
-      }
-      PieceStore.Fetched fetched = scope.await(asked.remove());
-      if (!fetched.answered()) {
-        silent.add(route);
-        return false;
-      }
-      fetched.bytes().ifPresent(chunks::add);
-    }
-    return true;
-  }
-
-  private static int chunkBytes(Manifest.Segment segment, long at) {
-    return (int) Math.min(Payload.CAPACITY, segment.bytes() - at);
-  }
-
-  private static boolean isIntact(Manifest.Segment segment, List<Payload> chunks) {
-    CRC32C crc = new CRC32C();
-    chunks.forEach(chunk -> crc.update(chunk.contents()));
-    return chunks.stream().mapToLong(Payload::length).sum() == segment.bytes()
-        && (int) crc.getValue() == segment.crc();
+  private static InputStream streamOf(List<ByteBuffer> bytes) {
+    List<InputStream> streams = new ArrayList<>();
+    bytes.forEach(
+        each ->
+            streams.add(new ByteArrayInputStream(each.array(), each.position(), each.remaining())));
+    return new SequenceInputStream(Collections.enumeration(streams));
   }
 
   private static <T> List<T> union(Collection<T> some, Collection<T> others) {

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tessera.engine.exchange.Grid;
 import tessera.engine.exchange.Scope;
 import tessera.engine.exchange.Streams;
 import tessera.engine.exchange.Tree;
@@ -37,8 +39,7 @@ public final class Saver {
   private final int self;
   private final Tree tree;
   private final Copies copies;
-  private final List<Integer> holders = new ArrayList<>();
-  private final List<String> holderNames;
+  private final Holders holders;
   private final List<PieceReport> reports = new ArrayList<>();
   private int reporters;
   private volatile String problem = "";
@@ -60,16 +61,18 @@ public final class Saver {
     copies =
         new Copies(
             scope, streams, shared.orElse(store.directoryOf(plan.job())), shared.isEmpty(), self);
-    holders.add(self);
-    if (shared.isEmpty()) {
-      holders.addAll(CopyGroups.holdersFor(plan.members(), self));
-    }
-    holderNames = shared.isEmpty() ? holders.stream().map(plan::nameOf).toList() : List.of();
+    holders =
+        shared.isEmpty()
+            ? Holders.of(plan.members(), Grid.of(plan), self)
+            : new Holders(List.of(self), List.of());
   }
 
   /** Connects to the holders ahead of the first checkpoint. */
   public void warm() {
-    holders.stream().filter(holder -> holder > self).forEach(streams::warm);
+    Stream.concat(holders.copies().stream(), holders.striped().stream())
+        .distinct()
+        .filter(holder -> holder > self)
+        .forEach(streams::warm);
   }
 
   /** Why the checkpoint in flight is delayed, or empty. */
@@ -77,12 +80,19 @@ public final class Saver {
     return problem;
   }
 
-  /** From any thread: saves the snapshots, and releases them. */
-  public void save(long checkpoint, List<Snapshot> snapshots) {
+  /**
+   * From any thread: saves the snapshots, and releases them.
+   *
+   * @param replaceable whether they could be computed again. If not they are never striped, since a
+   *     third lost disk is ten times as likely to destroy stripes as copies
+   */
+  public void save(long checkpoint, List<Snapshot> snapshots, boolean replaceable) {
+    Holders allowed = replaceable ? holders : new Holders(holders.copies(), List.of());
     scope.start(
         "save",
         () -> {
-          PieceReport report = writeUntilDurable(new PieceName(checkpoint, self), snapshots);
+          PieceReport report =
+              writeUntilDurable(new PieceName(checkpoint, self), allowed, snapshots);
           snapshots.forEach(Snapshot::release);
           scope.post(() -> received(new EpochMessage.Saved(checkpoint, List.of(report))));
         });
@@ -112,17 +122,18 @@ public final class Saver {
     var _ = scope.ended().thenRun(() -> scheduler.start("discard", copies::discardUnfinished));
   }
 
-  private PieceReport writeUntilDurable(PieceName piece, List<Snapshot> snapshots) {
+  private PieceReport writeUntilDurable(
+      PieceName piece, Holders allowed, List<Snapshot> snapshots) {
     while (true) {
       try {
-        PieceStream stream = new PieceStream(scope, copies, plan, piece, holders);
+        PieceStream stream = new PieceStream(scope, copies, plan, piece, allowed);
         List<EpochMessage.ChainChange> changes = new ArrayList<>();
         for (Snapshot snapshot : snapshots) {
           changes.add(stream.add(snapshot));
         }
         stream.commit();
         problem = "";
-        return new PieceReport(piece, holderNames, changes);
+        return stream.report(changes);
       } catch (IOException | UncheckedIOException e) {
         problem = String.valueOf(e.getMessage());
         scope.sleep(RETRY_DELAY);

@@ -25,7 +25,7 @@ public record Grid(int workers, int columns) {
   }
 
   /** Where something that is at one worker goes next on its way to another. */
-  int next(int at, int destination) {
+  public int next(int at, int destination) {
     if (hop(at, destination) == TO_OWNER) {
       return destination;
     }

@@ -1,5 +1,6 @@
 package tessera.engine.recovery;
 
+import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,11 +42,16 @@ final class MissingPieces {
             .checkpoint
             .get()
             .flatMap(manifest -> Restoration.outOfReach(manifest, cluster.roster().names()));
-    if (missing.isEmpty() || !keepWaiting("none of " + missing.get().holders() + " is answering")) {
+    if (missing.isEmpty()) {
       return Optional.empty();
     }
-    return Optional.of(
-        "waiting for any of " + missing.get().holders() + ", which hold part of its checkpoint");
+    List<String> absent =
+        missing.get().holders().stream()
+            .filter(holder -> !cluster.roster().names().contains(holder))
+            .toList();
+    return keepWaiting("none of " + absent + " is answering")
+        ? Optional.of("waiting for any of " + absent + ", which hold part of its checkpoint")
+        : Optional.empty();
   }
 
   /** Returns whether to go on waiting. What can be recomputed is not waited for long. */

@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tessera.engine.checkpoint.CopyGroups;
+import tessera.engine.checkpoint.Holders;
 import tessera.engine.exchange.Ticks;
 import tessera.engine.membership.Exclusions;
 import tessera.engine.membership.Stragglers;
@@ -107,7 +107,7 @@ final class Moves {
     boolean mayCheckpoint =
         record.spec().checkpointEvery() != JobSpec.NEVER || record.job().serves();
     List<Member> eligible = exclusions.eligible();
-    if (mayCheckpoint && eligible.size() > CopyGroups.COPIES - (record.job().serves() ? 0 : 1)) {
+    if (mayCheckpoint && eligible.size() > Holders.COPIES - (record.job().serves() ? 0 : 1)) {
       stragglers
           .tick(cluster.roster(), epoch.plan, epoch.stamp, firstRoundStep, setUpNanos / 4000)
           .forEach(straggler -> exclusions.suspend(straggler, "is slow"));
@@ -128,7 +128,7 @@ final class Moves {
     }
     int members = epoch.plan.members().size();
     // Taking a newcomer in costs a reload, so it first shows that it is here to stay.
-    boolean shortOfCopies = members < CopyGroups.COPIES && record.job().serves();
+    boolean shortOfCopies = members < Holders.COPIES && record.job().serves();
     long provenTicks =
         Ticks.PER_SECOND + (shortOfCopies ? 0 : 4 * setUpNanos / Ticks.LENGTH.toNanos());
     List<Member> newcomers = eligible.stream().filter(worker -> !epoch.has(worker)).toList();

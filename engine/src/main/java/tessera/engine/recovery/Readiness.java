@@ -1,7 +1,7 @@
 package tessera.engine.recovery;
 
 import java.util.Optional;
-import tessera.engine.checkpoint.CopyGroups;
+import tessera.engine.checkpoint.Holders;
 import tessera.engine.exchange.Ticks;
 import tessera.engine.membership.Roster;
 import tessera.engine.record.JobRecord;
@@ -20,7 +20,7 @@ final class Readiness {
    */
   static int leastWorkers(JobRecord record) {
     boolean hadCopies =
-        record.owners.get().filter(owners -> owners.mostWorkers() >= CopyGroups.COPIES).isPresent();
+        record.owners.get().filter(owners -> owners.mostWorkers() >= Holders.COPIES).isPresent();
     return record.job().serves() && record.spec().checkpoints().isEmpty() && hadCopies ? 2 : 1;
   }
 

@@ -195,7 +195,10 @@ public final class WorkerEpoch {
       snapshots.add(share().renew(renewal.table(), renewal.partition(), renewal.position()));
     }
     snapshots.addAll(share().snapshot());
-    saver.save(save.checkpoint(), snapshots);
+    saver.save(
+        save.checkpoint(),
+        snapshots,
+        Objects.requireNonNull(holdings).job().allServices().isEmpty());
   }
 
   private void carryOut(EpochMessage.Order order) throws IOException {

@@ -50,7 +50,7 @@ public sealed interface EpochMessage {
   /** Up the tree: every copy of a subtree's pieces is durable. */
   record Saved(long checkpoint, List<PieceReport> pieces) implements EpochMessage {}
 
-  /** The next bytes of a copy of a piece, in the payload. Offset 0 starts the copy afresh. */
+  /** The next bytes of a copy or stripe of a piece, in the payload. Offset 0 starts it afresh. */
   record Append(long id, PieceName piece, long offset, boolean last) implements EpochMessage {}
 
   /** An append was written, and if it was the last, is durable; or else why not. */
@@ -61,8 +61,13 @@ public sealed interface EpochMessage {
    */
   record Greeting() implements EpochMessage {}
 
-  /** What one worker saved, and who holds it. A piece with no holders is in shared storage. */
-  record PieceReport(PieceName piece, List<String> holders, List<ChainChange> changes) {}
+  /**
+   * What one worker saved, and who holds it. A piece with no holders is in shared storage.
+   *
+   * @param cellBytes of its stripes, or 0 if every holder has it whole
+   */
+  record PieceReport(
+      PieceName piece, List<String> holders, int cellBytes, List<ChainChange> changes) {}
 
   /** How a checkpoint changes one chain. The new segment is absent if it has no bytes. */
   record ChainChange(

@@ -75,7 +75,7 @@ class RenewalsTest {
     changes.add(new ChainChange(0, 0, true, Optional.empty(), 0, 0, 0, grown, 0));
     changes.add(new ChainChange(1, 0, true, Optional.empty(), 1, 0, 0, replaced, 0));
     long id = manifest.id() + 1;
-    PieceReport report = new PieceReport(new PieceName(id, 0), holders, changes);
+    PieceReport report = new PieceReport(new PieceName(id, 0), holders, 0, changes);
     manifest = manifest.next(id, id, new byte[0], List.of(report));
   }
 

@@ -59,8 +59,13 @@ public record SoleJob(Supplier<Job> job, List<String> options, Map<String, byte[
 
   /** Runs the job until it stops or is stuck. */
   public Ending run(int workers, int partitions, long seed, Consumer<Stage> prepare) {
+    return run(Shape.plain(workers), partitions, seed, prepare);
+  }
+
+  /** The same, on a cluster of any shape. */
+  public Ending run(Shape shape, int partitions, long seed, Consumer<Stage> prepare) {
     try (World world = new World(new Chance(seed), Pace.USUAL)) {
-      Cluster cluster = new Cluster(world, Shape.plain(workers));
+      Cluster cluster = new Cluster(world, shape);
       inputs.forEach(world.shared()::put);
       cluster.offer("job", () -> mayIgnoreOutput(job.get()));
       List<String> arguments = new ArrayList<>(options);
@@ -75,7 +80,7 @@ public record SoleJob(Supplier<Job> job, List<String> options, Map<String, byte[
                   new byte[0],
                   arguments,
                   World.SHARED,
-                  workers,
+                  shape.workers(),
                   1,
                   "",
                   partitions));

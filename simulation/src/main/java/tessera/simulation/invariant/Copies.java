@@ -57,6 +57,11 @@ final class Copies implements Observer {
     return reachable(place).filter(copy -> copy.disk.durable(place.location)).isPresent();
   }
 
+  /** What was made durable there, whatever has become of it. */
+  Optional<byte[]> contentOf(Place place) {
+    return Optional.ofNullable(committed.get(place)).map(Copy::content);
+  }
+
   boolean isIntact(Place place) {
     return reachable(place)
         .filter(copy -> !copy.disk.wasCorrupted(place.location))

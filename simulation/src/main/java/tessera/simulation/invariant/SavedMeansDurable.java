@@ -38,7 +38,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   /** Jobs that have had a checkpoint of which some piece had no intact copy. */
   private final Set<String> ruined = new HashSet<>();
 
-  private record Saved(long job, JobSpec spec, long round, List<List<Place>> pieces) {}
+  private record Saved(long job, JobSpec spec, long round, List<SavedPiece> pieces) {}
 
   public SavedMeansDurable(Cluster cluster, Damage damage) {
     super(cluster.world());
@@ -60,7 +60,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     return saved == null || !saved.spec.checkpoints().isEmpty()
         ? COPIES
         : saved.pieces.stream()
-            .mapToInt(places -> (int) places.stream().filter(copies::exists).count())
+            .mapToInt(piece -> piece.lossesThatDestroyIt(copies::exists))
             .min()
             .orElse(COPIES);
   }
@@ -114,15 +114,23 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     Manifest manifest = Wire.decode(Manifest.class, encoded);
     JobSpec spec = read(JobRecord.Submitted.class, "job-" + job).spec();
     int workers = read(JobRecord.Owners.class, "owners-" + job).members().size();
-    List<List<Place>> pieces =
-        manifest.pieces().stream().map(piece -> Copies.placesOf(job, spec, piece)).toList();
-    for (List<Place> places : pieces) {
-      if (spec.checkpoints().isEmpty() && Set.copyOf(places).size() < Math.min(COPIES, workers)) {
+    List<SavedPiece> pieces =
+        manifest.pieces().stream()
+            .map(piece -> new SavedPiece(Copies.placesOf(job, spec, piece), piece.cellBytes()))
+            .toList();
+    for (SavedPiece piece : pieces) {
+      List<Place> places = piece.places();
+      if (spec.checkpoints().isEmpty()
+          && (Set.copyOf(places).size() < places.size()
+              || piece.lossesThatDestroyIt(_ -> true) < Math.min(COPIES, workers))) {
         broken("%s has %d workers, but saved a piece only at %s", spec.name(), workers, places);
       }
       places.stream()
           .filter(place -> !copies.wasCommitted(place))
           .forEach(place -> broken("round %d was recorded without %s", manifest.round(), place));
+      if (piece.isStriped()) {
+        checkStripes(job, piece);
+      }
     }
     Saved before = byJob.put(spec.name(), new Saved(job, spec, manifest.round(), pieces));
     if (before != null && before.round > manifest.round()) {
@@ -136,6 +144,16 @@ public final class SavedMeansDurable extends Invariant implements Observer {
             : 0);
   }
 
+  private void checkStripes(long job, SavedPiece piece) {
+    world.reach("a piece was saved as stripes");
+    if (read(JobRecord.Submitted.class, "job-" + job).serves()) {
+      broken("outside updates were saved as stripes at %s", piece.places());
+    }
+    if (!piece.stripesMatchTheWhole(place -> copies.contentOf(place).orElse(new byte[0]))) {
+      broken("the stripes at %s would not give their piece", piece.places());
+    }
+  }
+
   private <T> T read(Class<T> type, String key) {
     return Wire.decode(type, cluster.ensemble().record().getOrDefault(key, new byte[0]));
   }
@@ -145,10 +163,10 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     boolean excused =
         saved.pieces.stream()
             .anyMatch(
-                places ->
-                    places.stream()
-                        .allMatch(
-                            place -> !copies.isIntact(place) || copies.mayHaveBeenSilent(place)));
+                piece ->
+                    piece.lossesThatDestroyIt(
+                            place -> copies.isIntact(place) && !copies.mayHaveBeenSilent(place))
+                        == 0);
     if (!excused && !ruined.contains(saved.spec.name())) {
       broken("%s gave up round %d, which could be restored", saved.spec.name(), saved.round);
     }
@@ -158,7 +176,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     byJob.forEach(
         (name, saved) -> {
           if (saved.pieces.stream()
-              .anyMatch(places -> places.stream().noneMatch(copies::isIntact))) {
+              .anyMatch(piece -> piece.lossesThatDestroyIt(copies::isIntact) == 0)) {
             ruined.add(name);
           }
         });
@@ -173,8 +191,8 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   public void deleting(Machine machine, Disk disk, String location) {
     String holder = copies.holderOf(machine, disk);
     for (Saved saved : byJob.values()) {
-      for (List<Place> places : saved.pieces) {
-        if (places.stream().anyMatch(place -> Copies.covers(holder, location, place))) {
+      for (SavedPiece piece : saved.pieces) {
+        if (piece.places().stream().anyMatch(place -> Copies.covers(holder, location, place))) {
           broken("%s destroyed %s, which saved round %d needs", machine, location, saved.round);
         }
       }

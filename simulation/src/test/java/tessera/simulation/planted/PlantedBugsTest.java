@@ -68,6 +68,12 @@ class PlantedBugsTest {
               "",
               "SavedMeansDurable"),
           new PlantedBug(
+              "a parity that leaves out a stripe",
+              "engine/checkpoint/PieceStream",
+              "Stripes.exclusiveOr(cells,",
+              "Stripes.exclusiveOr(cells.subList(1, cells.size()),",
+              "SavedMeansDurable"),
+          new PlantedBug(
               "old pieces removed before the new record is written",
               "engine/checkpoint/Checkpoints",
               "Stream.concat(recorded.stream(), recording.stream())",

@@ -1,0 +1,53 @@
+package tessera.engine.checkpoint;
+
+import java.util.Arrays;
+import java.util.List;
+import tessera.engine.wire.Payload;
+
+/**
+ * How a large piece is spread, so that it survives any two lost disks for little more than one copy
+ * sent. Its writer keeps it whole. It is also cut into cells, which are dealt out to {@code width}
+ * other workers, and one more gets the exclusive or of each row of cells:
+ *
+ * <pre>
+ * writer   stripe 0   stripe 1   stripe 2   parity
+ * ABCDE    A          B          C          A^B^C
+ *          D          E                     D^E
+ * </pre>
+ *
+ * <p>Two lost disks either spare the writer's, or take at most one of the others.
+ */
+record Stripes(int width, int cellBytes) {
+  /** The stripes of a piece with this many holders, its writer and its parity among them. */
+  static Stripes across(int holders, int cellBytes) {
+    return new Stripes(holders - 2, cellBytes);
+  }
+
+  int rowBytes() {
+    return width * cellBytes;
+  }
+
+  /** How much a stripe holds of a piece's first bytes. The parity is stripe number width. */
+  long stripeBytes(int stripe, long pieceBytes) {
+    long intoCell = pieceBytes % rowBytes() - (long) (stripe % width) * cellBytes;
+    return pieceBytes / rowBytes() * cellBytes + Math.clamp(intoCell, 0, cellBytes);
+  }
+
+  /** The first bytes of the exclusive or of some cells. A short one counts as ending in zeros. */
+  static Payload exclusiveOr(List<Payload> cells, int bytes) {
+    Payload result = Payload.withRoomFor(bytes);
+    byte[] sum = result.array();
+    Arrays.fill(sum, 0, bytes, (byte) 0);
+    for (Payload cell : cells) {
+      addInto(sum, cell.array(), Math.min(bytes, cell.length()));
+    }
+    result.buffer().position(bytes);
+    return result;
+  }
+
+  private static void addInto(byte[] sum, byte[] cell, int bytes) {
+    for (int i = 0; i < bytes; i++) {
+      sum[i] ^= cell[i];
+    }
+  }
+}

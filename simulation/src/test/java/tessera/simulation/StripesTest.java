@@ -1,0 +1,191 @@
+package tessera.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tessera.engine.checkpoint.Manifest;
+import tessera.engine.exchange.Tuning;
+import tessera.engine.wire.Event;
+import tessera.engine.wire.Wire;
+import tessera.jobs.pagerank.PageRank;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.cluster.Shape;
+import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.world.Disk;
+import tessera.simulation.world.Machine;
+import tessera.simulation.world.Observer;
+import tessera.simulation.world.Timeline;
+
+/** Every way of losing two disks, under a checkpoint all of whose pieces are striped. */
+class StripesTest {
+  private static final String LINKS = "/shared/links";
+  private static final int PARTITIONS = 36;
+  private static final int ROUNDS = 12;
+
+  /** A narrow window makes the cells small, so that each segment spans several rows. */
+  private static final int IN_FLIGHT_BYTES = 300;
+
+  private static final Shape DIRECT = shape(6, 80);
+  private static final Shape GRID = shape(36, 1);
+
+  private static final SoleJob JOB =
+      new SoleJob(
+          PageRank::new,
+          List.of("--input", LINKS, "--iterations", "" + ROUNDS),
+          Map.of(LINKS, randomLinks()));
+  private static final List<String> CLEAN = ranks(JOB.run(1, PARTITIONS, 1, _ -> {}));
+
+  /** What can happen to a worker's pieces. */
+  private enum Harm {
+    GONE,
+    EMPTY,
+    CORRUPT;
+
+    void strike(Cluster cluster, Machine worker) {
+      worker.kill();
+      Disk disk = worker.disk();
+      if (this == CORRUPT) {
+        disk.filesUnder(Cluster.STATE + "/pieces").forEach(disk::corrupt);
+      } else {
+        disk.erase();
+      }
+      if (this != GONE) {
+        cluster.start(worker);
+      }
+    }
+  }
+
+  @Test
+  void anyTwoDisksCanBeLostOrCorruptInTheMiddleOfTheNextCheckpoint() {
+    List<Event> all = new ArrayList<>();
+    for (int pair = 0; pair < 6 * 6; pair++) {
+      for (int harms = 0; harms < 3 * 3 && pair / 6 < pair % 6; harms++) {
+        Map<Integer, Harm> victims =
+            Map.of(pair / 6, Harm.values()[harms / 3], pair % 6, Harm.values()[harms % 3]);
+        all.addAll(
+            survive(
+                DIRECT,
+                100 * pair + harms,
+                (cluster, _) ->
+                    victims.keySet().stream()
+                        .sorted()
+                        .forEach(
+                            at -> victims.get(at).strike(cluster, cluster.workers().get(at)))));
+      }
+    }
+    assertThat(all).anyMatch(event -> event.kind().equals("bad_copy"));
+  }
+
+  @Test
+  void onAGridAPieceIsRebuiltWithoutItsWriterAndAnyOtherHolder() {
+    for (int other = 1; other < 6; other++) {
+      List<Integer> victims = List.of(0, other);
+      survive(GRID, other, (cluster, piece) -> lose(cluster, piece, victims));
+    }
+  }
+
+  @Test
+  void aThirdLostDiskCostsTheCheckpointButNotTheAnswer() {
+    List<Event> events = run(DIRECT, 1, (cluster, piece) -> lose(cluster, piece, List.of(0, 1, 2)));
+
+    assertThat(events).anyMatch(event -> event.kind().equals("checkpoint_lost"));
+  }
+
+  private static void lose(Cluster cluster, Manifest.Piece piece, List<Integer> holders) {
+    List<String> names = holders.stream().map(piece.holders()::get).toList();
+    cluster.workers().stream()
+        .filter(worker -> names.contains(cluster.nameOf(worker)))
+        .forEach(worker -> Harm.GONE.strike(cluster, worker));
+  }
+
+  private static List<Event> survive(
+      Shape shape, long seed, BiConsumer<Cluster, Manifest.Piece> fault) {
+    List<Event> events = run(shape, seed, fault);
+    List<String> kinds = events.stream().map(Event::kind).toList();
+    assertThat(kinds).contains("recovery").doesNotContain("checkpoint_lost");
+    int recovery = kinds.indexOf("recovery");
+    assertThat(events.get(recovery).get("from_round").orElseThrow()).isNotEqualTo("0");
+    assertThat(events.subList(recovery, events.size()))
+        .filteredOn(event -> event.kind().equals("checkpoint"))
+        .isNotEmpty()
+        .allSatisfy(event -> assertThat(event.get("survives_lost_disks")).contains("2"));
+    return events;
+  }
+
+  /**
+   * Strikes as the first file after a recorded checkpoint is made durable, and checks the ranks.
+   */
+  private static List<Event> run(
+      Shape shape, long seed, BiConsumer<Cluster, Manifest.Piece> fault) {
+    SoleJob.Ending ending =
+        JOB.run(
+            shape,
+            PARTITIONS,
+            seed,
+            stage -> stage.cluster().world().addObserver(new Ambush(stage.cluster(), fault)));
+    assertThat(ranks(ending)).hasSizeGreaterThan(3900).isEqualTo(CLEAN);
+    return ending.events();
+  }
+
+  /** In order, since where the parts are cut depends on the number of workers. */
+  private static List<String> ranks(SoleJob.Ending ending) {
+    return ending.requireDone().files().values().stream()
+        .flatMap(part -> new String(part, UTF_8).lines())
+        .sorted()
+        .toList();
+  }
+
+  private static final class Ambush implements Observer {
+    private final Cluster cluster;
+    private final BiConsumer<Cluster, Manifest.Piece> fault;
+    private boolean struck;
+
+    Ambush(Cluster cluster, BiConsumer<Cluster, Manifest.Piece> fault) {
+      this.cluster = cluster;
+      this.fault = fault;
+    }
+
+    @Override
+    public void committed(Machine machine, Disk disk, String location) {
+      if (struck || !location.contains("/pieces/")) {
+        return;
+      }
+      cluster.ensemble().record().entrySet().stream()
+          .filter(entry -> entry.getKey().startsWith("checkpoint-"))
+          .map(entry -> Wire.decode(Manifest.class, entry.getValue()).pieces())
+          .forEach(this::strike);
+    }
+
+    private void strike(List<Manifest.Piece> pieces) {
+      struck = true;
+      assertThat(pieces).allMatch(Manifest.Piece::isStriped);
+      cluster.world().timeline().after(0, () -> fault.accept(cluster, pieces.getFirst()));
+    }
+  }
+
+  private static Shape shape(int workers, int mostDirect) {
+    return new Shape(
+        1,
+        workers,
+        1,
+        0,
+        2 * Timeline.SECOND,
+        new Tuning(3, mostDirect, 64, IN_FLIGHT_BYTES, Tuning.DEFAULT.costs()));
+  }
+
+  private static byte[] randomLinks() {
+    Random random = new Random(1);
+    return IntStream.range(0, 12_000)
+        .mapToObj(_ -> random.nextInt(4000) + " " + random.nextInt(4000) + "\n")
+        .collect(Collectors.joining())
+        .getBytes(UTF_8);
+  }
+}
