@@ -110,7 +110,9 @@ final class StateDirectory implements Closeable {
   private String nameOf(String owner, String cluster, String role, String wantedName) {
     String[] fields = owner.split(",", -1);
     if (fields.length != 4 || !fields[0].equals(OWNER + FORMAT)) {
-      throw refusal("was written by another version of Tessera");
+      throw new BadInputException(
+          path
+              + " was written by another version of Tessera; use that, or another state directory");
     }
     if (!cluster.equals(fields[1])) {
       throw refusal("belongs to another cluster");

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.node.cluster.DurableFiles;
 
 class StateDirectoryTest {
   @TempDir Path directory;
@@ -53,6 +54,21 @@ class StateDirectoryTest {
       assertThat(state.claim("ours", "worker", "given", () -> "")).isEqualTo("given");
     }
     assertThat(pieces).exists();
+  }
+
+  /** If this must change, so must the number in it. */
+  @Test
+  void theStampKeepsItsBytesAndAnotherFormatIsRefusedUntouched() throws IOException {
+    Path stamp = directory.resolve("node.properties");
+    try (StateDirectory state = StateDirectory.lock(directory)) {
+      state.claim("ours", "worker", "first", () -> "");
+      assertThat(stamp).hasContent("owner=2,ours,worker,first\nchecksum=eafe0aa3\n");
+
+      DurableFiles.writeSealed(stamp, "owner=3,ours,worker,first");
+      assertThatThrownBy(() -> state.claim("ours", "worker", "first", () -> ""))
+          .hasMessageContaining("another version");
+      assertThat(stamp).content().startsWith("owner=3,");
+    }
   }
 
   @Test
