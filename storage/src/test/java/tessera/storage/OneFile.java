@@ -1,12 +1,11 @@
 package tessera.storage;
 
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import tessera.engine.port.FileStore;
+import tessera.storage.generate.ReadOnlyFiles;
 
 /** A store that has the same bytes at every location, and cannot be changed. */
-record OneFile(byte[] bytes) implements FileStore, FileStore.Reader {
+record OneFile(byte[] bytes) implements ReadOnlyFiles, FileStore.Reader {
   @Override
   public Optional<Entry> describe(String location) {
     return Optional.of(new Entry(location, false, bytes.length, "1"));
@@ -26,29 +25,4 @@ record OneFile(byte[] bytes) implements FileStore, FileStore.Reader {
 
   @Override
   public void close() {}
-
-  @Override
-  public List<Entry> list(String directory) {
-    return List.of();
-  }
-
-  @Override
-  public void makeDirectory(String directory) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public Writer create(String location) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void move(Map<String, String> targets) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void delete(String location) {
-    throw new UnsupportedOperationException();
-  }
 }

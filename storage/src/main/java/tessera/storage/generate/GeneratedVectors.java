@@ -2,17 +2,13 @@ package tessera.storage.generate;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import tessera.api.BadInputException;
-import tessera.engine.port.FileStore;
 
 /**
  * Shows {@code generated:vectors?...} as one {@code .fvecs} file that is the same on every machine
  * and is made as it is read.
  */
-public final class GeneratedVectors implements FileStore {
+public final class GeneratedVectors implements ReadOnlyFiles {
   public static boolean isNamedBy(String location) {
     return location.startsWith(GraphRecipe.SCHEME);
   }
@@ -45,34 +41,5 @@ public final class GeneratedVectors implements FileStore {
       @Override
       public void close() {}
     };
-  }
-
-  @Override
-  public List<Entry> list(String directory) {
-    return List.of();
-  }
-
-  @Override
-  public void makeDirectory(String directory) {
-    throw readOnly(directory);
-  }
-
-  @Override
-  public Writer create(String location) {
-    throw readOnly(location);
-  }
-
-  @Override
-  public void move(Map<String, String> targets) {
-    throw readOnly(String.join(", ", targets.values()));
-  }
-
-  @Override
-  public void delete(String location) {
-    throw readOnly(location);
-  }
-
-  private static BadInputException readOnly(String location) {
-    return new BadInputException(location + ": generated data can only be read");
   }
 }
