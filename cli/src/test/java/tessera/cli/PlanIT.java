@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -24,17 +24,11 @@ class PlanIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   static Path work;
 
-  private static TestCluster cluster;
+  @AutoClose private static TestCluster cluster;
 
   @BeforeAll
   static void start() throws Exception {
-    UserJar.write(work.resolve("user.jar"), "");
-    cluster = new TestCluster(work, 3, 1);
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
+    cluster = TestCluster.withUserJar(work, 3, 1);
   }
 
   @ParameterizedTest

@@ -27,6 +27,12 @@ final class TestCluster implements AutoCloseable {
     client = Client.connect(work.resolve("cluster"));
   }
 
+  /** With the tests' own jobs in "user.jar" beside it. */
+  static TestCluster withUserJar(Path work, int workers, int controllers) throws Exception {
+    UserJar.write(work.resolve("user.jar"), "");
+    return new TestCluster(work, workers, controllers);
+  }
+
   Client client() {
     return client;
   }

@@ -7,7 +7,7 @@ import static tessera.cli.Command.eventually;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -19,17 +19,11 @@ class WatchingIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   static Path work;
 
-  private static TestCluster cluster;
+  @AutoClose private static TestCluster cluster;
 
   @BeforeAll
   static void start() throws Exception {
-    UserJar.write(work.resolve("user.jar"), "");
-    cluster = new TestCluster(work, 4, 3);
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
+    cluster = TestCluster.withUserJar(work, 4, 3);
   }
 
   @Test
