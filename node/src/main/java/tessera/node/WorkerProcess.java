@@ -104,9 +104,7 @@ public final class WorkerProcess extends NodeProcess {
     if (!options.listen().isEmpty()) {
       return Address.parse(options.listen());
     }
-    boolean alone =
-        options.advertise().isEmpty()
-            && options.cluster().ports().stream().allMatch(ports -> ports.engine().loopback());
+    boolean alone = options.advertise().isEmpty() && options.cluster().onLoopback();
     return new Address(alone ? Address.LOOPBACK : Address.EVERY_INTERFACE, 0);
   }
 

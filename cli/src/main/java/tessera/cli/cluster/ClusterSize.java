@@ -1,14 +1,12 @@
 package tessera.cli.cluster;
 
 import java.io.IOException;
-import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.Properties;
 import tessera.api.BadInputException;
+import tessera.node.cluster.DurableFiles;
 
 /** How many workers a local cluster has, and how many threads each. */
 public record ClusterSize(int workers, int threads) {
@@ -30,9 +28,8 @@ public record ClusterSize(int workers, int threads) {
     if (!Files.exists(file)) {
       return Optional.empty();
     }
-    try (Reader reader = Files.newBufferedReader(file)) {
-      Properties saved = new Properties();
-      saved.load(reader);
+    Properties saved = DurableFiles.readProperties(file);
+    try {
       return Optional.of(
           new ClusterSize(
               Integer.parseInt(saved.getProperty("workers")),
@@ -43,13 +40,6 @@ public record ClusterSize(int workers, int threads) {
   }
 
   void write(Path cluster) throws IOException {
-    Path draft = cluster.resolve(FILE + ".new");
-    Files.writeString(
-        draft,
-        "workers=" + workers + "\nthreads=" + threads + "\n",
-        StandardOpenOption.CREATE,
-        StandardOpenOption.TRUNCATE_EXISTING,
-        StandardOpenOption.SYNC);
-    Files.move(draft, cluster.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.write(cluster.resolve(FILE), "workers=" + workers + "\nthreads=" + threads + "\n");
   }
 }

@@ -27,7 +27,7 @@ final class DownCommand implements Action {
   }
 
   static void requireLocal(ClusterDirectory cluster) {
-    if (!NodeOptions.onThisMachine(cluster)) {
+    if (!cluster.onLoopback()) {
       throw new BadInputException(
           cluster.path()
               + " is a cluster of several machines; start and stop \"tessera controller\" and"

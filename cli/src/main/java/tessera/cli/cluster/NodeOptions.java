@@ -31,7 +31,7 @@ final class NodeOptions {
       throw new BadInputException(state + " is a file, not a directory");
     }
     state = Files.createDirectories(state).toRealPath();
-    if (onThisMachine(directory) && Files.isWritable(directory.path())) {
+    if (directory.onLoopback() && Files.isWritable(directory.path())) {
       new Roll(directory.path()).sign(state);
     }
     return directory;
@@ -56,10 +56,5 @@ final class NodeOptions {
     } finally {
       Runtime.getRuntime().halt(1);
     }
-  }
-
-  static boolean onThisMachine(ClusterDirectory cluster) {
-    return cluster.controllers().stream()
-        .allMatch(address -> address.matches("(localhost|127\\.[\\d.]+|\\[::1]):\\d+"));
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import tessera.cli.operate.StatusJson;
 import tessera.engine.wire.Event;
 import tessera.engine.wire.JobState;
 import tessera.engine.wire.Message.JobProgress;
@@ -53,9 +54,7 @@ final class Metrics {
         "worker_table_bytes",
         "What a worker's tables hold.",
         labels,
-        Overview.tableBytes(worker.jobs().stream()).values().stream()
-            .mapToLong(Long::longValue)
-            .sum());
+        StatusJson.tableBytes(worker));
   }
 
   /** The label is not "job", which Prometheus gives to what it scrapes. */

@@ -1,6 +1,5 @@
 package tessera.cli.dashboard;
 
-import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -8,11 +7,10 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import tessera.cli.command.Json;
 import tessera.cli.operate.StatusJson;
 import tessera.cli.operate.StatusText;
 import tessera.engine.step.HotKey;
-import tessera.engine.wire.Event;
+import tessera.engine.wire.Json;
 import tessera.engine.wire.Message.JobProgress;
 import tessera.engine.wire.Message.Timing;
 import tessera.engine.wire.Status;
@@ -71,23 +69,12 @@ final class Overview {
     return share.timings().stream().mapToLong(figure).average().orElse(0);
   }
 
-  static Json event(Event event) {
-    Json json = new Json().put("event", event.kind());
-    event
-        .fields()
-        .forEach(
-            field ->
-                json.put(
-                    field.name(), field.text() ? field.value() : new BigDecimal(field.value())));
-    return json;
-  }
-
   private static Json job(Status.Job job) {
     Json latest = new Json();
     job.events()
         .forEach(
             tally ->
-                latest.put(tally.last().kind(), event(tally.last()).put("count", tally.count())));
+                latest.put(tally.last().kind(), Json.of(tally.last()).put("count", tally.count())));
     return StatusJson.job(job).put("id", String.valueOf(job.id())).put("latest", latest);
   }
 

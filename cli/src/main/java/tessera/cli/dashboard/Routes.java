@@ -11,10 +11,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import tessera.api.BadInputException;
-import tessera.cli.command.Json;
 import tessera.client.RequestException;
 import tessera.engine.wire.Event;
 import tessera.engine.wire.Failure;
+import tessera.engine.wire.Json;
 import tessera.engine.wire.Reply;
 
 /** What is at each of the dashboard's paths. Nothing here changes anything. */
@@ -74,7 +74,7 @@ record Routes(Source source, Gate gate) implements HttpHandler {
             .put("after", String.valueOf(events.isEmpty() ? after : events.getLast().serial()))
             .put("ended", progress.state().stopped())
             .put("stack", progress.failure().map(Failure::stack).orElse(""))
-            .put("events", events.stream().map(Overview::event).toList()));
+            .put("events", events.stream().map(Json::of).toList()));
   }
 
   private static Response asset(String path) throws IOException {

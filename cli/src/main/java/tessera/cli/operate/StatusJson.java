@@ -1,7 +1,7 @@
 package tessera.cli.operate;
 
 import java.util.Locale;
-import tessera.cli.command.Json;
+import tessera.engine.wire.Json;
 import tessera.engine.wire.Status;
 
 /** A cluster's status for scripts. Fields may be added, but none may change. */
@@ -52,12 +52,15 @@ public final class StatusJson {
         .put("threads", worker.member().lanes())
         .put("heap_bytes", worker.member().heapBytes())
         .put("excluded", worker.excluded())
-        .put(
-            "table_bytes",
-            worker.jobs().stream()
-                .flatMap(job -> job.tableBytes().values().stream())
-                .mapToLong(Long::longValue)
-                .sum());
+        .put("table_bytes", tableBytes(worker));
+  }
+
+  /** What all of a worker's tables hold. */
+  public static long tableBytes(Status.Worker worker) {
+    return worker.jobs().stream()
+        .flatMap(job -> job.tableBytes().values().stream())
+        .mapToLong(Long::longValue)
+        .sum();
   }
 
   public static Json job(Status.Job job) {

@@ -16,12 +16,12 @@ import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.cli.bundled.BundledJobs;
 import tessera.cli.command.Action;
-import tessera.cli.command.Json;
 import tessera.cli.command.Numbers;
 import tessera.engine.forecast.Forecast;
 import tessera.engine.job.Arguments;
 import tessera.engine.job.Declarations;
 import tessera.engine.port.FileStore;
+import tessera.engine.wire.Json;
 import tessera.storage.Storage;
 
 /** {@code tessera plan}. */

@@ -1,5 +1,6 @@
 package tessera.engine.job;
 
+import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -67,7 +68,7 @@ public final class Arguments implements Options {
       return location.replaceFirst("/+$", "");
     }
     String path = location.replaceFirst("^file://", "");
-    return java.nio.file.Path.of(directory).resolve(path).normalize().toString();
+    return Path.of(directory).resolve(path).normalize().toString();
   }
 
   /** Refuses the first word that the job did not ask for. */

@@ -1,5 +1,6 @@
 package tessera.engine.wire;
 
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 
@@ -25,7 +26,7 @@ public record Event(long serial, String kind, List<Field> fields) {
 
     /** A duration in seconds, to the microsecond. */
     public static Field seconds(String name, long nanos) {
-      return new Field(name, java.math.BigDecimal.valueOf(nanos / 1000, 6).toPlainString(), false);
+      return new Field(name, BigDecimal.valueOf(nanos / 1000, 6).toPlainString(), false);
     }
   }
 
@@ -35,26 +36,6 @@ public record Event(long serial, String kind, List<Field> fields) {
 
   /** One line of JSON, without its newline. */
   public String toJson() {
-    StringBuilder json = new StringBuilder("{\"event\":").append(quote(kind));
-    for (Field field : fields) {
-      json.append(',').append(quote(field.name)).append(':');
-      json.append(field.text ? quote(field.value) : field.value);
-    }
-    return json.append('}').toString();
-  }
-
-  private static String quote(String text) {
-    StringBuilder quoted = new StringBuilder("\"");
-    for (int i = 0; i < text.length(); i++) {
-      char c = text.charAt(i);
-      if (c == '"' || c == '\\') {
-        quoted.append('\\').append(c);
-      } else if (c < ' ') {
-        quoted.append("\\u%04x".formatted((int) c));
-      } else {
-        quoted.append(c);
-      }
-    }
-    return quoted.append('"').toString();
+    return Json.of(this).toString();
   }
 }

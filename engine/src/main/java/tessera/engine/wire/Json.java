@@ -1,4 +1,4 @@
-package tessera.cli.command;
+package tessera.engine.wire;
 
 import java.util.Collection;
 import java.util.StringJoiner;
@@ -11,6 +11,16 @@ public final class Json {
   public Json put(String name, Object value) {
     members.add(quote(name) + ":" + write(value));
     return this;
+  }
+
+  /** An event's kind, and then its fields. */
+  public static Json of(Event event) {
+    Json json = new Json().put("event", event.kind());
+    for (Event.Field field : event.fields()) {
+      json.members.add(
+          quote(field.name()) + ":" + (field.text() ? quote(field.value()) : field.value()));
+    }
+    return json;
   }
 
   private static String write(Object value) {

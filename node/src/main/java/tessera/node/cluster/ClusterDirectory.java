@@ -80,6 +80,11 @@ public record ClusterDirectory(
     return addresses;
   }
 
+  /** Whether every controller is reached on loopback, so that all processes share one machine. */
+  public boolean onLoopback() {
+    return ports.stream().allMatch(controller -> controller.engine().loopback());
+  }
+
   public Credentials credentials() throws IOException {
     return Credentials.read(path.resolve(CREDENTIALS));
   }
