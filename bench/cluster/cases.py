@@ -31,8 +31,8 @@ class Strike(NamedTuple):
 class Case:
     def __init__(self, machine, table, number, text):
         words = re.fullmatch(r"(\w+)(?::(\d+[KM]))?(?:\+([\w-]+))?(?:@(\d+))?", text)
-        if not words or words[1] not in WORKLOADS or words[3] not in (None, "chaos", *FAULTS):
-            raise SystemExit(f"{text}: expected one of {WORKLOADS}, and perhaps +chaos or one of {tuple(FAULTS)}")
+        if not words or words[1] not in WORKLOADS or words[3] not in (None, "chaos", "outside", *FAULTS):
+            raise SystemExit(f"{text}: expected one of {WORKLOADS}, and perhaps +chaos, +outside or one of {tuple(FAULTS)}")
         self.machine, self.workload, self.fault = machine, words[1], words[3]
         each = {"warm": 4, "web": 67, "kmeans": 1.5}.get(self.workload)
         self.size = words[2] or (f"{int(each * len(machine.workers))}M" if each else "500M")
@@ -74,4 +74,4 @@ class Case:
             return [Strike(order[-1 - i], action, f"in-round-{rounds[i]}") for i, action in enumerate(actions)]
         if self.fault == "controller":
             return [Strike(host, "die", f"leading-{host}") for host in self.machine.controllers]
-        return [Strike(order[self.number % len(order)], *FAULTS[self.fault])] if self.fault else []
+        return [Strike(order[self.number % len(order)], *FAULTS[self.fault])] if self.fault in FAULTS else []

@@ -45,7 +45,7 @@ class Head:
         deadline = time.monotonic() + 150
         while sum(self.points.reached(f"up/{host}") for host in workers) < 0.9 * len(workers) and time.monotonic() < deadline:
             time.sleep(0.2)
-        absent = [point[3:] for point in self.points.wait_for_all([f"up/{host}" for host in workers], 15)]
+        absent = [point[3:] for point in self.points.wait_for_all([f"up/{host}" for host in workers], 10)]
         subprocess.run(self.machine.hdfs("wait", len(workers) - len(absent), 10))
         return absent
 
@@ -77,7 +77,8 @@ class Head:
         points, name = self.points, case.name
         victims = [strike.host for strike in case.strikes() if strike.host not in absent]
         workers = self.wait_for_workers(self.fit, 15)
-        self.fit = max(workers, self.fit - 1) if workers > 0.9 * self.fit else self.fit
+        # Whoever stays away is not waited for again.
+        self.fit = workers or self.fit
         points.reach(f"{name}/next")
         points.wait_for_all([f"{name}/armed/{host}" for host in victims], 10)
         leaders = [each["host"] for each in self.overview()["controllers"] if each["leader"]] if case.fault == "controller" else []
@@ -89,7 +90,7 @@ class Head:
         if victims:
             struck = [host for host in victims if points.reached(f"{name}/struck/{host}")]
             words.append("struck=" + (",".join(struck) if 0 < len(struck) < 3 else str(len(struck))))
-        elif summary.values(events, "done"):
+        elif not case.fault and summary.values(events, "done"):
             self.clean[case.data] = events
         words += self.received(name)
         points.wait_for_all([f"{name}/back/{host}" for host in victims], 25)

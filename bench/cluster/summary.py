@@ -22,8 +22,9 @@ def line(events, workers=None):
     if not of("done"):
         words.insert(0, f"UNFINISHED at {events[-1]['at'] if events else 0:.0f}")
     if rounds := sorted(of("round")):
-        words.append(f"round={statistics.median(rounds):.3f} p99={rounds[len(rounds) * 99 // 100]:.3f} n={len(rounds)}"
-                     f" sent={statistics.median(of('round', 'bytes_sent')) / 1e6:.0f}MB")
+        sent = statistics.median(of("round", "bytes_sent"))
+        words.append(f"round={statistics.median(rounds):.3f} p99={rounds[len(rounds) * 99 // 100]:.3f} n={len(rounds)}")
+        words.append(f"bytes-each={sent / workers:.0f}" if workers else f"sent={sent / 1e6:.0f}MB")
     if saves := of("checkpoint"):
         words.append(f"checkpoint={statistics.median(saves):.3f} worst={max(saves):.3f} n={len(saves)}")
     takeovers = [cause for cause in of("recovery", "cause") if "controller" in cause]
