@@ -79,6 +79,7 @@ final class ThousandWorkers implements Source {
             1,
             Activity.NONE,
             List.of(new Message.Timing(1, micros, 300_000, 9_000_000)),
+            0,
             Map.of("links", 400_000_000L, "a \"table\"", 72_000_000L),
             List.of(new HotKey("links", "7", 9000), new HotKey("links", MARKUP, 3000)),
             List.of(),

@@ -6,14 +6,17 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import tessera.engine.exchange.Ticks;
 import tessera.engine.step.Placement;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Plan;
 
 /**
- * Finds a worker whose kernels keep taking far longer, for each partition, than the others'.
+ * Finds a worker whose kernels keep taking far longer, for each partition, than the others', or
+ * whose process keeps standing still.
  *
  * <p>That may be the machine or its data. If moving the partitions moves the slowness with them,
  * they are remembered as heavy, and whoever owns them is not blamed.
@@ -35,6 +38,10 @@ public final class Stragglers {
   /** A job that has lost the price of this many moves is a long one, and can wait for its gain. */
   private static final int MOVES_OF_A_LONG_JOB = 4;
 
+  /** Stalls are undercounted, so a process that reports this much is under half speed. */
+  private static final int STALLED_PERCENT = 45;
+
+  private final Map<String, Long> stalledSinceTick = new HashMap<>();
   private final BitSet heavy = new BitSet();
   private final Map<String, Evidence> evidence = new HashMap<>();
   private final Map<String, Double> paces = new HashMap<>();
@@ -69,6 +76,11 @@ public final class Stragglers {
       judgedEpoch = epoch;
       judgedStep = 0;
       evidence.clear();
+      stalledSinceTick.clear();
+    }
+    Optional<Member> stalling = stalling(roster, plan, epoch, moveMicros);
+    if (stalling.isPresent()) {
+      return List.of(stalling.get());
     }
     List<List<Message.Timing>> timings =
         plan.members().stream()
@@ -98,6 +110,37 @@ public final class Stragglers {
   /** How long a worker has lately taken over a partition, where 1 is the median. */
   public double pace(Member worker) {
     return paces.getOrDefault(worker.name(), 1.0);
+  }
+
+  /** One that has stalled far more than the others for as long as a move takes. */
+  private Optional<Member> stalling(Roster roster, Plan plan, long epoch, long moveMicros) {
+    int[] percents =
+        plan.members().stream()
+            .mapToInt(
+                member ->
+                    roster
+                        .progress(member, epoch)
+                        .map(Message.JobProgress::stalledPercent)
+                        .orElse(0))
+            .toArray();
+    int median = Arrays.stream(percents).sorted().toArray()[(percents.length - 1) / 2];
+    long patienceTicks = Math.max(LEAST_LOST_MICROS, moveMicros) * Ticks.PER_SECOND / 1_000_000;
+    for (int worker = 0; worker < percents.length; worker++) {
+      Member member = plan.members().get(worker);
+      if (percents[worker] < median + STALLED_PERCENT) {
+        stalledSinceTick.remove(member.name());
+        continue;
+      }
+      // A partition that fills the heap makes its owner stall too, whoever that is.
+      evenRounds = 0;
+      long since = stalledSinceTick.computeIfAbsent(member.name(), _ -> roster.now());
+      if (roster.now() - since >= patienceTicks && !ownsHeavy(plan, worker)) {
+        Arrays.stream(plan.placement().partitionsOf(worker)).forEach(heavy::set);
+        paces.put(member.name(), 100.0 / (100 - percents[worker]));
+        return Optional.of(member);
+      }
+    }
+    return Optional.empty();
   }
 
   private List<Member> judge(Plan plan, long[] micros, int[] owned, long moveMicros) {

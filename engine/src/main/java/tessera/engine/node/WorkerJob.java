@@ -129,6 +129,7 @@ final class WorkerJob {
             0,
             Activity.of("stopped"),
             List.of(),
+            0,
             Map.of(),
             List.of(),
             List.of(),

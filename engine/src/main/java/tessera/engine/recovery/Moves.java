@@ -25,6 +25,9 @@ final class Moves {
   /** Newcomers are worth a move if they add one worker to this many. */
   private static final int WORKERS_PER_NEWCOMER = 20;
 
+  /** However much newcomers would add, they first show for this many set-ups that they stay. */
+  private static final int SET_UPS_OF_PROOF = 4;
+
   private record Move(String cause, long sinceTick) {}
 
   private final Cluster cluster;
@@ -38,6 +41,7 @@ final class Moves {
   private @Nullable Move move;
   private @Nullable CompletableFuture<Boolean> heldRound;
   private long noMoveBeforeTick;
+  private long newcomersSinceTick;
 
   Moves(
       Cluster cluster,
@@ -52,6 +56,7 @@ final class Moves {
     this.stragglers = stragglers;
     this.epoch = epoch;
     this.outgrown = outgrown;
+    newcomersSinceTick = cluster.roster().now();
   }
 
   /** The tables are ready. What that took is the estimate of what a move would cost. */
@@ -126,17 +131,28 @@ final class Moves {
       return Optional.of(
           Epoch.names(leaving) + " " + exclusions.reason(leaving.getFirst()).orElseThrow());
     }
-    int members = epoch.plan.members().size();
-    // Taking a newcomer in costs a reload, so it first shows that it is here to stay.
-    boolean shortOfCopies = members < Holders.COPIES && record.job().serves();
-    long provenTicks =
-        Ticks.PER_SECOND + (shortOfCopies ? 0 : 4 * setUpNanos / Ticks.LENGTH.toNanos());
     List<Member> newcomers = eligible.stream().filter(worker -> !epoch.has(worker)).toList();
-    return mayCheckpoint
-            && newcomers.size() * WORKERS_PER_NEWCOMER >= members
-            && newcomers.stream()
-                .anyMatch(worker -> cluster.roster().ticksAlive(worker) >= provenTicks)
+    if (newcomers.size() * WORKERS_PER_NEWCOMER < epoch.plan.members().size()) {
+      newcomersSinceTick = cluster.roster().now();
+      return Optional.empty();
+    }
+    return mayCheckpoint && areWorthTakingIn(newcomers)
         ? Optional.of(Epoch.names(newcomers) + " joined")
         : Optional.empty();
+  }
+
+  /**
+   * Taking newcomers in costs a reload, and nobody knows how long the job will last. So they wait
+   * until doing without them has cost as much. One that was slow is taken to be slow still.
+   */
+  private boolean areWorthTakingIn(List<Member> newcomers) {
+    int members = epoch.plan.members().size();
+    double added =
+        newcomers.stream().mapToDouble(worker -> 1 / Math.max(1, stragglers.pace(worker))).sum();
+    boolean shortOfCopies = members < Holders.COPIES && record.job().serves();
+    double setUps = shortOfCopies ? 0 : Math.max(SET_UPS_OF_PROOF, (members + added) / added);
+    long ticks = Ticks.PER_SECOND + (long) (setUps * setUpNanos / Ticks.LENGTH.toNanos());
+    return cluster.roster().now() - newcomersSinceTick >= ticks
+        && newcomers.stream().anyMatch(worker -> cluster.roster().ticksAlive(worker) >= ticks);
   }
 }

@@ -68,6 +68,7 @@ public final class WorkerEpoch {
   private final Saver saver;
   private final CompletableFuture<Optional<Holdings>> inherited;
   private final Deque<Message.Timing> timings = new ArrayDeque<>();
+  private final Stalls stalls = new Stalls();
   private volatile @Nullable Holdings holdings;
   private volatile @Nullable Share share;
   private volatile Supplier<Activity> activity = () -> Activity.of("starting");
@@ -114,6 +115,7 @@ public final class WorkerEpoch {
   }
 
   public void tick() {
+    stalls.tick(scope.nowNanos());
     streams.tick();
     if (++ticks % HOT_KEY_TICKS == 0) {
       Stream<HotKey> updated = Stream.ofNullable(share).flatMap(each -> each.hotKeys().stream());
@@ -144,6 +146,7 @@ public final class WorkerEpoch {
         step,
         activity.get(),
         List.copyOf(timings),
+        stalls.percent(),
         bytes,
         hotKeys,
         streams.unreachable().stream().map(plan::nameOf).toList(),

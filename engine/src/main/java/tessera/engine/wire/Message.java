@@ -135,6 +135,7 @@ public sealed interface Message {
   /**
    * How one job stands on one worker.
    *
+   * @param stalledPercent how much of the last few seconds its process stood still
    * @param hotKeys the few that this worker sends most updates to
    * @param unreachable workers, by name, that have long acknowledged nothing; the controller is ""
    * @param saveProblem why the checkpoint in flight is delayed here, or empty
@@ -145,6 +146,7 @@ public sealed interface Message {
       long step,
       Activity activity,
       List<Timing> timings,
+      int stalledPercent,
       Map<String, Long> tableBytes,
       List<HotKey> hotKeys,
       List<String> unreachable,

@@ -43,6 +43,7 @@ class BrokenPathsTest {
             0,
             Activity.NONE,
             List.of(),
+            0,
             Map.of(),
             List.of(),
             List.of(unreachable),

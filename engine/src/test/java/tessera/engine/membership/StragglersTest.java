@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntBinaryOperator;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.engine.step.Activity;
@@ -18,6 +19,8 @@ class StragglersTest {
   private static final long EPOCH = 7;
   private static final long MOVE_MICROS = 6_000_000;
   private static final int NEVER = -1;
+
+  private IntUnaryOperator stalledPercent = _ -> 0;
 
   @Test
   void aMachineAtAQuarterSpeedLeavesWithinAFewRounds() {
@@ -38,7 +41,16 @@ class StragglersTest {
     assertThat(roundOfMove(200, 199, millis)).isGreaterThan(100);
   }
 
-  private static int roundOfMove(int workers, int rounds, IntBinaryOperator millis) {
+  @Test
+  void aProcessThatKeepsStallingLeavesUnlessAllDo() {
+    stalledPercent = worker -> worker == 2 ? 70 : 1;
+    assertThat(roundOfMove(4, 100, (_, _) -> 10)).isBetween(60, 62);
+
+    stalledPercent = worker -> worker == 2 ? 70 : 50;
+    assertThat(roundOfMove(4, 100, (_, _) -> 10)).isEqualTo(NEVER);
+  }
+
+  private int roundOfMove(int workers, int rounds, IntBinaryOperator millis) {
     List<Member> members =
         IntStream.range(0, workers)
             .mapToObj(i -> new Member("w" + i, i, "h" + i + ":1", "", 1, 1 << 30))
@@ -52,6 +64,7 @@ class StragglersTest {
       for (int worker = 0; worker < workers; worker++) {
         roster.heard(heartbeat(members.get(worker), round, millis.applyAsInt(worker, round)));
       }
+      roster.tick();
       if (!stragglers.tick(roster, plan, EPOCH, 1, MOVE_MICROS).isEmpty()) {
         return round;
       }
@@ -59,7 +72,7 @@ class StragglersTest {
     return NEVER;
   }
 
-  private static Message.Heartbeat heartbeat(Member worker, int round, int millis) {
+  private Message.Heartbeat heartbeat(Member worker, int round, int millis) {
     List<Message.Timing> timings = List.of(new Message.Timing(round, 1000L * millis, 0, 0));
     Message.JobProgress progress =
         new Message.JobProgress(
@@ -68,6 +81,7 @@ class StragglersTest {
             round,
             Activity.NONE,
             timings,
+            stalledPercent.applyAsInt((int) worker.incarnation()),
             Map.of(),
             List.of(),
             List.of(),

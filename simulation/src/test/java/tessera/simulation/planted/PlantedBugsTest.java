@@ -131,7 +131,7 @@ scheduler.schedule(LENGTH, () -> {
           new PlantedBug(
               "no copies on a worker that replaces a lost one",
               "engine/recovery/Moves",
-              "newcomers.size() * WORKERS_PER_NEWCOMER >= members",
+              "mayCheckpoint && areWorthTakingIn(newcomers)",
               "false",
               "LostCopiesAreMadeAgain"));
 
