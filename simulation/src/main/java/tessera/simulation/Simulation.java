@@ -108,7 +108,7 @@ public final class Simulation {
 
   private void play() {
     Timeline timeline = world.timeline();
-    world.addObserver(new GoBetweenTraffic(cluster));
+    world.addObserver(new RareTraffic(cluster));
     if (steady) {
       world.keepKernelsSteady();
       world.addObserver(new NobodyIsEvicted(cluster));

@@ -23,6 +23,8 @@ class SimulationTest {
           "a go-between reported a refusal",
           "a machine's speed was measured",
           "a piece was saved as stripes",
+          "a quiet round ended by a poll",
+          "a quiet round had parcels after all",
           "a serving job stopped for want of its checkpoint",
           "a serving job waited for disks that were gone",
           "a task was interrupted in I/O",

@@ -20,6 +20,13 @@ public final class Exchange {
    */
   public record Traffic(long bytesSent, long bytesReceived, long readNanos) {}
 
+  /** Told, on the step's task, that its own sending is over. */
+  @FunctionalInterface
+  public interface Sent {
+    /** Returns false only if every worker's sending is over, and none sent a parcel. */
+    boolean mayHaveParcels(boolean own);
+  }
+
   private final Streams streams;
   private final int self;
   private final Mesh planned;
@@ -56,12 +63,8 @@ public final class Exchange {
     meshOfWidth.apply(credit.columns()).received(source, credit);
   }
 
-  /**
-   * From a task: has the step send, and returns once it has received every parcel.
-   *
-   * @param sent called when the step's own sending is over
-   */
-  public Traffic run(EpochMessage.Order order, Step step, Runnable sent) throws IOException {
+  /** From a task: has the step send, and returns once it has received every parcel. */
+  public Traffic run(EpochMessage.Order order, Step step, Sent sent) throws IOException {
     return meshOfWidth.apply(order.columns()).run(order.step(), step, lanes, sent);
   }
 }

@@ -70,6 +70,14 @@ final class Inlet {
     closeIfWhole();
   }
 
+  /** Closes a step in which nobody sent anything, and so nobody gives a count. */
+  void closeUnused() {
+    if (handler != null) {
+      finishedSources = sources;
+      closeIfWhole();
+    }
+  }
+
   void received(int source, EpochMessage.Batch header, Payload batch) {
     arrived[source]++;
     boolean last = header.total() != Outlet.NOT_LAST;

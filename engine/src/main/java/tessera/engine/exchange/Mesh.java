@@ -70,7 +70,8 @@ final class Mesh {
   }
 
   /** As {@link Exchange#run}. */
-  Exchange.Traffic run(long number, Step step, StepLanes lanes, Runnable sent) throws IOException {
+  Exchange.Traffic run(long number, Step step, StepLanes lanes, Exchange.Sent sent)
+      throws IOException {
     CompletableFuture<Long> relayed = new CompletableFuture<>();
     CompletableFuture<Long> merged = new CompletableFuture<>();
     Inlet.Handler handler = (batch, slot) -> unpack(number, step, batch, slot);
@@ -81,8 +82,11 @@ final class Mesh {
         });
     lanes.begin(number, laneBatches, step::receive);
     step.send(lanes);
-    sent.run();
     long bytesSent = lanes.bytesSent();
+    if (!sent.mayHaveParcels(bytesSent > 0)) {
+      scope.post(() -> Stream.of(inlets).forEach(Inlet::closeUnused));
+      return new Exchange.Traffic(0, 0, lanes.waitedNanos());
+    }
     long received = 0;
     if (targets[Grid.TO_RELAY].length > 0) {
       finish(number, Grid.TO_RELAY, laneBatches);

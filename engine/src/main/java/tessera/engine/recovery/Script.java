@@ -2,11 +2,13 @@ package tessera.engine.recovery;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -81,6 +83,13 @@ final class Script implements Rounds {
   private final Declarations job;
   private final Optional<OutputDirectory> output;
   private final List<InputTable.Loaded> loaded = new ArrayList<>();
+
+  /** Whether a worker has so many neighbours that a trip through the tree beats telling each. */
+  private final boolean pollsPay;
+
+  /** Those that sent no parcel when they last ran. */
+  private final Set<Integer> quietKernels = new HashSet<>();
+
   private List<Field> details = List.of();
   private List<Reply> replies = List.of();
   private long rounds;
@@ -93,6 +102,7 @@ final class Script implements Rounds {
     this.epoch = epoch;
     this.progress = progress;
     placement = plan.placement();
+    pollsPay = 2 * (Math.sqrt(plan.members().size()) - 1) > plan.fanOut();
     job = Declarations.of(plan.spec(), ports.jobs());
     output =
         job.declaredOutput()
@@ -156,7 +166,11 @@ final class Script implements Rounds {
     Dispatch dispatch = new Dispatch(job, placement, calls);
     Map<Integer, byte[]> own = dispatch.orders();
     scope.call(progress::leavingBarrier);
-    Report step = barrier.run(Work.ROUND, 0, Wire.encode(RoundOrder.class, order), own);
+    Work work = quietKernels.remove(order.kernel()) ? Work.QUIET_ROUND : Work.ROUND;
+    Report step = barrier.run(work, 0, Wire.encode(RoundOrder.class, order), own);
+    if (pollsPay && step.bytesSent() == 0) {
+      quietKernels.add(order.kernel());
+    }
     RoundReport report = Wire.decode(RoundReport.class, step.report());
     try {
       Outcomes.check(job, report);

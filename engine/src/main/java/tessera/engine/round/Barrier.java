@@ -65,7 +65,7 @@ public final class Barrier {
     long bytes = common.length + own.values().stream().mapToLong(each -> each.length).sum();
     Frames.checkSize("a round's argument and shared values", bytes);
     // Loading is heavy, or else over in a few steps.
-    boolean round = work == EpochMessage.Work.ROUND;
+    boolean round = work == EpochMessage.Work.ROUND || work == EpochMessage.Work.QUIET_ROUND;
     int columns = round ? hops.columns() : plan.columns();
     Report done =
         scope.call(

@@ -63,6 +63,7 @@ public final class WorkerEpoch {
   private final TaskQueue orders;
   private final Streams streams;
   private final Subtree subtree;
+  private final Poll poll;
   private final Questions questions;
   private final Exchange exchange;
   private final Saver saver;
@@ -101,6 +102,7 @@ public final class WorkerEpoch {
     orders = new TaskQueue(scope, "step", 1);
     streams = new Streams(peers, plan, epoch, self, this::receive);
     subtree = new Subtree(streams, plan, self);
+    poll = new Poll(streams, plan, self);
     questions = new Questions(scope, streams, plan, self, question -> share().answer(question));
     exchange = new Exchange(scope, streams, questions, plan, self);
     saver = new Saver(ports, store, streams, plan, self, onFailure);
@@ -174,6 +176,8 @@ public final class WorkerEpoch {
         orders.add(_ -> save(save));
       }
       case Report report -> subtree.received(report);
+      case EpochMessage.Vote(boolean sent) -> poll.count(sent);
+      case EpochMessage.Verdict(boolean sent) -> poll.decided(sent);
       case EpochMessage.Batch batch -> exchange.received(sender, batch, payload);
       case EpochMessage.Credit credit -> exchange.received(sender, credit);
       case EpochMessage.Question question -> questions.received(question);
@@ -217,9 +221,11 @@ public final class WorkerEpoch {
         exchange.run(
             order,
             work,
-            () -> {
+            sent -> {
               sentNanos[0] = scope.nowNanos();
               activity = () -> Activity.EXCHANGING;
+              return order.work() != EpochMessage.Work.QUIET_ROUND
+                  || scope.<Boolean>call(verdict -> poll.vote(sent, verdict));
             });
     long wholeNanos = scope.nowNanos();
     activity = working;
@@ -241,7 +247,7 @@ public final class WorkerEpoch {
     return switch (order.work()) {
       case LOAD -> "loading " + inputs().get(order.input()).name();
       case RESTORE -> "restoring";
-      case ROUND -> "starting";
+      case ROUND, QUIET_ROUND -> "starting";
     };
   }
 
@@ -263,7 +269,7 @@ public final class WorkerEpoch {
         share = new TableShare(held.job(), placement, self, held.inputs(), held.written(), ports);
         yield new RestoreStep(scope, ports.files(), store, plan, self, share(), own);
       }
-      case ROUND -> share().round(order.common(), own);
+      case ROUND, QUIET_ROUND -> share().round(order.common(), own);
     };
   }
 

@@ -22,8 +22,16 @@ public sealed interface EpochMessage {
   enum Work {
     LOAD,
     RESTORE,
-    ROUND
+    ROUND,
+    /** A round that is expected to send no parcels, and ends sooner if it does not. */
+    QUIET_ROUND
   }
+
+  /** Up the tree, in a quiet round: a subtree's sending is over, and whether it sent anything. */
+  record Vote(boolean sent) implements EpochMessage {}
+
+  /** Down the tree: whether anybody did. If so, the round is closed by counts as any other. */
+  record Verdict(boolean sent) implements EpochMessage {}
 
   /** Up the tree: a subtree has finished a step. The times are those of its slowest worker. */
   record Report(long step, byte[] report, long bytesSent, long computeMicros, long exchangeMicros)

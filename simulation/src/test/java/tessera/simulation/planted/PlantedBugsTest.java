@@ -56,6 +56,12 @@ class PlantedBugsTest {
               "underWay = true;",
               "NothingReportsAViolation"),
           new PlantedBug(
+              "a poll that counts only the last vote",
+              "engine/round/Poll",
+              "anySent |= sent;",
+              "anySent = sent;",
+              "MergedExactlyOnce"),
+          new PlantedBug(
               "a read of the pending version",
               "engine/table/HashedPartition",
               "return frozen.find(key) != LogIndex.ABSENT;",

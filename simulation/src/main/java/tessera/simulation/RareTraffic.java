@@ -1,17 +1,21 @@
 package tessera.simulation;
 
 import java.nio.ByteBuffer;
+import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.Frames;
 import tessera.engine.wire.Message;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
 
-/** Counts how often a run gets into the situations that only go-betweens bring about. */
-record GoBetweenTraffic(Cluster cluster) implements Observer {
+/** Counts how often a run gets into the situations that only its messages show. */
+record RareTraffic(Cluster cluster) implements Observer {
+  /** Only frames this short can be verdicts; decoding all would slow every run. */
+  private static final int SHORT_BYTES = 40;
+
   @Override
   public void sent(Machine from, Machine to, ByteBuffer frame) {
-    if (cluster.isWorker(from) == cluster.isWorker(to)) {
+    if (cluster.isWorker(from) == cluster.isWorker(to) && frame.remaining() > SHORT_BYTES) {
       return;
     }
     switch (Frames.decode(frame).message()) {
@@ -20,6 +24,12 @@ record GoBetweenTraffic(Cluster cluster) implements Observer {
       case Message.Directives(var all) when all.stream().anyMatch(one -> !one.route().direct()) ->
           cluster.world().reach("a worker relied on go-betweens alone");
       case Message.Summons _ -> cluster.world().reach("a worker was summoned");
+      case Message.Envelope envelope
+          when envelope.body().orElse(null) instanceof EpochMessage.Verdict(boolean sent) ->
+          cluster
+              .world()
+              .reach(
+                  sent ? "a quiet round had parcels after all" : "a quiet round ended by a poll");
       default -> {}
     }
   }

@@ -1,0 +1,56 @@
+package tessera.engine.round;
+
+import java.util.concurrent.CompletableFuture;
+import tessera.engine.exchange.Streams;
+import tessera.engine.exchange.Tree;
+import tessera.engine.wire.EpochMessage;
+import tessera.engine.wire.Plan;
+
+/**
+ * Finds out through the tree whether anybody sent a parcel in a step. That takes two messages a
+ * worker, where telling every neighbour its count takes one for each. Lives on the loop.
+ *
+ * <p>A worker votes when its sending is over, so a verdict also says that everyone's is.
+ */
+final class Poll {
+  private final Streams streams;
+  private final int parent;
+  private final int[] children;
+  private CompletableFuture<Boolean> verdict = new CompletableFuture<>();
+  private int votes;
+  private boolean anySent;
+
+  Poll(Streams streams, Plan plan, int self) {
+    this.streams = streams;
+    Tree tree = new Tree(plan.members().size(), plan.fanOut());
+    parent = tree.parentOf(self);
+    children = tree.childrenOf(self);
+  }
+
+  /** Casts this worker's own vote. The future gets the verdict. */
+  void vote(boolean sent, CompletableFuture<Boolean> awaited) {
+    verdict = awaited;
+    count(sent);
+  }
+
+  void count(boolean sent) {
+    anySent |= sent;
+    if (++votes <= children.length) {
+      return;
+    }
+    if (parent == Plan.CONTROLLER) {
+      decided(anySent);
+    } else {
+      streams.send(parent, new EpochMessage.Vote(anySent));
+    }
+    votes = 0;
+    anySent = false;
+  }
+
+  void decided(boolean sent) {
+    for (int child : children) {
+      streams.send(child, new EpochMessage.Verdict(sent));
+    }
+    verdict.complete(sent);
+  }
+}
