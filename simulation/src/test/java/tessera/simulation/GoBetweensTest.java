@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.simulation.world.Timeline.MILLISECOND;
 import static tessera.simulation.world.Timeline.SECOND;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -117,6 +118,21 @@ class GoBetweensTest {
     assertThat(crashed).allMatch(each -> since(start, missed.get(each)) < 200 * MILLISECOND);
     assertThat(silent).allMatch(each -> since(start, missed.get(each)) < 3600 * MILLISECOND);
     assertThat(onlooker.returned()).containsExactly(sleeper);
+  }
+
+  @Test
+  void heartbeatsKeepToTheRowsAndColumnsOfTheFirstJob() {
+    List<Machine> seats =
+        cluster.workers().stream().sorted(Comparator.comparing(cluster::nameOf)).toList();
+
+    assertThat(onlooker.pathsBetweenWorkers())
+        .hasSize(3 * (WORKERS - onlooker.goBetweens().size()))
+        .allMatch(
+            pair -> {
+              int one = seats.indexOf(pair.getFirst());
+              int other = seats.indexOf(pair.getLast());
+              return one / 10 == other / 10 || one % 10 == other % 10;
+            });
   }
 
   @Test

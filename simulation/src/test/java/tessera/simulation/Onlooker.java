@@ -82,6 +82,14 @@ final class Onlooker implements Observer {
     var _ = cluster.world().cut(this::isForbidden);
   }
 
+  /** The pairs of workers that have spoken since the cluster settled. */
+  List<List<Machine>> pathsBetweenWorkers() {
+    return lastUsed.keySet().stream()
+        .filter(pair -> pair.stream().allMatch(cluster::isWorker))
+        .map(List::copyOf)
+        .toList();
+  }
+
   Set<Set<Machine>> forbiddenAttempts() {
     return forbiddenAttempts;
   }

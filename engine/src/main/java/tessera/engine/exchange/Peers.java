@@ -40,6 +40,9 @@ public final class Peers {
      * @param refused whether this was an attempt to connect that nobody answered
      */
     void lost(String address, boolean refused);
+
+    /** A connection has ended whose other end gave no address. */
+    default void closed(Connection connection) {}
   }
 
   private final Scheduler scheduler;
@@ -148,11 +151,6 @@ public final class Peers {
     lost(address, false);
   }
 
-  /** Connects, only to learn whether the address refuses. */
-  public void probe(String address) {
-    dial(address);
-  }
-
   /** Closes every connection with an address that is no longer needed, whichever end made it. */
   public void hangUp(String address) {
     addresses.entrySet().stream()
@@ -229,7 +227,9 @@ public final class Peers {
   private void closed(Connection connection) {
     boolean refused = unanswered.remove(connection) != null;
     String address = addresses.remove(connection);
-    if (address != null && byAddress.remove(address, connection)) {
+    if (address == null) {
+      listener.closed(connection);
+    } else if (byAddress.remove(address, connection)) {
       lost(address, refused);
     }
   }

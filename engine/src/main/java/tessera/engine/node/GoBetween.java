@@ -1,6 +1,7 @@
 package tessera.engine.node;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,9 +10,11 @@ import java.util.function.Consumer;
 import tessera.engine.exchange.Peers;
 import tessera.engine.exchange.Ticks;
 import tessera.engine.port.Network.Connection;
+import tessera.engine.port.Ports;
 import tessera.engine.port.Scheduler;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
+import tessera.engine.wire.Payload;
 
 /**
  * Carries other workers' heartbeats to the controllers, in bundles, and the answers back. Any
@@ -22,38 +25,52 @@ final class GoBetween {
   private static final int BUNDLE_TICKS = 2;
   private static final int FORGOTTEN_TICKS = 10 * Ticks.PER_SECOND;
 
-  /** A later refusal is an attempt that timed out, which says more about the path than the port. */
+  /** A probe that fails later has timed out, which says more about the path than the port. */
   private static final int REFUSAL_TICKS = 5;
 
-  private record Sender(Member worker, Connection connection, long heardTick) {}
+  private record Sender(Member worker, long beat, Connection connection, long heardTick) {}
 
   private final Scheduler scheduler;
-  private final Peers peers;
+  private final Peers probes;
   private final String address;
   private final Consumer<Message> controllers;
   private final Map<String, Sender> byAddress = new TreeMap<>();
-  private final Map<String, Long> probedTicks = new TreeMap<>();
+  private final Map<String, Member> probed = new HashMap<>();
   private final Map<Member, Message.Heartbeat> waiting = new LinkedHashMap<>();
   private long tick;
 
-  GoBetween(Scheduler scheduler, Peers peers, String address, Consumer<Message> controllers) {
-    this.scheduler = scheduler;
-    this.peers = peers;
-    this.address = address;
+  GoBetween(Ports ports, Consumer<Message> controllers) {
     this.controllers = controllers;
+    scheduler = ports.scheduler();
+    address = ports.network().address();
+    probes = new Peers(scheduler, new SideNetwork(ports.network()), new ProbeListener());
   }
 
   void tick() {
     if (++tick % BUNDLE_TICKS == 0 && !waiting.isEmpty()) {
       send(List.of());
     }
-    byAddress.values().removeIf(sender -> tick - sender.heardTick > FORGOTTEN_TICKS);
-    probedTicks.values().removeIf(probed -> tick - probed > REFUSAL_TICKS);
+    for (Sender sender : List.copyOf(byAddress.values())) {
+      if (tick - sender.heardTick > FORGOTTEN_TICKS) {
+        byAddress.remove(sender.worker.address());
+        sender.connection.close();
+      }
+    }
   }
 
   void received(Connection from, Message.Heartbeat heartbeat) {
     Member worker = heartbeat.worker();
-    byAddress.put(worker.address(), new Sender(worker, from, tick));
+    Sender before = byAddress.get(worker.address());
+    if (before != null && before.worker.equals(worker) && before.beat >= heartbeat.beat()) {
+      return;
+    }
+    if (before == null || !before.connection.equals(from)) {
+      Peers.reply(from, new Message.Hello(""));
+      if (before != null) {
+        before.connection.close();
+      }
+    }
+    byAddress.put(worker.address(), new Sender(worker, heartbeat.beat(), from, tick));
     waiting.put(worker, heartbeat);
   }
 
@@ -66,23 +83,41 @@ final class GoBetween {
   }
 
   /** A closed connection proves nothing, but a port that refuses the next one is worth telling. */
-  void lost(String peer, boolean refused) {
-    Sender sender = byAddress.get(peer);
-    if (sender == null) {
-      return;
-    }
-    if (!refused) {
-      probedTicks.put(peer, tick);
-      scheduler.post(() -> peers.probe(peer));
-    } else if (probedTicks.remove(peer) != null) {
-      byAddress.remove(peer);
-      send(List.of(sender.worker));
-    }
+  void closed(Connection connection) {
+    byAddress.values().stream()
+        .filter(sender -> sender.connection.equals(connection))
+        .findFirst()
+        .ifPresent(sender -> probe(sender.worker));
+  }
+
+  private void probe(Member worker) {
+    byAddress.remove(worker.address());
+    probed.put(worker.address(), worker);
+    probes.send(worker.address(), new Message.Hello(""));
+    scheduler.schedule(
+        Ticks.LENGTH.multipliedBy(REFUSAL_TICKS),
+        () -> {
+          probed.remove(worker.address());
+          probes.reset(worker.address());
+        });
   }
 
   private void send(List<Member> refusing) {
     controllers.accept(
         new Message.Heartbeats(address, new ArrayList<>(waiting.values()), refusing));
     waiting.clear();
+  }
+
+  private final class ProbeListener implements Peers.Listener {
+    @Override
+    public void received(Connection from, Message message, Payload payload) {}
+
+    @Override
+    public void lost(String peer, boolean refused) {
+      Member worker = probed.remove(peer);
+      if (worker != null && refused) {
+        send(List.of(worker));
+      }
+    }
   }
 }

@@ -38,6 +38,7 @@ final class Uplink {
   }
 
   private final Peers peers;
+  private final Peers goBetweens;
   private final int leaderlessLimit;
   private final Map<String, Line> lines = new LinkedHashMap<>();
   private final Map<String, Long> lastWorkedTicks = new TreeMap<>();
@@ -48,8 +49,12 @@ final class Uplink {
   private long sentTick;
   private boolean sentDirectly;
 
-  Uplink(Peers peers, Member self, List<String> controllers) {
+  /**
+   * Reaches the controllers through {@code peers}, and the go-betweens on a {@link SideNetwork}.
+   */
+  Uplink(Peers peers, Peers goBetweens, Member self, List<String> controllers) {
     this.peers = peers;
+    this.goBetweens = goBetweens;
     leaderlessLimit = LEADERLESS_TICKS + Math.floorMod(self.incarnation(), LEADERLESS_TICKS / 2);
     controllers.forEach(controller -> lines.put(controller, new Line()));
     route = new Message.Route(self, 0, true, List.of(), List.of());
@@ -72,7 +77,7 @@ final class Uplink {
             send(controller, heartbeat);
           }
         });
-    route.goBetweens().forEach(goBetween -> peers.send(goBetween, heartbeat));
+    route.goBetweens().forEach(goBetween -> goBetweens.send(goBetween, heartbeat));
   }
 
   void sendDirectly(Message message) {
@@ -88,17 +93,20 @@ final class Uplink {
   void follow(Message.Directive directive) {
     // While nobody directed, nobody could say which ways worked.
     boolean afterGap = tick - directedTick > RECONNECT_TICKS / 2 + heartbeatTicks;
+    route.goBetweens().stream()
+        .filter(old -> !directive.route().goBetweens().contains(old))
+        .forEach(goBetweens::reset);
     route = directive.route();
     heartbeatTicks = directive.heartbeatTicks();
     directedTick = tick;
     lastWorkedTicks.keySet().retainAll(route.goBetweens());
     for (String goBetween : route.goBetweens()) {
       long worked = lastWorkedTicks.computeIfAbsent(goBetween, _ -> tick);
-      if (afterGap || route.working().contains(goBetween) || !peers.isOpen(goBetween)) {
+      if (afterGap || route.working().contains(goBetween) || !goBetweens.isOpen(goBetween)) {
         lastWorkedTicks.put(goBetween, tick);
       } else if (tick - worked > RECONNECT_TICKS + heartbeatTicks) {
         lastWorkedTicks.put(goBetween, tick);
-        peers.reset(goBetween);
+        goBetweens.reset(goBetween);
       }
     }
   }
@@ -149,6 +157,6 @@ final class Uplink {
   private boolean isDirect() {
     return route.direct()
         || tick - directedTick > leaderlessLimit
-        || route.goBetweens().stream().noneMatch(peers::isOpen);
+        || route.goBetweens().stream().noneMatch(goBetweens::isOpen);
   }
 }

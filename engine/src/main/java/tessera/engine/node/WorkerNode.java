@@ -44,9 +44,9 @@ public final class WorkerNode {
     store = new PieceStore(ports, peers, settings.stateDirectory());
     mark = new HighWaterMark(ports, settings.stateDirectory());
     log = new LogFile(ports, settings.stateDirectory());
-    uplink = new Uplink(peers, settings.member(), settings.controllers());
-    goBetween =
-        new GoBetween(ports.scheduler(), peers, settings.member().address(), uplink::sendDirectly);
+    Peers side = new Peers(ports.scheduler(), new SideNetwork(ports.network()), new SideListener());
+    uplink = new Uplink(peers, side, settings.member(), settings.controllers());
+    goBetween = new GoBetween(ports, uplink::sendDirectly);
   }
 
   public void start() {
@@ -130,7 +130,7 @@ public final class WorkerNode {
           directed(directive);
         }
         case Message.Directives(List<Message.Directive> directives) ->
-            directives.forEach(this::carried);
+            directives.forEach(goBetween::passOn);
         case Message.Heartbeat heartbeat -> goBetween.received(from, heartbeat);
         case Message.Presence presence -> uplink.heardFrom(presence.controller().address());
         case Message.Summons(String controller) -> {
@@ -158,15 +158,24 @@ public final class WorkerNode {
     public void lost(String address, boolean refused) {
       jobs.values().forEach(job -> job.lost(address));
       store.lost(address);
-      goBetween.lost(address, refused);
     }
 
-    private void carried(Message.Directive directive) {
-      if (directive.route().worker().equals(settings.member())) {
-        directed(directive);
-      } else {
-        goBetween.passOn(directive);
+    @Override
+    public void closed(Connection connection) {
+      goBetween.closed(connection);
+    }
+  }
+
+  /** Takes what this worker's go-betweens bring back. */
+  private final class SideListener implements Peers.Listener {
+    @Override
+    public void received(Connection from, Message message, Payload payload) {
+      if (message instanceof Message.Directives(List<Message.Directive> directives)) {
+        directives.forEach(WorkerNode.this::directed);
       }
     }
+
+    @Override
+    public void lost(String address, boolean refused) {}
   }
 }
