@@ -86,11 +86,13 @@ public final class Streams {
       return;
     }
     // Answered by the way it came: this node's own connection back may be the one that is dead.
-    stream.acknowledgeOn = from;
     if (envelope.sequence() == stream.received + 1) {
+      stream.acknowledgeOn = from;
       stream.received++;
       receiver.receive(sender, envelope.body().get(), payload);
     } else {
+      // After a pause, copies wait on several connections, and any may be the one still open.
+      Peers.reply(from, stream.envelope(0, Optional.empty()));
       stream.sawResend = true;
     }
   }
