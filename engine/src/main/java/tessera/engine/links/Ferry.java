@@ -15,18 +15,22 @@ import java.util.List;
  * @param landing its first slot
  * @param starts where each segment's far links begin, in the landing and among the sources
  * @param sources each far link's source, counted from the start of its segment
+ * @param nearChunks the parts of the slots that the other links read
  */
-record Ferry(List<Strip> strips, int landing, int[] starts, char[] sources) {
+record Ferry(List<Strip> strips, int landing, int[] starts, char[] sources, int[] nearChunks) {
   private static final int SEGMENT_BITS = Character.SIZE;
   private static final int SLOTS_A_CACHE_LINE = 8;
 
+  /** Slots are near or far in chunks of 32 cache lines. */
+  private static final int CHUNK_BITS = 8;
+
   /** For strips whose sources all stay in the cache. */
   static Ferry empty(List<Strip> strips) {
-    return new Ferry(strips, 0, new int[0], new char[0]);
+    return new Ferry(strips, 0, new int[0], new char[0], new int[0]);
   }
 
   long bytes() {
-    return 2L * sources.length + 4L * starts.length + strips.stream().mapToLong(Strip::bytes).sum();
+    return 2L * sources.length + 4L * (starts.length + nearChunks.length) + strips.stream().mapToLong(Strip::bytes).sum();
   }
 
   static int segments(int slots) {
@@ -50,6 +54,16 @@ record Ferry(List<Strip> strips, int landing, int[] starts, char[] sources) {
     return fetch(values, landing, landing + sources.length);
   }
 
+  /** Unless they are the busiest sources, the ferry before this one had no use for them. */
+  long fetchNear(long[] values) {
+    long sum = 0;
+    for (int chunk : nearChunks) {
+      int from = chunk << CHUNK_BITS;
+      sum += fetch(values, from, from + Math.min(1 << CHUNK_BITS, values.length - from));
+    }
+    return sum;
+  }
+
   static long fetchSegment(int segment, long[] values) {
     int from = segment << SEGMENT_BITS;
     return fetch(values, from, from + Math.min(1 << SEGMENT_BITS, values.length - from));
@@ -69,9 +83,6 @@ record Ferry(List<Strip> strips, int landing, int[] starts, char[] sources) {
 
   /** One lane's means of making ferries. */
   static final class Planner {
-    /** Slots are near or far in chunks of 32 cache lines. */
-    private static final int CHUNK_BITS = 8;
-
     /** With fewer links than this, most would be the first to read their cache line. */
     private static final int LEAST_NEAR_LINKS = 48;
 
@@ -114,7 +125,7 @@ record Ferry(List<Strip> strips, int landing, int[] starts, char[] sources) {
 
     /** Points the far links of the strips that were last surveyed at the landing. */
     Ferry divert(List<Strip> strips, int[] starts, int landing) {
-      Ferry ferry = new Ferry(strips, landing, starts, new char[starts[segments]]);
+      Ferry ferry = new Ferry(strips, landing, starts, new char[starts[segments]], nearChunks());
       int[] next = starts.clone();
       for (Strip strip : strips) {
         for (int from = strip.from(); from < strip.to(); from += BATCH) {
@@ -123,6 +134,16 @@ record Ferry(List<Strip> strips, int landing, int[] starts, char[] sources) {
         }
       }
       return ferry;
+    }
+
+    private int[] nearChunks() {
+      int[] near = new int[MOST_NEAR_CHUNKS + 1];
+      int count = 0;
+      for (int chunk = 0; chunk < chunks.length; chunk++) {
+        near[count] = chunk;
+        count += 1 - chunks[chunk];
+      }
+      return Arrays.copyOf(near, count);
     }
 
     private void count(int[] links, int from, int to) {

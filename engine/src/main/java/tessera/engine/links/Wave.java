@@ -148,7 +148,7 @@ public final class Wave {
   }
 
   private void send(Bundle bundle, Ferry ferry, long[] slots, Lane lane) {
-    scans[lane.index()].totals()[0] = ferry.fetchLanding(slots);
+    scans[lane.index()].totals()[0] = ferry.fetchLanding(slots) + ferry.fetchNear(slots);
     for (Strip strip : ferry.strips()) {
       send(bundle, strip, slots, lane);
     }
