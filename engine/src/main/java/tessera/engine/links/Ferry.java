@@ -30,7 +30,9 @@ record Ferry(List<Strip> strips, int landing, int[] starts, char[] sources, int[
   }
 
   long bytes() {
-    return 2L * sources.length + 4L * (starts.length + nearChunks.length) + strips.stream().mapToLong(Strip::bytes).sum();
+    return 2L * sources.length
+        + 4L * (starts.length + nearChunks.length)
+        + strips.stream().mapToLong(Strip::bytes).sum();
   }
 
   static int segments(int slots) {

@@ -7,10 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import tessera.api.BadInputException;
 import tessera.engine.step.Lane;
 import tessera.engine.step.Lanes;
@@ -35,15 +32,14 @@ final class IntroduceStep implements Step {
   private final Placement placement;
   private final int worker;
   private final Order.Introduce order;
-
   private final boolean sendsAlong;
   private final BitSet bare = new BitSet();
 
   /** By partition, then by bundle. */
-  private final Map<Integer, SortedMap<Long, List<KeyBlock>>> received = new TreeMap<>();
+  private final Map<Integer, Map<Long, List<KeyBlock>>> received = new TreeMap<>();
 
-  /** Likewise, the keys of routes that this worker relayed to bare partitions. */
-  private final Map<Integer, SortedMap<Long, List<KeyBlock>>> passed = new TreeMap<>();
+  /** Those for bare partitions only: no others are sent by every bundle. */
+  private final PassingKeys passing;
 
   IntroduceStep(
       HeldLinks heldLinks,
@@ -57,6 +53,7 @@ final class IntroduceStep implements Step {
     this.order = order;
     this.sendsAlong = sendsAlong;
     Arrays.stream(order.bare()).forEach(bare::set);
+    passing = new PassingKeys(placement.machines().get(worker).heapBytes());
   }
 
   @Override
@@ -95,7 +92,13 @@ final class IntroduceStep implements Step {
   @Override
   public void receive(ByteBuffer parcel) {
     long bundle = parcel.getLong();
-    file(bundle, read(parcel), received);
+    KeyBlock block = read(parcel);
+    synchronized (received) {
+      received
+          .computeIfAbsent(block.partition(), _ -> new TreeMap<>())
+          .computeIfAbsent(bundle, _ -> new ArrayList<>())
+          .add(block);
+    }
   }
 
   @Override
@@ -103,7 +106,7 @@ final class IntroduceStep implements Step {
     long bundle = parcel.getLong();
     KeyBlock block = read(parcel);
     if (sendsAlong && block.channel() == KeyBlock.ROUTE && bare.get(block.partition())) {
-      file(bundle, block, passed);
+      passing.add(bundle, block);
     }
     return false;
   }
@@ -116,28 +119,9 @@ final class IntroduceStep implements Step {
     return block;
   }
 
-  private synchronized void file(
-      long bundle, KeyBlock block, Map<Integer, SortedMap<Long, List<KeyBlock>>> into) {
-    into.computeIfAbsent(block.partition(), _ -> new TreeMap<>())
-        .computeIfAbsent(bundle, _ -> new ArrayList<>())
-        .add(block);
-  }
-
-  private void learnConfluences(Lanes lanes) throws IOException {
-    List<Integer> partitions = List.copyOf(passed.keySet());
-    Map<Integer, Confluence> learnt = new ConcurrentSkipListMap<>();
-    lanes.forEach(
-        partitions.size(),
-        (_, item) ->
-            Confluence.of(Objects.requireNonNull(passed.get(partitions.get(item))))
-                .ifPresent(confluence -> learnt.put(partitions.get(item), confluence)));
-    passed.clear();
-    heldLinks.learn(order.bare(), learnt);
-  }
-
   @Override
   public byte[] finish(Lanes lanes) throws IOException {
-    learnConfluences(lanes);
+    heldLinks.learn(order.bare(), passing.drain(lanes));
     List<LinkPartition> members = heldLinks.members();
     LinkPartition.Settled[] states = new LinkPartition.Settled[members.size()];
     lanes.forEach(members.size(), (lane, item) -> states[item] = settle(members.get(item), lane));
@@ -150,7 +134,7 @@ final class IntroduceStep implements Step {
   }
 
   private LinkPartition.Settled settle(LinkPartition member, Lane lane) {
-    Map<Long, List<KeyBlock>> keys = received.getOrDefault(member.partition(), new TreeMap<>());
+    Map<Long, List<KeyBlock>> keys = received.getOrDefault(member.partition(), Map.of());
     LinkPartition.Settled state =
         member.isBare() ? member.withPages(union(member, keys, lane)) : member.settled();
     Map<Long, int[][]> added = new TreeMap<>();

@@ -14,6 +14,9 @@
  *
  * <p><b>In a round</b> kernels give each page's slot in a {@code Wave} a value. Each {@code Ferry}
  * then gathers the values that its {@code Strip}s need, a {@code Scan} merges them by target, and
- * the totals travel without their keys.
+ * the totals travel without their keys, under a {@code Label}.
+ *
+ * <p><b>A relay</b> makes a {@code Confluence} for each partition from the {@code PassingKeys} of
+ * loading. In a round its {@code Weir} merges by them the values that are for the same page.
  */
 package tessera.engine.links;

@@ -126,6 +126,19 @@ class LinkTableTest {
   }
 
   @Test
+  void relaysOnlyForwardWhatTheyHaveNoRoomToCombine() throws IOException {
+    IntStream.range(0, 200_000)
+        .forEach(_ -> source.add(random.nextInt(5000), random.nextInt(5000)));
+    for (long heapBytes : new long[] {1 << 30, 400_000}) {
+      FakeSteps steps = new FakeSteps(workers(9), evenly(9, 9), random);
+      steps.heapBytes = heapBytes;
+      table().load(steps, Optional.empty());
+      new Probe(source, input).check(steps);
+      assertThat(steps.heldBytes > 0).isEqualTo(heapBytes == 1 << 30);
+    }
+  }
+
+  @Test
   void farValuesAreFerriedInSeveralLegs() throws IOException {
     for (int i = 0; i < 900_000; i++) {
       source.add(i % 4 == 0 ? random.nextInt(100) : random.nextInt(250_000), random.nextInt(5000));
