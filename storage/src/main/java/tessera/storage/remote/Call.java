@@ -66,6 +66,10 @@ public final class Call {
             });
   }
 
+  static void execute(Runnable work) {
+    detach(work::run);
+  }
+
   static IOException failure(ExecutionException wrapped) {
     return switch (wrapped.getCause()) {
       case IOException cause -> cause;
