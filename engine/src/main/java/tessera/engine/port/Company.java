@@ -11,15 +11,24 @@ import java.util.Set;
 public sealed interface Company {
   Company NONE = new Workers(List.of(), Set.of(), Set.of());
 
+  /** From this size a job leaves out a worker that cannot use its store, and carries on. */
+  int WORKERS_WITH_ONE_TO_SPARE = 32;
+
+  /** Whether another machine would take over, should this one give up. */
+  default boolean hasOneToSpare() {
+    return this instanceof Workers workers && workers.all.size() >= WORKERS_WITH_ONE_TO_SPARE;
+  }
+
   /**
    * The machines of a job's epoch.
    *
-   * @param circle this machine and then others that all talk to each other, in such an order that
-   *     the load is even if every worker turns to its first few
+   * @param circles one for each block that is written, in turn: this machine, and then others that
+   *     all talk to each other, best first
    * @param neighbours all that this machine talks to
    * @param all those that take part, and so are alive
    */
-  record Workers(List<String> circle, Set<String> neighbours, Set<String> all) implements Company {}
+  record Workers(List<List<String>> circles, Set<String> neighbours, Set<String> all)
+      implements Company {}
 
   /** Processes that each write one of some equal parts, and do not know each other. */
   record Writers(int part, int parts) implements Company {}

@@ -186,7 +186,8 @@ public final class ProgramRun implements Controller {
                   unsent,
                   rounds.staging() + "/" + PART,
                   suffix,
-                  products.writingRounds()));
+                  products.writingRounds()),
+              numbered);
       unsent.clear();
       observe(new Ran(fingerprint, outcome, outcome.parts().length == 0 ? "" : suffix));
       rounds.reached(round, numbered, history);

@@ -84,7 +84,7 @@ final class Assignment {
   /**
    * All alike but for what the inputs say. Even a partition that they leave empty costs a little.
    */
-  private static double[] sizes(JobRecord.Inputs inputs, int partitions) {
+  static double[] sizes(JobRecord.Inputs inputs, int partitions) {
     double[] sizes = new double[partitions];
     Arrays.fill(sizes, 1);
     for (InputTable.Loaded input : inputs.loaded()) {

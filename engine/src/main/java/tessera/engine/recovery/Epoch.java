@@ -61,6 +61,7 @@ final class Epoch implements Script.Progress {
   private final JobRecord record;
   private final Saving saving;
   private final Calls calls;
+  private final Stragglers stragglers;
   private final Outcome outcome;
   private final Scope scope;
   private final Barrier barrier;
@@ -82,6 +83,7 @@ final class Epoch implements Script.Progress {
     this.record = record;
     this.saving = saving;
     this.calls = calls;
+    this.stragglers = stragglers;
     this.outcome = outcome;
     stamp = cluster.term().nextStamp();
     JobRecord.Owners owners = record.owners.get().orElseThrow();
@@ -222,6 +224,12 @@ final class Epoch implements Script.Progress {
   @Override
   public void takeCalls(CompletableFuture<List<Calls.Call>> next) {
     calls.take(next);
+  }
+
+  @Override
+  public void aboutToPass() {
+    double[] sizes = Assignment.sizes(record.inputs.get().orElseThrow(), plan.owners().length);
+    barrier.tell(Burdening.of(plan, sizes, stragglers::pace));
   }
 
   @Override

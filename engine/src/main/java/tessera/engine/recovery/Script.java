@@ -55,6 +55,9 @@ final class Script implements Rounds {
 
     void takeCalls(CompletableFuture<List<Calls.Call>> calls);
 
+    /** The next step is a pass, which is where jobs write their output. */
+    void aboutToPass();
+
     /** A round is about to change the tables. */
     void leavingBarrier(CompletableFuture<Boolean> allowed);
 
@@ -159,13 +162,16 @@ final class Script implements Rounds {
   }
 
   @Override
-  public RoundReport.Outcome run(RoundOrder order) {
+  public RoundReport.Outcome run(RoundOrder order, boolean numbered) {
     List<Calls.Call> calls =
         order.kernel() == RoundOrder.SERVE ? scope.call(progress::takeCalls) : List.of();
     long startNanos = scope.nowNanos();
     Dispatch dispatch = new Dispatch(job, placement, calls);
     Map<Integer, byte[]> own = dispatch.orders();
     scope.call(progress::leavingBarrier);
+    if (!numbered && output.isPresent()) {
+      scope.post(progress::aboutToPass);
+    }
     Work work = quietKernels.remove(order.kernel()) ? Work.QUIET_ROUND : Work.ROUND;
     Report step = barrier.run(work, 0, Wire.encode(RoundOrder.class, order), own);
     if (pollsPay && step.bytesSent() == 0) {

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import tessera.engine.exchange.Ticks;
+import tessera.engine.port.Company;
 import tessera.engine.wire.Failure;
 import tessera.engine.wire.Member;
 
@@ -13,7 +14,6 @@ import tessera.engine.wire.Member;
  * hear of the others, and all are left out of the next. Lives on the loop.
  */
 final class StorageFailures {
-  private static final int WORKERS_WITH_ONE_TO_SPARE = 32;
   private static final int GATHERING_TICKS = 2 * Ticks.PER_SECOND;
 
   /** If more than one worker in this many fails, it is the store that is at fault. */
@@ -33,7 +33,7 @@ final class StorageFailures {
       return false;
     }
     if (failures.isEmpty()) {
-      if (cluster.exclusions().eligible().size() < WORKERS_WITH_ONE_TO_SPARE) {
+      if (cluster.exclusions().eligible().size() < Company.WORKERS_WITH_ONE_TO_SPARE) {
         return false;
       }
       dueTick = cluster.roster().now() + GATHERING_TICKS;

@@ -83,6 +83,11 @@ public final class Barrier {
     streams.send(Tree.ROOT, new EpochMessage.Save(checkpoint, renewals));
   }
 
+  /** Tells every worker, ahead of the next step. */
+  public void tell(EpochMessage.Burdens burdens) {
+    streams.send(Tree.ROOT, burdens);
+  }
+
   /** The latest step to have begun. */
   public long step() {
     return step;

@@ -175,6 +175,10 @@ public final class WorkerEpoch {
         subtree.passDown(save);
         orders.add(_ -> save(save));
       }
+      case EpochMessage.Burdens burdens -> {
+        subtree.passDown(burdens);
+        orders.add(_ -> ports.files().keep(Companies.of(plan, self, burdens)));
+      }
       case Report report -> subtree.received(report);
       case EpochMessage.Vote(boolean sent) -> poll.count(sent);
       case EpochMessage.Verdict(boolean sent) -> poll.decided(sent);

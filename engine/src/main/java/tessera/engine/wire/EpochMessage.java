@@ -52,6 +52,14 @@ public sealed interface EpochMessage {
   /** Down the tree, between steps: save the frozen version, and write some segments again. */
   record Save(long checkpoint, Map<Integer, List<Renewal>> renewals) implements EpochMessage {}
 
+  /**
+   * Down the tree, before a pass that may write output. Each has a percentage for every worker.
+   *
+   * @param shares how much of the tables it holds, against the mean
+   * @param slowness how long it takes over the same work, against the median
+   */
+  record Burdens(int[] shares, int[] slowness) implements EpochMessage {}
+
   /** A segment for its partition's owner to write again, counted from the chain's oldest. */
   record Renewal(int table, int partition, int position) {}
 

@@ -22,6 +22,10 @@ final class HadoopSettings {
           "dfs.client.block.write.locateFollowingBlock.retries", "240",
           // A cluster with no DataNode to spare may finish a block with two copies.
           "dfs.client.block.write.replace-datanode-on-failure.min-replication", "2",
+          // Each packet costs every DataNode an acknowledgement. As many bytes are in flight as
+          // usual.
+          "dfs.client-write-packet-size", "262144",
+          "dfs.client.write.max-packets-in-flight", "20",
           "dfs.client.retry.window.base", "500",
           "dfs.client.max.block.acquire.failures", "6",
           // Finding a user's groups would start a shell, and only servers use them.

@@ -4,6 +4,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,9 +29,12 @@ import tessera.storage.remote.Parallel;
  */
 public final class HdfsFiles implements FileStore {
   private static final int PARALLEL_MOVES = 32;
+  private static final Duration OUT_OF_REACH = Duration.ofSeconds(20);
+  private static final Duration BETWEEN_GIVING_UP = Duration.ofMinutes(15);
 
   private final Map<String, Connection> connections = new HashMap<>();
   private volatile Company company = Company.NONE;
+  private volatile long mayGiveUpAtNanos = System.nanoTime();
 
   @Override
   public void keep(Company company) {
@@ -135,12 +139,29 @@ public final class HdfsFiles implements FileStore {
 
   private <T> T at(String location, Operation<T> operation) throws IOException {
     String authority = Address.of(location).authority();
+    long startNanos = System.nanoTime();
     try {
-      return Call.await(() -> operation.run(connection(authority), path(location)));
+      return Call.await(
+          () -> operation.run(connection(authority), path(location)),
+          () -> checkNameNode(location, startNanos));
     } catch (FileNotFoundException e) {
       throw new NoSuchFileException(location, null, firstLine(e));
     } catch (AccessControlException e) {
       throw new AccessDeniedException(location, null, firstLine(e));
+    }
+  }
+
+  /**
+   * Hadoop tries a silent NameNode for a quarter of an hour, which one worker among many must not
+   * make all wait for. It gives up only once, so a NameNode that is silent to all is waited for.
+   */
+  private void checkNameNode(String location, long startNanos) throws IOException {
+    long now = System.nanoTime();
+    if (now - startNanos > OUT_OF_REACH.toNanos()
+        && now - mayGiveUpAtNanos >= 0
+        && company.hasOneToSpare()) {
+      mayGiveUpAtNanos = now + BETWEEN_GIVING_UP.toNanos();
+      throw new IOException(location + ": the NameNode does not answer");
     }
   }
 

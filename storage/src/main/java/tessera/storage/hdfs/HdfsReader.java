@@ -25,9 +25,6 @@ final class HdfsReader extends ReadAhead {
 
   private static final int ATTEMPTS = 8;
 
-  /** A copy on this machine is mostly slow because its core is busy, so no others are asked yet. */
-  private static final Duration TRUST_IN_LOCAL_COPY = Duration.ofSeconds(4);
-
   private static final Duration OUT_OF_REACH = Duration.ofSeconds(10);
 
   private final Connection hdfs;
@@ -109,14 +106,14 @@ final class HdfsReader extends ReadAhead {
     boolean trusted =
         !local.isEmpty()
             && local.stream().noneMatch(silent::contains)
-            && System.nanoTime() - startNanos < TRUST_IN_LOCAL_COPY.toNanos();
+            && System.nanoTime() - startNanos < Suspects.PATIENCE_WITH_THE_LOCAL.toNanos();
     suspects.ask(trusted ? local : holders);
     if (silent.size() < holders.size()) {
       // Opening again can help only if the order of the copies would be another.
       if (!trusted && !silent.isEmpty() && !silent.equals(among(opened.knownSuspects()))) {
         throw new StartAgain(addresses(silent) + " does not answer");
       }
-    } else if (near.canBeReplaced()
+    } else if (near.company().hasOneToSpare()
         && !holders.isEmpty()
         && suspects.silentFor(OUT_OF_REACH).containsAll(holders)) {
       throw new IOException(path + ": no copy is within reach: " + addresses(silent));

@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.hdfs.DFSClient;
@@ -153,8 +154,7 @@ final class HdfsWriter extends FileStore.Writer {
     Suspects suspects = hdfs.suspects();
     suspects.ask(pipeline.nodes());
     for (DatanodeInfo node : pipeline.nodes()) {
-      Set<DatanodeInfo> silent =
-          blamed.contains(node) ? suspects.silentFor(PATIENCE_WITH_THE_BUSY) : suspects.current();
+      Set<DatanodeInfo> silent = suspects.silentFor(patienceWith(node, pipeline));
       // Choosing again cannot help against one that was a suspect when it was chosen.
       if (silent.contains(node) && !pipeline.knownSuspects().contains(node)) {
         blamed.add(node);
@@ -169,6 +169,15 @@ final class HdfsWriter extends FileStore.Writer {
           "nothing gets through "
               + pipeline.nodes().stream().map(DatanodeInfo::getXferAddr).toList());
     }
+  }
+
+  private Duration patienceWith(DatanodeInfo node, Steering.Pipeline pipeline) {
+    if (blamed.contains(node)) {
+      return PATIENCE_WITH_THE_BUSY;
+    }
+    List<DatanodeInfo> local =
+        pipeline.nodes().stream().filter(hdfs.steering().neighbourhood()::isLocal).toList();
+    return local.equals(List.of(node)) ? Suspects.PATIENCE_WITH_THE_LOCAL : Suspects.PATIENCE;
   }
 
   private Created create() throws IOException {

@@ -34,11 +34,9 @@ final class Neighbourhood {
 
   private static final int FEWEST_FOR_A_RING = 8;
 
-  /** From this size a job leaves out a worker that cannot use the store, and carries on. */
-  private static final int WORKERS_WITH_ONE_TO_SPARE = 32;
-
   private final Company company;
-  private @Nullable List<String> addresses;
+  private @Nullable List<String> ring;
+  private boolean amongDataNodes = true;
   private int blocks;
 
   Neighbourhood(Company company) {
@@ -51,31 +49,25 @@ final class Neighbourhood {
 
   /** Where the next block should go, best first; empty to leave it to the NameNode. */
   synchronized List<String> favoured(ClientProtocol nameNode) throws IOException {
-    if (addresses == null) {
-      addresses =
-          switch (company) {
-            case Company.Workers workers -> resolve(workers.circle());
-            case Company.Writers writers -> ring(nameNode, writers);
-          };
-    }
-    List<String> all = addresses;
-    if (all.isEmpty() || company instanceof Company.Workers) {
-      return all;
-    }
-    int stride = STRIDES[blocks++ % STRIDES.length];
-    return IntStream.range(0, MOST_FAVOURED)
-        .mapToObj(step -> all.get(Math.floorMod(step * stride, all.size())))
-        .distinct()
-        .toList();
+    int block = blocks++;
+    return switch (company) {
+      case Company.Workers workers when amongDataNodes && !workers.circles().isEmpty() ->
+          resolve(workers.circles().get(Math.floorMod(block, workers.circles().size())));
+      case Company.Workers _ -> List.of();
+      case Company.Writers writers -> {
+        if (ring == null) {
+          ring = ring(nameNode, writers);
+        }
+        yield stride(ring, STRIDES[Math.floorMod(block, STRIDES.length)]);
+      }
+    };
   }
 
   /** Stops favouring machines that turn out to hold no DataNodes. */
-  synchronized void granted(DatanodeInfo[] pipeline) {
-    List<String> all = addresses;
-    if (company instanceof Company.Workers
-        && all != null
-        && Stream.of(pipeline).noneMatch(node -> all.contains(node.getIpAddr()))) {
-      addresses = List.of();
+  synchronized void granted(List<String> favoured, DatanodeInfo[] pipeline) {
+    if (!favoured.isEmpty()
+        && Stream.of(pipeline).noneMatch(node -> favoured.contains(node.getIpAddr()))) {
+      amongDataNodes = false;
     }
   }
 
@@ -92,13 +84,8 @@ final class Neighbourhood {
 
   boolean isLocal(DatanodeInfo node) {
     return company instanceof Company.Workers workers
-        && isAmong(node, workers.circle().stream().limit(1).toList());
-  }
-
-  /** Whether another machine would take over, should this one give up. */
-  boolean canBeReplaced() {
-    return company instanceof Company.Workers workers
-        && workers.all().size() >= WORKERS_WITH_ONE_TO_SPARE;
+        && !workers.circles().isEmpty()
+        && isAmong(node, workers.circles().getFirst().subList(0, 1));
   }
 
   private static boolean isAmong(DatanodeInfo node, Collection<String> hosts) {
@@ -119,6 +106,13 @@ final class Neighbourhood {
     } catch (UnknownHostException _) {
       return Optional.empty();
     }
+  }
+
+  private static List<String> stride(List<String> ring, int stride) {
+    return IntStream.range(0, Math.min(ring.size(), MOST_FAVOURED))
+        .mapToObj(step -> ring.get(Math.floorMod(step * stride, ring.size())))
+        .distinct()
+        .toList();
   }
 
   /** All DataNodes in name order, beginning with this writer's own. */

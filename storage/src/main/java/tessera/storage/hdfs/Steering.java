@@ -107,7 +107,7 @@ final class Steering implements InvocationHandler {
             ? addBlockAvoiding(known, method, arguments)
             : addBlockNear(favoured, known, method, arguments);
     if (known.isEmpty() && arguments[EXCLUDED] == null) {
-      near.granted(block.getLocations());
+      near.granted(favoured, block.getLocations());
     }
     Pipeline pipeline = new Pipeline(List.of(block.getLocations()), known);
     pipelinesByFile.replace((Long) arguments[FILE], pipeline);

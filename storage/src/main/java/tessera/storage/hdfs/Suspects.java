@@ -21,7 +21,11 @@ import tessera.storage.remote.Call;
  * one answers long before its disk does, and any answer clears it, so a mistake costs little.
  */
 final class Suspects {
-  private static final Duration PATIENCE = Duration.ofMillis(1500);
+  static final Duration PATIENCE = Duration.ofMillis(1500);
+
+  /** A DataNode on this machine is mostly slow because we keep its core busy. */
+  static final Duration PATIENCE_WITH_THE_LOCAL = Duration.ofSeconds(4);
+
   private static final Duration BETWEEN_QUESTIONS = Duration.ofSeconds(1);
   private static final int QUESTION_TIMEOUT_MILLIS = 5000;
 

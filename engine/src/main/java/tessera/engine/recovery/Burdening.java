@@ -1,0 +1,48 @@
+package tessera.engine.recovery;
+
+import java.util.Arrays;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import tessera.engine.wire.EpochMessage.Burdens;
+import tessera.engine.wire.Member;
+import tessera.engine.wire.Plan;
+
+/** Works out how much each worker has to write, and how fast its machine is. */
+final class Burdening {
+  // Rounds are only a rough guide to writing, so no machine is trusted to be very unlike the rest.
+  private static final int LEAST_SLOWNESS = 50;
+  private static final int MOST_SLOWNESS = 300;
+
+  private Burdening() {}
+
+  /**
+   * Weighs an epoch's workers.
+   *
+   * @param sizes how much work each partition is; none is 0
+   * @param pace how long a worker takes over one of its partitions, where 1 is usual
+   */
+  static Burdens of(Plan plan, double[] sizes, ToDoubleFunction<Member> pace) {
+    int workers = plan.members().size();
+    int[] counts = plan.placement().partitionCounts();
+    double[] owned = new double[workers];
+    for (int partition = 0; partition < sizes.length; partition++) {
+      owned[plan.owners()[partition]] += sizes[partition];
+    }
+    double all = Arrays.stream(sizes).sum();
+    double[] times = new double[workers];
+    Arrays.setAll(
+        times,
+        each ->
+            pace.applyAsDouble(plan.members().get(each))
+                / (counts[each] == 0 ? all / sizes.length : owned[each] / counts[each]));
+    double median = Arrays.stream(times).sorted().toArray()[workers / 2];
+    return new Burdens(
+        IntStream.range(0, workers)
+            .map(each -> (int) (100 * owned[each] * workers / all))
+            .toArray(),
+        Arrays.stream(times)
+            .mapToInt(
+                time -> Math.clamp((long) (100 * time / median), LEAST_SLOWNESS, MOST_SLOWNESS))
+            .toArray());
+  }
+}
