@@ -43,15 +43,23 @@ final class Copies {
     CompletableFuture<String> answer = new CompletableFuture<>();
     scope.post(
         () -> {
-          Append append = new Append(++nextId, piece, offset, last);
-          unanswered.put(append.id(), answer);
-          if (holder == self) {
-            received(self, append, bytes);
-          } else {
-            streams.send(holder, append, bytes);
-          }
+          unanswered.put(++nextId, answer);
+          deliver(holder, new Append(nextId, piece, offset, last), bytes);
         });
     return answer;
+  }
+
+  /** The same without an answer. A problem then shows in the next one. */
+  void appendQuietly(int holder, PieceName piece, long offset, Payload bytes) {
+    scope.post(() -> deliver(holder, new Append(Append.NO_ANSWER, piece, offset, false), bytes));
+  }
+
+  private void deliver(int holder, Append append, Payload bytes) {
+    if (holder == self) {
+      received(self, append, bytes);
+    } else {
+      streams.send(holder, append, bytes);
+    }
   }
 
   void received(int writer, Append append, Payload bytes) {
@@ -60,7 +68,10 @@ final class Copies {
         _ -> {
           Appended answer = new Appended(append.id(), copy.write(append, bytes));
           bytes.recycle();
-          scope.post(writer == self ? () -> received(answer) : () -> streams.send(writer, answer));
+          if (append.id() != Append.NO_ANSWER) {
+            scope.post(
+                writer == self ? () -> received(answer) : () -> streams.send(writer, answer));
+          }
         });
   }
 

@@ -88,7 +88,7 @@ class PlantedBugsTest {
           new PlantedBug(
               "a restore that skips a table of pages",
               "engine/table/DensePartition",
-              "DenseChain.read(segment, frozen, changed, lifetime);",
+              "chain.read(segment, frozen, changed, lifetime);",
               "",
               "CrashesLeaveResultsIdentical"),
           new PlantedBug(
