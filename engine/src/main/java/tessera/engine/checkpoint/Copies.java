@@ -43,23 +43,15 @@ final class Copies {
     CompletableFuture<String> answer = new CompletableFuture<>();
     scope.post(
         () -> {
-          unanswered.put(++nextId, answer);
-          deliver(holder, new Append(nextId, piece, offset, last), bytes);
+          Append append = new Append(++nextId, piece, offset, last);
+          unanswered.put(append.id(), answer);
+          if (holder == self) {
+            received(self, append, bytes);
+          } else {
+            streams.send(holder, append, bytes);
+          }
         });
     return answer;
-  }
-
-  /** The same without an answer. A problem then shows in the next one. */
-  void appendQuietly(int holder, PieceName piece, long offset, Payload bytes) {
-    scope.post(() -> deliver(holder, new Append(Append.NO_ANSWER, piece, offset, false), bytes));
-  }
-
-  private void deliver(int holder, Append append, Payload bytes) {
-    if (holder == self) {
-      received(self, append, bytes);
-    } else {
-      streams.send(holder, append, bytes);
-    }
   }
 
   void received(int writer, Append append, Payload bytes) {
@@ -68,10 +60,7 @@ final class Copies {
         _ -> {
           Appended answer = new Appended(append.id(), copy.write(append, bytes));
           bytes.recycle();
-          if (append.id() != Append.NO_ANSWER) {
-            scope.post(
-                writer == self ? () -> received(answer) : () -> streams.send(writer, answer));
-          }
+          scope.post(writer == self ? () -> received(answer) : () -> streams.send(writer, answer));
         });
   }
 

@@ -24,8 +24,8 @@ public record Holders(List<Integer> copies, List<Integer> striped) {
   /** Three copies survive any two lost disks. */
   public static final int COPIES = 3;
 
-  /** The writer, six stripes and their parity. */
-  private static final int MOST_STRIPED = 8;
+  /** The writer, four stripes and their parity. Six stripes would send only 7% less. */
+  private static final int MOST_STRIPED = 6;
 
   static Holders of(List<Member> members, Grid grid, int self) {
     List<Integer> all = IntStream.range(0, members.size()).boxed().toList();

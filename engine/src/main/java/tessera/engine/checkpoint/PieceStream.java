@@ -5,9 +5,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
@@ -23,11 +21,7 @@ import tessera.engine.wire.Plan;
  * goes as {@link Stripes} if it may and is longer than one row of them, and otherwise as copies.
  */
 final class PieceStream extends OutputStream {
-  /** Each answer is a packet of its own, and wakes two threads on each of two machines. */
-  private static final int APPENDS_PER_ANSWER = 8;
-
-  /** At most 48 MiB, over all holders. */
-  private static final int ANSWERS_AHEAD = 48;
+  private static final int CHUNKS_AHEAD = 96;
 
   /** No cell is larger than a neighbour's window, which tests shrink to have small pieces cut. */
   private static final int LEAST_CELL_BYTES = 16;
@@ -41,7 +35,6 @@ final class PieceStream extends OutputStream {
   private final Holders holders;
   private final Stripes stripes;
   private final Queue<Unanswered> unanswered = new ArrayDeque<>();
-  private final Map<Integer, Integer> appends = new HashMap<>();
   private final CRC32C crc = new CRC32C();
   private final ByteBuffer row;
   private long sentBytes;
@@ -108,7 +101,7 @@ final class PieceStream extends OutputStream {
     for (int done = 0; done < length; ) {
       if (!row.hasRemaining()) {
         send(false);
-        awaitAllBut(ANSWERS_AHEAD);
+        awaitAllBut(CHUNKS_AHEAD);
       }
       int part = Math.min(row.remaining(), length - done);
       row.put(bytes, offset + done, part);
@@ -158,11 +151,7 @@ final class PieceStream extends OutputStream {
   }
 
   private void append(int holder, long offset, Payload bytes, boolean last) {
-    if (last || appends.merge(holder, 1, Integer::sum) % APPENDS_PER_ANSWER == 0) {
-      unanswered.add(new Unanswered(holder, copies.append(holder, piece, offset, bytes, last)));
-    } else {
-      copies.appendQuietly(holder, piece, offset, bytes);
-    }
+    unanswered.add(new Unanswered(holder, copies.append(holder, piece, offset, bytes, last)));
   }
 
   private void awaitAllBut(int most) throws IOException {

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tessera.engine.exchange.Grid;
@@ -87,20 +86,16 @@ public final class Saver {
    * @param replaceable whether they could be computed again. If not they are never striped, since a
    *     third lost disk is ten times as likely to destroy stripes as copies
    */
-  public CompletableFuture<Boolean> save(
-      long checkpoint, List<Snapshot> snapshots, boolean replaceable) {
+  public void save(long checkpoint, List<Snapshot> snapshots, boolean replaceable) {
     Holders allowed = replaceable ? holders : new Holders(holders.copies(), List.of());
-    CompletableFuture<Boolean> durable = new CompletableFuture<>();
     scope.start(
         "save",
         () -> {
           PieceReport report =
               writeUntilDurable(new PieceName(checkpoint, self), allowed, snapshots);
           snapshots.forEach(Snapshot::release);
-          durable.complete(true);
           scope.post(() -> received(new EpochMessage.Saved(checkpoint, List.of(report))));
         });
-    return durable;
   }
 
   public void received(EpochMessage.Saved saved) {

@@ -206,12 +206,10 @@ public final class WorkerEpoch {
       snapshots.add(share().renew(renewal.table(), renewal.partition(), renewal.position()));
     }
     snapshots.addAll(share().snapshot());
-    // The next round waits, so that the checkpoint has the processor to itself.
-    scope.await(
-        saver.save(
-            save.checkpoint(),
-            snapshots,
-            Objects.requireNonNull(holdings).job().allServices().isEmpty()));
+    saver.save(
+        save.checkpoint(),
+        snapshots,
+        Objects.requireNonNull(holdings).job().allServices().isEmpty());
   }
 
   private void carryOut(EpochMessage.Order order) throws IOException {

@@ -22,7 +22,6 @@ final class DenseChain {
 
   private final long identity;
   private final long[] unsaved;
-  private final Differences differences = new Differences();
   private int segments;
   private long deltaElements;
   private boolean savedChanges;
@@ -76,31 +75,21 @@ final class DenseChain {
         whole ? Integer.MAX_VALUE : 0, 0, out -> write(copy, whole, pinnedChanges, out), () -> {});
   }
 
-  /** The next segment of a table of one round, whose values the caller keeps as they are. */
+  /** The only segment of a table of one round, whose values the caller keeps as they are. */
   Segment replaceWith(long[] values, long[] elements, Runnable unpin) {
-    Runnable release =
-        () -> {
-          differences.saved(values);
-          unpin.run();
-        };
-    if (differences.chosenFor(values, identity)) {
-      return new Segment(0, 0, out -> differences.write(values, out), release);
-    }
     System.arraycopy(elements, 0, pinnedElements, 0, elements.length);
-    return new Segment(Integer.MAX_VALUE, 0, out -> write(values, true, NOTHING, out), release);
+    return new Segment(Integer.MAX_VALUE, 0, out -> write(values, true, NOTHING, out), unpin);
   }
 
   long bytes() {
     long[] copy = pinnedValues;
-    return Long.BYTES * (5L * unsaved.length + (copy == null ? 0 : copy.length))
-        + differences.bytes();
+    return Long.BYTES * (5L * unsaved.length + (copy == null ? 0 : copy.length));
   }
 
   private void write(long[] values, boolean whole, long[] changes, OutputStream stream)
       throws IOException {
     BitOutput out = new BitOutput(stream, whole ? values.length : 256);
     out.writeSized(values.length);
-    out.writeFlag(false);
     long[] block = new long[Long.SIZE];
     for (int word = 0, previous = -1; word < pinnedElements.length; word++) {
       if (pinnedElements[word] == 0) {
@@ -156,16 +145,12 @@ final class DenseChain {
   }
 
   /** Applies a segment to a partition's values and its bitmap of changes. */
-  void read(InputStream segment, long[] values, long[] changed, Lifetime lifetime)
+  static void read(InputStream segment, long[] values, long[] changed, Lifetime lifetime)
       throws IOException {
     BitInput in = new BitInput(segment);
     long length = in.readSized();
     if (length != values.length) {
       throw new WireException("a segment holds " + length + " values, not " + values.length);
-    }
-    if (in.readFlag()) {
-      Differences.read(in, values, changed, identity);
-      return;
     }
     Arrays.fill(changed, 0);
     long[] block = new long[Long.SIZE];

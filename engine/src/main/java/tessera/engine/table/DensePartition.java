@@ -235,7 +235,7 @@ public final class DensePartition implements NumberPartition {
 
   @Override
   public synchronized void restore(InputStream segment) throws IOException {
-    chain.read(segment, frozen, changed, lifetime);
+    DenseChain.read(segment, frozen, changed, lifetime);
   }
 
   @Override

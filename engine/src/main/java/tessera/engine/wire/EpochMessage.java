@@ -67,14 +67,9 @@ public sealed interface EpochMessage {
   record Saved(long checkpoint, List<PieceReport> pieces) implements EpochMessage {}
 
   /** The next bytes of a copy or stripe of a piece, in the payload. Offset 0 starts it afresh. */
-  record Append(long id, PieceName piece, long offset, boolean last) implements EpochMessage {
-    /** The id of an append that is not to be answered. */
-    public static final long NO_ANSWER = 0;
-  }
+  record Append(long id, PieceName piece, long offset, boolean last) implements EpochMessage {}
 
-  /**
-   * An append and all before it were written, and if it was the last, is durable; or else why not.
-   */
+  /** An append was written, and if it was the last, is durable; or else why not. */
   record Appended(long id, String problem) implements EpochMessage {}
 
   /**

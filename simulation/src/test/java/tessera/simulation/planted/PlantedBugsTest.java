@@ -88,7 +88,7 @@ class PlantedBugsTest {
           new PlantedBug(
               "a restore that skips a table of pages",
               "engine/table/DensePartition",
-              "chain.read(segment, frozen, changed, lifetime);",
+              "DenseChain.read(segment, frozen, changed, lifetime);",
               "",
               "CrashesLeaveResultsIdentical"),
           new PlantedBug(
