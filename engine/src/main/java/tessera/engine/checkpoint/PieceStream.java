@@ -23,6 +23,11 @@ import tessera.engine.wire.Plan;
 final class PieceStream extends OutputStream {
   private static final int CHUNKS_AHEAD = 96;
 
+  /** Stripes may be up to 48 MiB ahead, so that one busy holder does not stop the others. */
+  private static final int MOST_CHUNKS_AHEAD = 384;
+
+  private static final int HEAP_FRACTION = 32;
+
   /** No cell is larger than a neighbour's window, which tests shrink to have small pieces cut. */
   private static final int LEAST_CELL_BYTES = 16;
 
@@ -34,6 +39,7 @@ final class PieceStream extends OutputStream {
   private final PieceName piece;
   private final Holders holders;
   private final Stripes stripes;
+  private final int stripedChunksAhead;
   private final Queue<Unanswered> unanswered = new ArrayDeque<>();
   private final CRC32C crc = new CRC32C();
   private final ByteBuffer row;
@@ -52,6 +58,9 @@ final class PieceStream extends OutputStream {
             : Stripes.across(
                 holders.striped().size(),
                 Math.clamp(plan.windowBytes(), LEAST_CELL_BYTES, Payload.CAPACITY));
+    long heapBytes = plan.members().get(piece.writer()).heapBytes();
+    stripedChunksAhead =
+        Math.clamp(heapBytes / HEAP_FRACTION / Payload.CAPACITY, CHUNKS_AHEAD, MOST_CHUNKS_AHEAD);
     row = ByteBuffer.allocate(stripes.rowBytes());
   }
 
@@ -101,7 +110,7 @@ final class PieceStream extends OutputStream {
     for (int done = 0; done < length; ) {
       if (!row.hasRemaining()) {
         send(false);
-        awaitAllBut(CHUNKS_AHEAD);
+        awaitAllBut(striped ? stripedChunksAhead : CHUNKS_AHEAD);
       }
       int part = Math.min(row.remaining(), length - done);
       row.put(bytes, offset + done, part);
