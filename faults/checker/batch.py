@@ -7,6 +7,7 @@ import time
 from .record import now
 
 OLD_PART = "part-old"
+SECONDS_TO_END = 180
 
 
 class Events:
@@ -16,6 +17,7 @@ class Events:
         path.touch()
         self.path = path
         self.seen = set()
+        self.copied = []
         self.survives = 0
         self._recorder = recorder
         self._labels = {"job": job, "code": code}
@@ -32,14 +34,20 @@ class Events:
                 self.seen.add(event["event"])
                 self.survives = event.get("survives_lost_disks", self.survives)
                 if event["event"] not in leaving_out:
+                    self.copied.append(event)
                     self._recorder.append(
                         {**event, **self._labels, "kind": "event", "start": now(), "end": now()}
                     )
 
+    def of(self, kind, since=0):
+        """The events of one kind, leaving out the first few of all that were copied."""
+        return [event for event in self.copied[since:] if event["event"] == kind]
+
 
 class BatchJob:
-    def __init__(self, commands, recorder, files, logs, name, reference):
+    def __init__(self, commands, recorder, files, logs, name, reference, output=None):
         self.name = name
+        self._output = output or name
         self.events = Events(recorder, logs / f"{name}.events", name, reference.code)
         self._commands = commands
         self._recorder = recorder
@@ -50,18 +58,26 @@ class BatchJob:
         self._cancelled = False
         self._published = False
 
-    def start(self, *options, overwrite=False):
-        if overwrite:
-            self._overwrites = True
-            self._files.write(f"{self.name}/{OLD_PART}", "old\n")
-            self._files.write(f"{self.name}/_SUCCESS", "")
-            options += ("--overwrite",)
+    def leave_old_output(self):
+        self._overwrites = True
+        self._files.write(f"{self._output}/{OLD_PART}", b"old\n")
+        self._files.write(f"{self._output}/_SUCCESS", b"")
+
+    def successor(self, name):
+        """A job that will replace this one's output."""
+        arguments = self._commands, self._recorder, self._files, self._log.parent
+        job = BatchJob(*arguments, name, self._reference, self._output)
+        job._overwrites = True
+        return job
+
+    def start(self, *options):
+        options += ("--overwrite",) if self._overwrites else ()
         self._start = now()
         self._process = self._commands.start(
             self._log,
             *("run", self._reference.code, *self._reference.options, *options),
             *("--name", self.name, "--events", self.events.path),
-            *("--output", self._files.location(self.name)),
+            *("--output", self._files.location(self._output)),
         )
 
     def follow(self, until=lambda: False):
@@ -69,12 +85,38 @@ class BatchJob:
         while True:
             running = self._process.poll() is None
             self.events.copy()
-            if not self._published and self._shows_success():
-                self._published = True
-                self.inspect("when _SUCCESS appeared")
+            if not self._published:
+                self.inspect_if_published()
             if not running or until():
                 return running
             time.sleep(0.05)
+
+    def wait(self, until=lambda: False, seconds=SECONDS_TO_END):
+        """As follow, but quick to notice, and without reading the output."""
+        deadline = now() + seconds
+        while True:
+            running = self._process.poll() is None
+            self.events.copy()
+            if not running or until() or now() > deadline:
+                return running
+            time.sleep(0.002)
+
+    def finish(self):
+        deadline = now() + SECONDS_TO_END
+        self.follow(lambda: now() > deadline)
+        return self.end()
+
+    def attach_again(self):
+        """Kills the command that submitted the job, and resumes with a new file of events."""
+        self._process.kill()
+        self._process.wait()
+        again = self.events.path.with_suffix(".again")
+        again.unlink(missing_ok=True)
+        self._process = self._commands.start(self._log, "resume", self.name, "--events", again)
+        return again
+
+    def said(self):
+        return self._log.read_text()
 
     def cancel(self):
         self._cancelled = True
@@ -85,20 +127,27 @@ class BatchJob:
         status = self._process.poll()
         self._process.kill()
         self._process.wait()
-        said = self._log.read_text().strip().splitlines()[-1:]
+        said = self.said().strip().splitlines()[-1:]
         self._recorder.add(
             "job", self._start, job=self.name, status=status, cancelled=self._cancelled, said=said
         )
         self.inspect("at exit")
         return status
 
+    def inspect_if_published(self):
+        if self._shows_success():
+            self._published = True
+            self.inspect("when _SUCCESS appeared")
+
     def inspect(self, when):
-        names = self._files.names(self.name)
+        names = self._files.names(self._output)
         lines = []
         for name in names:
             if not name.startswith(("_", ".")):
                 try:
-                    lines += self._files.read(f"{self.name}/{name}").splitlines()
+                    lines += self._reference.lines_of(
+                        name, self._files.read(f"{self._output}/{name}")
+                    )
                 except FileNotFoundError:
                     lines.append(f"{name} vanished")
         self._recorder.add(
@@ -107,15 +156,17 @@ class BatchJob:
             code=self._reference.code,
             when=when,
             success="_SUCCESS" in names,
-            untouched=(lines == ["old"] and "_SUCCESS" in names)
-            if self._overwrites
-            else "_SUCCESS" not in names,
+            untouched=(
+                (lines == ["old"] and "_SUCCESS" in names)
+                if self._overwrites
+                else "_SUCCESS" not in names
+            ),
             differences=self._reference.differences(lines)[:3],
             digest=hashlib.sha256("\n".join(sorted(lines)).encode()).hexdigest()[:16],
         )
 
     def _shows_success(self):
         # A listing is not atomic, so the old output must be gone in an earlier one.
-        if self._overwrites and OLD_PART in self._files.names(self.name):
+        if self._overwrites and OLD_PART in self._files.names(self._output):
             return False
-        return "_SUCCESS" in self._files.names(self.name)
+        return "_SUCCESS" in self._files.names(self._output)

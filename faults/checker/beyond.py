@@ -9,49 +9,10 @@ from .commands import Commands, shell
 from .files import Directory
 from .record import now, wait_until
 from .references import Ledger, PageRank
+from .sums import Counters
 
-KEYS = range(1, 7)
-SECONDS_OF_SILENCE = 4
 # The documented minute, and the time that it takes to notice a silence.
 SECONDS_UNTIL_GIVEN_UP = 60 + 5
-
-
-class Counters:
-    """A counters job, with acknowledged updates whose sums are known."""
-
-    def __init__(self, commands, recorder):
-        self._commands = commands
-        self._recorder = recorder
-        self._times = 0
-        commands.run("run", "counters", "--detach")
-        self.add()
-
-    def add(self):
-        self._times += 1
-        saved = all(self._commands.update(k, k, f"{self._times}-{k}", 60) == 0 for k in KEYS)
-        self._recorder.claim("progress", saved, "updates are saved")
-
-    def expect_right(self, promise, when):
-        values = [self._commands.get(key, 60 if key == KEYS[0] else 10) for key in KEYS]
-        right = values == [key * self._times for key in KEYS]
-        self._recorder.claim(promise, right, f"{when}, every update is there: {values}")
-
-    def expect_working(self, promise, when):
-        self.expect_right(promise, when)
-        self.add()
-        self.expect_right(promise, f"{when} and more is added")
-
-    def expect_nothing_wrong(self, promise, when):
-        for key in KEYS[:3]:
-            value = self._commands.get(key, SECONDS_OF_SILENCE)
-            right = value in (None, key * self._times)
-            self._recorder.claim(
-                promise, right, f"{when}, key {key} is right or unanswered: {value}"
-            )
-
-    def expect_no_saving(self, promise, when):
-        status = self._commands.update(99, 1, when, SECONDS_OF_SILENCE)
-        self._recorder.claim(promise, status != 0, f"{when}, no update is acknowledged")
 
 
 def _restart(machines, change=lambda disk: None):
@@ -73,18 +34,12 @@ def _started_job(cluster, files, reference, event):
     return job
 
 
-def _ended(job):
-    deadline = now() + 180
-    job.follow(lambda: now() > deadline)
-    return job.end()
-
-
 def no_good_copy(cluster, files):
     counters = Counters(cluster.commands, cluster.recorder)
     job = _started_job(cluster, files, Ledger(60, 6, 200, 300), "checkpoint")
     _restart(cluster.workers, lambda disk: (disk.keep_copy(), disk.make_rotten()))
     counters.expect_nothing_wrong("no-good-copy", "with every copy corrupt")
-    recomputed = _ended(job) == 0 and "checkpoint_lost" in job.events.seen
+    recomputed = job.finish() == 0 and "checkpoint_lost" in job.events.seen
     cluster.recorder.claim("no-good-copy", recomputed, "the ledger says so, and recomputes")
     failed = wait_until(lambda: cluster.commands.job("counters").get("state") == "failed", 60)
     said = cluster.commands.job("counters")
@@ -188,10 +143,11 @@ def changed_input(cluster, files):
     reference.write_input(files, "links")
     job = _started_job(cluster, files, reference, "checkpoint")
     # The same pages and the same size, with every link turned round.
-    links = map(str.split, files.read("links/part-1").splitlines())
-    files.write("links/part-1", "".join(f"{target} {source}\n" for source, target in links))
+    links = map(str.split, files.read("links/part-1").decode().splitlines())
+    turned = "".join(f"{target} {source}\n" for source, target in links)
+    files.write("links/part-1", turned.encode())
     _restart(cluster.workers[:1])
-    refused = _ended(job) in (1, 2) and "changed" in (cluster.logs / "batch.log").read_text()
+    refused = job.finish() in (1, 2) and "changed" in job.said()
     cluster.recorder.claim(
         "changed-input", refused, "the job fails, and says that its input changed"
     )

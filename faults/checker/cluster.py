@@ -1,4 +1,4 @@
-"""Three controllers and some workers, as real processes on this machine."""
+"""Some controllers and workers, as real processes on this machine."""
 
 import contextlib
 import os
@@ -19,7 +19,7 @@ SECONDS_TO_REJOIN = 90
 
 
 class Machine:
-    def __init__(self, name, host, disk, line, log):
+    def __init__(self, name, host, disk, line, log, environment):
         self.name = name
         self.host = host
         self.disk = disk
@@ -27,6 +27,7 @@ class Machine:
         self.process = None
         self.damaged = False
         self._line = line
+        self._environment = environment
 
     def start(self):
         with open(self.log, "a") as log:
@@ -36,7 +37,7 @@ class Machine:
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
-                env={"TESSERA_HEAP": "512m", "TESSERA_VECTOR_API": "off", **os.environ},
+                env={**self._environment, **os.environ},
             )
 
     def kill(self):
@@ -57,33 +58,35 @@ class Machine:
 class Cluster:
     """Isolated machines each have a network address and a disk of their own, which needs root."""
 
-    def __init__(self, package, directory, recorder, workers, isolated):
+    def __init__(self, package, directory, recorder, workers, isolated, controllers=3, rack_size=0):
         self.commands = Commands(package, directory / "cluster")
         self.recorder = recorder
         self.network = Network() if isolated else None
         self.logs = directory / "logs"
         self.logs.mkdir()
-        self._directory = directory
-        first_port = _free_ports(PORTS_IN_ALL)
-        self.frontier_port = first_port + 3 * PORTS_FOR_EACH
-        self.dashboard_ports = [self.frontier_port + 1 + i for i in range(3)]
+        self.directory = directory
+        self.environment = {"TESSERA_HEAP": "512m", "TESSERA_VECTOR_API": "off"}
+        first_port = free_ports(PORTS_IN_ALL)
+        self.frontier_port = first_port + controllers * PORTS_FOR_EACH
+        self.dashboard_ports = [self.frontier_port + 1 + i for i in range(controllers)]
         dashboard_host = "0.0.0.0" if isolated else "127.0.0.1"
         self.controllers = [
             self._machine("controller", i, "--id", i, "--dashboard", f"{dashboard_host}:{port}")
             for i, port in enumerate(self.dashboard_ports)
         ]
-        self.workers = [
-            self._machine("worker", i, "--name", f"worker-{i}", "--threads", 1)
-            for i in range(workers)
-        ]
+        self.workers = [self._worker(i, rack_size) for i in range(workers)]
         self.machines = self.controllers + self.workers
         self.leader = self.controllers[0]
-        self.commands.init(
+        self.addresses = [
             f"{machine.host}:{first_port + i * PORTS_FOR_EACH}"
             for i, machine in enumerate(self.controllers)
-        )
+        ]
 
     def __enter__(self):
+        if self.network:
+            self.network.connect_all()
+        if not self.commands.cluster.exists():
+            self.commands.init(self.addresses)
         for machine in self.machines:
             machine.start()
         return self
@@ -137,18 +140,22 @@ class Cluster:
             machine.damaged = False
         machine.start()
 
+    def _worker(self, number, rack_size):
+        rack = ("--rack", f"rack-{number // rack_size}") if rack_size else ()
+        return self._machine("worker", number, "--name", f"worker-{number}", "--threads", 1, *rack)
+
     def _machine(self, role, number, *options):
         name = f"{role}-{number}"
         host = self.network.add_host() if self.network else "127.0.0.1"
-        disk = (OwnDisk if self.network else SharedDisk)(self._directory / "disks" / name)
+        disk = (OwnDisk if self.network else SharedDisk)(self.directory / "disks" / name)
         line = self.commands.line(
             role, "--cluster", self.commands.cluster, "--state", disk.state, *options
         )
         enter = self.network.enter(host) if self.network else []
-        return Machine(name, host, disk, enter + line, self.logs / f"{name}.log")
+        return Machine(name, host, disk, enter + line, self.logs / f"{name}.log", self.environment)
 
 
-def _free_ports(count):
+def free_ports(count):
     """The first of some consecutive free ports, below those that the system hands out."""
     while True:
         first = random.SystemRandom().randrange(10000, 30000)

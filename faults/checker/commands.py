@@ -27,15 +27,9 @@ class Commands:
             line = self.line(*words, "--cluster", self.cluster)
             return subprocess.Popen(line, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
 
-    def init(self, controllers, directory=None):
-        words = (
-            "cluster",
-            "init",
-            directory or self.cluster,
-            "--controllers",
-            ",".join(controllers),
-        )
-        shell(*self.line(*words), capture_output=True)
+    def init(self, controllers, directory=None, options=()):
+        words = ("cluster", "init", directory or self.cluster, *options)
+        shell(*self.line(*words, "--controllers", ",".join(controllers)), capture_output=True)
 
     def status(self, seconds=5):
         result = self.run("status", "--json", "--timeout", seconds)

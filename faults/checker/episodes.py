@@ -7,7 +7,7 @@ one controller's, and does so first, while every checkpoint still has all its co
 import random
 import time
 
-from .faults import Faults, both_ways, paths_between
+from .faults import Faults, both_ways, hold, paths_between
 from .network import CLIENT
 from .record import in_background, now
 
@@ -27,18 +27,18 @@ class Episodes:
         self._kinds = PROCESS_FAULTS + (MACHINE_FAULTS + CUTS if cluster.network else ())
 
     def play_next(self):
-        episodes = [self._storm] * 4 + [self._lost_worker_disks] * 2 + [self._outlasted] * 2
-        episodes += [self._lost_controller_disk, self._blackout, self._harmless_pause]
-        episodes += [self._leaders_in_turn, self._most_workers]
+        episodes = [self.storm] * 4 + [self.lost_worker_disks] * 2 + [self.outlasted] * 2
+        episodes += [self.lost_controller_disk, self.blackout, self.harmless_pause]
+        episodes += [self.leaders_in_turn, self.most_workers]
         if self._cluster.network:
-            episodes += [self._split, self._lagging_majority]
+            episodes += [self.split, self._lagging_majority]
         self._deal("episodes", episodes)()
 
     def play_short(self):
         """One episode of each kind that matters most, as steps."""
-        return [self._storm, self._lost_worker_disks, self._lost_controller_disk, self._blackout]
+        return [self.storm, self.lost_worker_disks, self.lost_controller_disk, self.blackout]
 
-    def _storm(self, spared=(), count=5):
+    def storm(self, spared=(), count=5):
         """Faults on different machines, each landing in the recovery from the ones before."""
         targets = [self._leader_or_follower()] + self._draw.sample(self._cluster.workers, 4)
         targets = [machine for machine in targets if machine not in spared]
@@ -47,24 +47,24 @@ class Episodes:
         for machine in targets[:count]:
             kind = self._deal("storm", self._kinds)
             fault, seconds = self._fault(kind, machine), self._seconds(kind)
-            threads.append(in_background(self._cluster.recorder, _hold, fault, seconds))
+            threads.append(in_background(self._cluster.recorder, hold, fault, seconds))
             time.sleep(self._draw.choice([0, 0.05, 0.2, 0.5, 1, 2]))
         for thread in threads:
             thread.join()
 
-    def _lost_worker_disks(self):
+    def lost_worker_disks(self):
         first, second = self._draw.sample(self._cluster.workers, 2)
         with self._kill([first], self._deal("damage", DAMAGES)):
             with self._kill([second], self._deal("damage", DAMAGES)):
                 time.sleep(self._draw.uniform(0, 1))
-        self._storm(spared=(first, second), count=2)
+        self.storm(spared=(first, second), count=2)
 
-    def _lost_controller_disk(self):
+    def lost_controller_disk(self):
         with self._kill([self._leader_or_follower()], self._deal("controller damage", DAMAGES[:3])):
             time.sleep(self._draw.uniform(0, 2))
-        self._storm(spared=self._cluster.controllers, count=2)
+        self.storm(spared=self._cluster.controllers, count=2)
 
-    def _outlasted(self):
+    def outlasted(self):
         """One fault that stays until the cluster has carried on in spite of it."""
         kinds = ["kill", "long pause"]
         if self._cluster.network:
@@ -78,7 +78,7 @@ class Episodes:
             when = f"during {kind} of {machine.name}"
             self._cluster.recorder.expect_progress(SECONDS_TO_ROUTE_AROUND, when)
 
-    def _blackout(self):
+    def blackout(self):
         """Everything stops at once. Some disks may not come back, and it may happen again."""
         machines = self._cluster.machines
         lost = self._draw.sample(self._cluster.workers, self._draw.choice([0, 2]))
@@ -88,9 +88,9 @@ class Episodes:
                 self.faults.power_loss(machines) if self._cluster.network else self._kill(machines)
             ):
                 while lost:
-                    lost.pop().disk.make_empty()
+                    self.faults.damage(lost.pop(), "empty")
 
-    def _harmless_pause(self):
+    def harmless_pause(self):
         machines = self._deal("paused", ["everyone", "leader"])
         # Lets the last episode's recoveries be reported first.
         time.sleep(2)
@@ -98,30 +98,30 @@ class Episodes:
         fault = self.faults.pause(
             self._cluster.machines if machines == "everyone" else [self._cluster.leader]
         )
-        _hold(fault, self._draw.choice([2, 5, 12]))
+        hold(fault, self._draw.choice([2, 5, 12]))
         time.sleep(4)
         self._cluster.recorder.add("expect_no_eviction", start, when=f"pause of {machines}")
 
-    def _leaders_in_turn(self):
+    def leaders_in_turn(self):
         """The new leader fails in its takeover, as the old one wakes."""
         with self.faults.pause([old := self._cluster.leader]):
             time.sleep(self._draw.uniform(3, 6))
             self._cluster.find_leader()
         if self._cluster.leader is not old:
-            _hold(self._kill([self._cluster.leader]), 1)
+            hold(self._kill([self._cluster.leader]), 1)
 
-    def _most_workers(self):
+    def most_workers(self):
         workers = self._cluster.workers
         chosen = self._draw.sample(workers, len(workers) - self._draw.choice([0, 1, 2]))
         fault = self._draw.choice([self._kill, self.faults.pause])(chosen)
-        _hold(fault, self._draw.uniform(1, 6))
+        hold(fault, self._draw.uniform(1, 6))
 
-    def _split(self):
+    def split(self):
         """The leader keeps some workers and the clients, and loses the other controllers."""
         side = [self._cluster.leader] + self._draw.sample(self._cluster.workers, 3)
         rest = [machine for machine in self._cluster.machines if machine not in side]
         paths = both_ways(paths_between(side, rest))
-        _hold(self.faults.cut("split", side, paths), self._draw.uniform(5, 9))
+        hold(self.faults.cut("split", side, paths), self._draw.uniform(5, 9))
 
     def _lagging_majority(self):
         """A controller that has forgotten meets one that never knew, while the third is away."""
@@ -131,7 +131,7 @@ class Episodes:
             time.sleep(3)
             away = self._kill([keeper])
             away.__enter__()
-            _hold(self._kill([forgetful], self._deal("lagging", DAMAGES[:2])), 0)
+            hold(self._kill([forgetful], self._deal("lagging", DAMAGES[:2])), 0)
         time.sleep(8)
         away.__exit__(None, None, None)
 
@@ -192,8 +192,3 @@ class Episodes:
         if not self._decks.get(deck):
             self._decks[deck] = self._draw.sample(list(cards), len(cards))
         return self._decks[deck].pop()
-
-
-def _hold(fault, seconds):
-    with fault:
-        time.sleep(seconds)

@@ -8,6 +8,11 @@ from .network import CLIENT
 from .record import in_background, now
 
 
+def hold(fault, seconds):
+    with fault:
+        time.sleep(seconds)
+
+
 def both_ways(paths):
     return paths + [(receiver, sender) for sender, receiver in paths]
 
@@ -39,19 +44,21 @@ class Faults:
                 machine.start()
 
     @contextlib.contextmanager
-    def power_loss(self, machines):
-        """Peers hear nothing, not even a reset, and unsynced writes are lost."""
+    def power_loss(self, machines, also=None):
+        """Peers hear nothing, not even a reset, and unsynced writes are lost, also on that disk."""
+        disks = [machine.disk for machine in machines] + ([also] if also else [])
         paths = both_ways(paths_between(machines, self._cluster.machines))
         paths += both_ways([(machine.host, CLIENT) for machine in machines])
         with self._recorded("power loss", machines):
             for machine in machines:
                 machine.pause()
-            for machine in machines:
-                machine.disk.cut_power()
+            for disk in disks:
+                disk.cut_power()
             self._cluster.network.cut(paths)
             for machine in machines:
                 machine.kill()
-                machine.disk.restore_power()
+            for disk in disks:
+                disk.restore_power()
             yield
             self._cluster.network.mend(paths)
             for machine in machines:
@@ -66,8 +73,13 @@ class Faults:
             for machine in machines:
                 machine.wake()
 
-    def slow(self, machine):
-        return self._alternate("slow", [machine], machine.pause, 0.3, machine.wake, 0.05)
+    def damage(self, machine, damage, draw=None):
+        """For a machine that another fault has brought down."""
+        getattr(machine.disk, f"make_{damage}")(draw)
+        self._cluster.recorder.add("damage", machines=[machine.name], damage=damage)
+
+    def slow(self, machine, seconds=0.3):
+        return self._alternate("slow", [machine], machine.pause, seconds, machine.wake, seconds / 6)
 
     @contextlib.contextmanager
     def cut(self, name, machines, paths):

@@ -8,6 +8,7 @@ import threading
 from pathlib import Path
 
 from .batch import BatchJob, Events
+from .other_references import Components, KMeans, Paths
 from .record import in_background, now, wait_until
 from .references import Ledger, PageRank
 
@@ -31,7 +32,8 @@ class Load:
         self._services = []
         self._threads = []
 
-    def start(self, frontier_hosts, frontier_port, credentials=None, job_options=()):
+    def start(self, frontier_hosts, frontier_port, credentials=None, job_options=(), others=False):
+        """With others, k-means, components and paths take turns beside the rest."""
         self._job_options = job_options
         tls = []
         if credentials:
@@ -51,6 +53,8 @@ class Load:
         self._start_clients(addresses, *([credentials] if credentials else []))
         self._spawn(self._run_batches, ledger)
         self._spawn(self._run_batches, pagerank)
+        if others:
+            self._start_others()
         self._spawn(self._use_command_line)
         self._spawn(self._follow_services)
 
@@ -114,13 +118,21 @@ class Load:
             self._recorder.append(json.loads(line))
         self._clients.wait()
 
-    def _run_batches(self, reference):
-        draw = random.Random(f"{self._seed} {reference.code}")
-        for number in itertools.count():
+    def _start_others(self):
+        references = [kind(self._seed) for kind in (KMeans, Components, Paths)]
+        for reference in references:
+            reference.write_input(self._files, f"{reference.code}-input")
+        self._spawn(self._run_batches, *references)
+
+    def _run_batches(self, *references):
+        draw = random.Random(f"{self._seed} {references[0].code}")
+        for number, reference in enumerate(itertools.cycle(references)):
             name = f"{reference.code}-{number}"
             job = BatchJob(self._commands, self._recorder, self._files, self._logs, name, reference)
             interval = draw.choice([(), *(("--checkpoint-every", k) for k in (1, 2, 5))])
-            job.start(*interval, *self._job_options, overwrite=draw.random() < 0.3)
+            if draw.random() < 0.3:
+                job.leave_old_output()
+            job.start(*interval, *self._job_options)
             if number % 8 == 5 and job.follow(lambda: "round" in job.events.seen or self._late()):
                 job.cancel()
             job.follow(self._late)

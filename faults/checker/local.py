@@ -18,22 +18,29 @@ SECONDS_TO_RESUME = 60
 
 
 def run(package, directory, recorder, seed, faults, isolated, short):
-    recorder.add("settings", seed=seed, clock_step_seconds=0)
     with Cluster(package, directory, recorder, 4 if short else 6, isolated) as cluster:
-        load = Load(cluster.commands, recorder, Directory(directory / "files"), cluster.logs, seed)
-        try:
-            _start(cluster, load, directory)
-            _try_ports(cluster, directory)
-            episodes = Episodes(cluster, seed)
-            steps = episodes.play_short() if short else _until(episodes, faults)
-            for step in steps:
-                step()
-                if not _recovers(cluster):
-                    break
+        episodes = Episodes(cluster, seed)
+        steps = episodes.play_short() if short else _until(episodes, faults)
+        play(cluster, seed, steps, ("--partitions", 12))
+
+
+def play(cluster, seed, steps, job_options, others=False):
+    """Starts the load, and waits for everything to recover after each step."""
+    cluster.recorder.add("settings", seed=seed, clock_step_seconds=0)
+    files = Directory(cluster.directory / "files")
+    load = Load(cluster.commands, cluster.recorder, files, cluster.logs, seed)
+    try:
+        _start(cluster, load, cluster.directory, job_options, others)
+        _try_ports(cluster, cluster.directory)
+        for step in steps:
+            step()
+            if not _recovers(cluster):
+                break
+            if "--checkpoints" not in job_options:
                 load.expect_all_copies(SECONDS_TO_RESUME)
-            load.finish()
-        finally:
-            load.abandon()
+        load.finish()
+    finally:
+        load.abandon()
 
 
 def _until(episodes, faults):
@@ -41,14 +48,14 @@ def _until(episodes, faults):
         yield episodes.play_next
 
 
-def _start(cluster, load, directory):
+def _start(cluster, load, directory, job_options, others):
     cluster.expect_everyone()
     # Without TLS the frontier listens on loopback, where one controller at a time has the port.
     credentials = None
     if cluster.network:
         make_frontier_credentials(credentials := directory / "frontier")
     hosts = sorted({machine.host for machine in cluster.controllers})
-    load.start(hosts, cluster.frontier_port, credentials, ("--partitions", 12))
+    load.start(hosts, cluster.frontier_port, credentials, job_options, others)
     cluster.recorder.expect_progress(SECONDS_TO_START, "before any fault")
     for machine in cluster.machines:
         machine.pause()
@@ -87,8 +94,9 @@ def _try_ports(cluster, directory):
         plain = [] if cluster.network else [cluster.frontier_port]
         return ports.probe(pid, machine.host, own, foreign, cluster.dashboard_ports, plain, enter)
 
-    with ThreadPoolExecutor(len(cluster.machines)) as pool:
+    with ThreadPoolExecutor(24) as pool:
         for results in pool.map(probe, cluster.machines):
+            cluster.recorder.claim("check", results, "the process has a port to try")
             for result in results:
                 cluster.recorder.add("port", **result)
 

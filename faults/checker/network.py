@@ -44,6 +44,10 @@ class Network:
         self._ip(host, "link set lo up", f"address add {host}/24 dev eth0", "link set eth0 up")
         return host
 
+    def connect_all(self):
+        """The kernel learns only about a thousand neighbours, over all namespaces."""
+        self._change([(a, b) for a in self._enter for b in self._enter if a != b], 0)
+
     def enter(self, host):
         """The words that make a command run on this host."""
         return self._enter[host]

@@ -17,7 +17,17 @@ def signed(word):
     return (word + (1 << 63) & WORD) - (1 << 63)
 
 
-class Ledger:
+class Reference:
+    """A job's code and options, and the differences of some lines from its right output."""
+
+    def write_input(self, files, directory):
+        pass
+
+    def lines_of(self, name, content):
+        return content.decode().splitlines()
+
+
+class Ledger(Reference):
     code = "ledger"
 
     def __init__(self, rounds, senders, updates, keys):
@@ -58,19 +68,27 @@ class Ledger:
         ]
 
 
-class PageRank:
+class PageRank(Reference):
     code = "pagerank"
     DAMPING = 0.85
+    RING = 300
     RELATIVE_TOLERANCE = 1e-9
 
     def __init__(self, seed, pages, links, iterations):
-        """A skewed graph with 64-bit ids, repeated links, self-links and pages without links."""
+        """A skewed graph with 64-bit ids, repeated links, self-links and pages without links.
+
+        It also has a ring, where ranks keep moving. Elsewhere they settle so soon that a round
+        which was skipped or run twice would leave no trace.
+        """
         draw = random.Random(seed)
         ids = [0, WORD] + [draw.getrandbits(64) for _ in range(pages - 2)]
         self.links = [
             (ids[int(pages * 0.8 * draw.random() ** 2)], ids[int(pages * draw.random() ** 4)])
             for _ in range(links)
         ]
+        ring = [draw.getrandbits(64) for _ in range(self.RING)]
+        self.links += zip(ring, ring[1:] + ring[:1])
+        self.links += [(draw.choice(ids), page) for page in ring[::3]]
         self.options = ["--iterations", iterations]
         self.ranks = self._iterate(iterations)
 
@@ -89,7 +107,7 @@ class PageRank:
     def write_input(self, files, directory):
         for part in range(3):
             text = "".join(f"{source} {target}\n" for source, target in self.links[part::3])
-            files.write(f"{directory}/part-{part}", text)
+            files.write(f"{directory}/part-{part}", text.encode())
         self.options += ["--input", files.location(directory)]
 
     def differences(self, lines):
@@ -104,3 +122,16 @@ class PageRank:
             except (KeyError, ValueError):
                 wrong.append(f"unexpected: {line}")
         return wrong + [f"missing: {page}" for page in left]
+
+
+class Generated(Reference):
+    """PageRank on a graph too large to rank here. The verdict compares the bits of all outputs."""
+
+    code = "pagerank"
+
+    def __init__(self, shape, links, iterations, damping=PageRank.DAMPING):
+        self.options = ["--input", f"generated:{shape}?links={links}&seed=1"]
+        self.options += ["--iterations", iterations, "--damping", damping]
+
+    def differences(self, lines):
+        return [] if lines else ["no lines"]

@@ -8,12 +8,14 @@ import threading
 import unittest
 
 from . import ports
+from .other_references import Components, KMeans, Paths
 from .record import by_field
 from .references import Ledger, PageRank, mix
 from .verdict import violations
 
 URL = "http://host/1"
 DAY = 1_800_000_000
+OLD, NEW = {"_SUCCESS": 0, "old": 1}, {"_SUCCESS": 0, "new": 1}
 
 
 def good_record():
@@ -54,6 +56,8 @@ def good_record():
         "published": ("output", 8, 8, {**output, "when": "when _SUCCESS appeared"}),
         "output": ("output", 9, 9, {**output, "when": "at exit"}),
         "kept": ("output", 30, 30, {**output, "when": "at the end"}),
+        "blackout": ("fault", 0, 1, {"machines": ["worker-0", "worker-1", "worker-2"]}),
+        "watched": ("listings", 0, 30, {**ledger, "listings": [OLD, {}, {"new": 1}, NEW]}),
         "healed": ("expect_progress", 0, 0, {"seconds": 20, "when": "after the faults"}),
         "paused": ("expect_no_eviction", 5, 9, {"when": "pause of everyone"}),
         "port": ("port", 0, 0, {"admitted": [], "admits_own": True, "open_by_design": False}),
@@ -101,6 +105,8 @@ DOCTORED = {
     "an early _SUCCESS": ({"published": {"differences": ["missing"]}}, "output-whole"),
     "a stale worker's late write": ({"kept": {"differences": ["unexpected"]}}, "output-whole"),
     "output from a cancelled job": ({"job": {"status": 1, "cancelled": True}}, "output-untouched"),
+    "a mixed output": ({"watched": {"listings": [OLD, {**OLD, **NEW}, NEW]}}, "output-whole"),
+    "a _SUCCESS that goes": ({"watched": {"listings": [{}, NEW, {"new": 1}, NEW]}}, "output-whole"),
     "a load that stays stuck": ({"ranking": {"end": 21}}, "progress"),
     "an eviction for a pause": ({"recovery": {"end": 6}}, "nobody-evicted"),
     "an open port": ({"port": {"admitted": ["no certificate"]}}, "mutual-tls"),
@@ -147,6 +153,18 @@ class References(unittest.TestCase):
         self.assertFalse(pagerank.differences(lines))
         for wrong in (lines[1:], lines + lines[:1], off[:1] + lines[1:]):
             self.assertTrue(pagerank.differences(wrong))
+
+    def test_ranks_that_are_a_round_short_differ(self):
+        short, right = (PageRank(seed=1, pages=800, links=5000, iterations=n) for n in (39, 40))
+        self.assertTrue(right.differences(f"{page} {rank}" for page, rank in short.ranks.items()))
+
+    def test_the_other_jobs_with_a_line_lost_doubled_or_changed_differ(self):
+        for reference in (Components(1), Paths(1), KMeans(1)):
+            lines = [f"{key} {value}" for key, value in reference.values.items()]
+            self.assertFalse(reference.differences(lines))
+            changed = [f"{lines[0].split()[0]} 12345"] + lines[1:]
+            for wrong in (lines[1:], lines + lines[:1], changed):
+                self.assertTrue(reference.differences(wrong))
 
 
 class Probe(unittest.TestCase):

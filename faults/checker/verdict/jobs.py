@@ -1,5 +1,7 @@
 """The jobs' events, exit statuses and outputs."""
 
+import math
+
 from ..record import by_field
 
 SECONDS_WAITED_FOR_HOLDERS = 12
@@ -9,10 +11,12 @@ SECONDS_TO_START_AGAIN = 5
 def check(record):
     beyond = bool(record["beyond"])
     for events in by_field(record["event"], "job").values():
-        yield from _check_events(events, record["fault"], beyond)
+        yield from _check_events(events, record["fault"] + record["damage"], beyond)
     outputs = by_field(record["output"], "job")
     for job in record["job"]:
         yield from _check_ending(job, outputs[job["job"]], beyond)
+    for watched in record["listings"]:
+        yield from _check_listings(watched)
     whole = [output for output in record["output"] if not output["differences"]]
     for code, of_code in by_field(whole, "code").items():
         if len(digests := by_field(of_code, "digest")) > 1:
@@ -29,7 +33,8 @@ def _check_events(events, faults, beyond):
             case "failed" if not beyond:
                 yield "tolerated", f"a job failed: {event}"
             case "checkpoint":
-                saved, survives = event["round"], event["survives_lost_disks"]
+                # With --checkpoints there is no such figure: no worker's disk matters.
+                saved, survives = event["round"], event.get("survives_lost_disks", math.inf)
             case "checkpoint_lost":
                 if not beyond and len(_workers_away(faults, event["end"])) <= survives:
                     yield "saved-means-saved", f"it should survive {survives} lost disks: {event}"
@@ -40,16 +45,37 @@ def _check_events(events, faults, beyond):
                 yield "saved-means-saved", f"round {saved} was saved, but: {event}"
 
 
+def _check_listings(watched):
+    """Beside _SUCCESS lies the old output or the final one, and the final one stays."""
+    first, last = watched["listings"][0], watched["listings"][-1]
+    published = False
+    for listing in watched["listings"]:
+        if listing != last and published:
+            yield "output-whole", f"{watched['job']} changed once published: {listing}"
+        elif "_SUCCESS" in listing and listing not in (first, last):
+            odd = dict(list(listing.items() ^ last.items())[:4])
+            yield "output-whole", f"{watched['job']} had _SUCCESS, and yet differed in {odd}"
+        published |= listing == last and listing != first and "_SUCCESS" in listing
+
+
 def _workers_away(faults, moment):
-    """The workers whose copies may have been out of reach for all the time that a job waits."""
-    return {
-        machine
-        for fault in faults
-        for machine in fault["machines"]
-        if machine.startswith("worker") and fault["start"] < moment
-        if fault["end"] > moment - SECONDS_TO_START_AGAIN
-        or (fault.get("damage") and fault["end"] > moment - 3 * SECONDS_WAITED_FOR_HOLDERS)
-    }
+    """The workers whose copies were damaged, or out of reach from start to end of a job's wait."""
+
+    def struck(matters):
+        return {
+            machine
+            for fault in faults
+            for machine in fault["machines"]
+            if machine.startswith("worker") and fault["start"] < moment and matters(fault)
+        }
+
+    def away_at(time):
+        return struck(lambda f: f["start"] < time < f["end"] + SECONDS_TO_START_AGAIN)
+
+    damaged = struck(
+        lambda fault: fault.get("damage") and fault["end"] > moment - 3 * SECONDS_WAITED_FOR_HOLDERS
+    )
+    return damaged | away_at(moment) & away_at(moment - SECONDS_WAITED_FOR_HOLDERS + 1)
 
 
 def _check_ending(job, outputs, beyond):

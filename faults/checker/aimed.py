@@ -1,0 +1,220 @@
+"""Faults aimed at the short phases that random ones miss: loading, output and publishing."""
+
+import itertools
+import random
+import time
+
+from . import servers
+from .batch import BatchJob
+from .disks import OwnDisk
+from .faults import Faults, hold
+from .files import Directory
+from .listings import Listings
+from .references import PageRank
+
+ITERATIONS = 3
+TRIES = 4
+SECONDS_FOR_THE_STALE = 2
+# Less than the minute that Hadoop itself takes.
+SECONDS_WITH_A_SILENT_DATANODE = 50
+PHASES = ("loading", "output", "publishing")
+
+
+class Aimed:
+    """Runs one job for each fault. A fault that misses its phase is judged too, and tried again."""
+
+    def __init__(self, cluster, files, seed, *job_options):
+        self.faults = Faults(cluster)
+        self._cluster = cluster
+        self._files = files
+        self._draw = random.Random(seed)
+        self._options = ("--checkpoint-every", 1, *job_options)
+        self._reference = PageRank(seed, pages=150_000, links=400_000, iterations=ITERATIONS)
+        self._reference.write_input(files, "links")
+        self._count = 0
+        self._output_seconds = 0
+        # The second run is warm, and shows how long the output takes.
+        for _ in range(2):
+            self._try("output", lambda job: None)
+
+    def strike(self, phase, fault):
+        hit = any(self._try(phase, fault) for _ in range(TRIES))
+        self._cluster.recorder.claim("check", hit, f"{fault.__name__} struck during {phase}")
+
+    def _try(self, phase, fault):
+        cluster, name = self._cluster, f"pagerank-{self._count}"
+        self._count += 1
+        cluster.expect_everyone()
+        job = BatchJob(
+            cluster.commands, cluster.recorder, self._files, cluster.logs, name, self._reference
+        )
+        if self._draw.random() < 0.5:
+            job.leave_old_output()
+        self.listings = Listings(cluster.recorder, self._files, name)
+        job.start(*self._options, "--partitions", self._draw.choice([24, 37, 64]))
+        hit = getattr(self, f"_await_{phase}")(job)
+        fault(job)
+        job.wait()
+        job.end()
+        self.listings.close()
+        if self._count == 2:
+            self._output_seconds = job.events.of("pass")[-1]["seconds"]
+        return hit
+
+    def _await_loading(self, job):
+        def bytes_read():
+            return sum(map(_bytes_read, self._cluster.workers))
+
+        goal = bytes_read() + self._draw.uniform(1e6, 12e6)
+        return job.wait(lambda: bytes_read() > goal) and "loaded" not in job.events.seen
+
+    def _await_output(self, job):
+        job.wait(lambda: any(each["round"] == ITERATIONS for each in job.events.of("round")))
+        running = job.wait(seconds=self._output_seconds * self._draw.uniform(0.1, 0.8))
+        if not (hit := running and "pass" not in job.events.seen):
+            self._output_seconds /= 2
+        return hit
+
+    def _await_publishing(self, job):
+        return self.listings.changed.wait(60) and "done" not in job.events.seen
+
+    def killed_worker(self, job):
+        hold(self.faults.kill([self._any_worker()], self._draw), 0.5)
+
+    def workers_in_turn(self, job):
+        """The second dies in the recovery from the first, or in the repeat of the phase."""
+        first, second = self._draw.sample(self._cluster.workers, 2)
+        with self.faults.kill([first], self._draw, "empty"):
+            job.wait(lambda: "recovery" in job.events.seen)
+            time.sleep(self._output_seconds * self._draw.random())
+            hold(self.faults.kill([second], self._draw), 0.5)
+
+    def stale_worker(self, job):
+        self._asleep_to_the_end(job, self._any_worker())
+
+    def killed_leader(self, job):
+        hold(self.faults.kill([self._cluster.leader], self._draw), 0.5)
+
+    def stale_leader(self, job):
+        self._asleep_to_the_end(job, self._cluster.leader)
+
+    def leader_stale_until_a_later_job(self, job):
+        """It wakes while the output is being replaced, or afterwards."""
+        with self.faults.pause([self._cluster.leader]):
+            job.wait()
+            self.listings.close()
+            job.inspect("before it is replaced")
+            self.listings = Listings(self._cluster.recorder, self._files, job.name)
+            later = job.successor(f"{job.name}-replaced")
+            later.start(*self._options, "--partitions", 11)
+            later.wait(self.listings.changed.is_set if self._draw.random() < 0.5 else lambda: False)
+        later.wait()
+        time.sleep(SECONDS_FOR_THE_STALE)
+        later.end()
+
+    def everyone_killed(self, job):
+        hold(self.faults.kill(self._cluster.machines, self._draw), 0)
+
+    def _asleep_to_the_end(self, job, machine):
+        with self.faults.pause([machine]):
+            job.wait()
+        time.sleep(SECONDS_FOR_THE_STALE)
+
+    def _any_worker(self):
+        return self._draw.choice(self._cluster.workers)
+
+
+def _bytes_read(machine):
+    with open(f"/proc/{machine.process.pid}/io") as counts:
+        return int(counts.readline().split()[1])
+
+
+def _strike_all(aimed, phases):
+    for phase in phases:
+        faults = [aimed.killed_leader, aimed.stale_leader, aimed.everyone_killed]
+        if phase != "publishing":
+            faults += [aimed.killed_worker, aimed.stale_worker, aimed.workers_in_turn]
+        else:
+            faults += [aimed.leader_stale_until_a_later_job] * 2
+        for fault in faults:
+            aimed.strike(phase, fault)
+
+
+def phases_on_files(setting):
+    with setting.cluster(workers=5) as cluster:
+        _strike_all(Aimed(cluster, setting.files(), setting.seed), PHASES)
+
+
+def phases_on_s3(setting):
+    cluster = setting.cluster(workers=5)
+    with servers.s3(cluster.commands, setting.directory / "s3", setting.s3) as files, cluster:
+        aimed = Aimed(cluster, files, setting.seed, "--checkpoints", files.location("saved"))
+        _strike_all(aimed, PHASES[1:])
+
+
+def phases_on_hdfs(setting):
+    with setting.cluster(workers=5, isolated=True) as cluster:
+        with servers.Hdfs(cluster, setting.hdfs) as hdfs:
+            _strike_all(Aimed(cluster, hdfs.files, setting.seed), PHASES[1:])
+
+
+def dead_datanodes(setting):
+    """A worker's machine falls silent, with its DataNode. The output is read without that."""
+    with setting.cluster(workers=5, isolated=True) as cluster:
+        with servers.Hdfs(cluster, setting.hdfs) as hdfs:
+            saved = hdfs.files.location("saved")
+            aimed = Aimed(cluster, hdfs.files, setting.seed, "--checkpoints", saved)
+            machines = itertools.cycle(cluster.workers)
+
+            def lose_machine(job, fault):
+                hdfs.silence(machine := next(machines))
+                with fault([machine]):
+                    running = job.wait(seconds=SECONDS_WITH_A_SILENT_DATANODE)
+                    what = f"{job.name} does not wait for a silent DataNode"
+                    cluster.recorder.claim("silent-datanode", not running, what)
+                    hdfs.kill(machine)
+                job.wait()
+                job.inspect("without a DataNode")
+                hdfs.start(machine)
+
+            def paused_machine(job):
+                lose_machine(job, aimed.faults.pause)
+
+            def vanished_machine(job):
+                lose_machine(job, aimed.faults.power_loss)
+
+            for phase in PHASES[:2]:
+                aimed.strike(phase, paused_machine)
+                aimed.strike(phase, vanished_machine)
+
+
+def output_loses_power(setting):
+    """The file system of the input, the output and the checkpoints loses power with the cluster."""
+    disk = OwnDisk(setting.directory / "shared")
+    files = Directory(disk.root, synced=True)
+    try:
+        with setting.cluster(workers=4, isolated=True) as cluster:
+            aimed = Aimed(cluster, files, setting.seed, "--checkpoints", files.location("saved"))
+
+            def blackout(job):
+                with aimed.faults.power_loss(cluster.machines, also=disk):
+                    # The kernel tells no more of a directory that was unmounted.
+                    aimed.listings.abandon()
+                    job.inspect_if_published()
+
+            def blackout_after_a_death(job):
+                aimed.killed_worker(job)
+                job.wait(lambda: "recovery" in job.events.seen)
+                blackout(job)
+
+            def blackout_afterwards(job):
+                job.wait()
+                blackout(job)
+
+            for phase in ("output", "publishing", "publishing"):
+                aimed.strike(phase, blackout)
+            aimed.strike("output", blackout_after_a_death)
+            for _ in range(2):
+                aimed.strike("output", blackout_afterwards)
+    finally:
+        disk.discard()

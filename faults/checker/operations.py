@@ -1,0 +1,219 @@
+"""What docs/operations.md tells an operator to expect: draining, racks, slow workers, full disks."""
+
+import contextlib
+import json
+import random
+import time
+from collections import Counter
+from pathlib import Path
+
+from .batch import BatchJob
+from .commands import shell
+from .faults import Faults, hold
+from .record import in_background, wait_until
+from .references import Generated, Ledger
+from .sums import Counters
+
+FRAGILE = Path(__file__).parent.parent / "jobs" / "Fragile.java"
+
+
+def _long_ledger(cluster, files, name="ledger", rounds=150):
+    """It is left running, with its third checkpoint saved."""
+    job = BatchJob(
+        cluster.commands, cluster.recorder, files, cluster.logs, name, Ledger(rounds, 6, 40, 300)
+    )
+    job.start("--checkpoint-every", 5)
+    job.wait(lambda: len(job.events.of("checkpoint")) >= 3)
+    return job
+
+
+def _expect_no_rollback(cluster, promise, job, when):
+    rounds = [event["round"] for event in job.events.of("round")]
+    held = "recovery" not in job.events.seen and rounds == list(range(1, len(rounds) + 1))
+    what = f"{when}, no round is repeated: {job.events.of('recovery')[:1]}"
+    cluster.recorder.claim(promise, held, what)
+    cluster.recorder.claim(promise, "moved" in job.events.seen, f"{when}, partitions moved")
+
+
+def drain(setting):
+    """Drained workers are erased, until none is left that held the first checkpoints."""
+    with setting.cluster(workers=7) as cluster:
+        cluster.expect_everyone()
+        draw, faults = random.Random(setting.seed), Faults(cluster)
+        counters = Counters(cluster.commands, cluster.recorder)
+        job = _long_ledger(cluster, setting.files(), rounds=500)
+        with contextlib.ExitStack() as away:
+            for worker in cluster.workers[:4]:
+                drained = cluster.commands.run("drain", worker.name, "--timeout", 60).returncode
+                cluster.recorder.claim("drain", drained == 0, f"{worker.name} is drained")
+                away.enter_context(faults.kill([worker], draw, "empty"))
+            cluster.recorder.claim("check", job.wait(seconds=0), "the job outlasts the drains")
+            job.finish()
+            _expect_no_rollback(cluster, "drain", job, "with four workers drained and stopped")
+            hold(faults.kill(cluster.workers[4:], draw), 0)
+            counters.expect_working("drain", "once the others were restarted without them")
+
+
+def deaths_during_drains(setting):
+    with setting.cluster(workers=5) as cluster:
+        cluster.expect_everyone()
+        draw, faults = random.Random(setting.seed), Faults(cluster)
+        counters = Counters(cluster.commands, cluster.recorder)
+        for number, victim in enumerate(("leader", "drained", "other")):
+            cluster.expect_everyone()
+            job = _long_ledger(cluster, setting.files(), f"ledger-{number}")
+            drained, other = draw.sample(cluster.workers, 2)
+            words = ("drain", drained.name, "--timeout", 20)
+            thread = in_background(cluster.recorder, cluster.commands.run, *words)
+            job.wait(seconds=draw.uniform(0.1, 0.6))
+            machines = {"leader": cluster.leader, "drained": drained, "other": other}
+            hold(faults.kill([machines[victim]], draw), 0.5)
+            thread.join()
+            job.finish()
+            counters.expect_working("drain", f"after the {victim} one died during a drain")
+
+
+def racks(setting):
+    """Copies on three racks outlast any two, however many disks those hold."""
+    with setting.cluster(workers=10, rack_size=2) as cluster:
+        cluster.expect_everyone()
+        draw, faults = random.Random(setting.seed), Faults(cluster)
+        counters = Counters(cluster.commands, cluster.recorder)
+        for first in draw.sample(range(5), 3):
+            job = _long_ledger(cluster, setting.files(), f"ledger-{first}")
+            lost = [cluster.workers[(2 * first + i) % 10] for i in range(4)]
+            with faults.kill(lost, draw, "empty"):
+                counters.expect_working("racks", "with two racks lost")
+                job.finish()
+            kept = "recovery" in job.events.seen and "checkpoint_lost" not in job.events.seen
+            cluster.recorder.claim("racks", kept, "the ledger goes on from its checkpoint")
+            cluster.expect_everyone()
+
+
+def slow_worker(setting):
+    """It runs a seventh of the time, in bursts that hold several rounds."""
+    _expect_given_up(setting, Generated("rmat", "4M", 600), stopped_seconds=0.3)
+
+
+def steadily_slow_worker(setting):
+    """It runs a seventh of the time, in slices that are short beside a round."""
+    _expect_given_up(setting, Generated("rmat", "30M", 200), stopped_seconds=0.018)
+
+
+def _expect_given_up(setting, reference, stopped_seconds):
+    with setting.cluster(workers=4) as cluster:
+        cluster.expect_everyone()
+        files, slow = setting.files(), random.Random(setting.seed).choice(cluster.workers)
+        calm, slowed = (
+            BatchJob(cluster.commands, cluster.recorder, files, cluster.logs, name, reference)
+            for name in ("calm", "slowed")
+        )
+        calm.start("--partitions", 7)
+        calm.finish()
+        slowed.start()
+        slowed.wait(lambda: len(slowed.events.of("round")) > 20)
+        with Faults(cluster).slow(slow, stopped_seconds):
+            slowed.finish()
+        _expect_no_rollback(cluster, "slow-worker", slowed, "with one worker slow")
+
+
+def full_disks(setting):
+    with setting.cluster(workers=3, isolated=True) as cluster:
+        cluster.expect_everyone()
+        counters, faults = Counters(cluster.commands, cluster.recorder), Faults(cluster)
+        with contextlib.ExitStack() as full:
+            for worker in cluster.workers:
+                full.enter_context(faults.full_disk(worker))
+            time.sleep(1)
+            counters.expect_no_saving("full-disk", "with every disk full")
+            said = cluster.commands.job("counters")
+            why = any(words in str(said).lower() for words in ("space", "full"))
+            cluster.recorder.claim("full-disk", why, f"status says why: {said}")
+            hold(faults.power_loss([cluster.leader]), 1)
+            counters.expect_nothing_wrong("full-disk", "with every disk full")
+        counters.expect_working("full-disk", "once there is room")
+
+
+def commands(setting):
+    with setting.cluster(workers=3) as cluster:
+        cluster.expect_everyone()
+        claim, files = cluster.recorder.claim, setting.files()
+        job = _long_ledger(cluster, files)
+        again = job.attach_again()
+        job.finish()
+        events = [json.loads(line) for line in again.read_text().splitlines()]
+        first = events[: len(job.events.copied)]
+        told = first[:1] == job.events.copied[:1] and events[-1]["event"] == "done"
+        claim("resume", told, f"resume starts with the earlier events: {first[:1]}")
+
+        words = ("run", "ledger", *Ledger(1, 1, 1, 1).options, "--output", files.location("ledger"))
+        refused = cluster.commands.run(*words).returncode
+        claim("output-untouched", refused == 2, "an output that has content is refused")
+        job.inspect("at the end")
+
+        files.write("bad/links", b"1 2\n17 abc\n")
+        words = ("--input", files.location("bad"), "--output", files.location("ranks"))
+        result = cluster.commands.run("run", "pagerank", *words)
+        named = result.returncode == 2 and "links:2" in result.stderr
+        claim("bad-input", named, f"a bad line is named: {result.stderr[-200:]}")
+        claim("output-untouched", "_SUCCESS" not in files.names("ranks"), "and leaves no _SUCCESS")
+
+        job = _long_ledger(cluster, files, "cancelled")
+        held = _bytes_of_pieces(cluster)
+        job.cancel()
+        job.finish()
+        freed = held and wait_until(lambda: not _bytes_of_pieces(cluster), 60, interval=0.5)
+        claim("pieces-removed", freed, f"{held} bytes of pieces go once no job needs them")
+
+
+def _bytes_of_pieces(cluster):
+    total = 0
+    for worker in cluster.workers:
+        with contextlib.suppress(FileNotFoundError):
+            paths = (worker.disk.state / "pieces").rglob("*")
+            total += sum(path.stat().st_size for path in paths if path.is_file())
+    return total
+
+
+def buggy_jobs(setting):
+    with setting.cluster(workers=3) as cluster:
+        cluster.expect_everyone()
+        claim, files = cluster.recorder.claim, setting.files()
+        (flags := setting.directory / "flags").mkdir()
+        jar = _compile(cluster.commands, setting.directory)
+        (flags / "throw").touch()
+        words = ("--flags", flags, "--output", files.location("sums"), "--checkpoint-every", 10)
+        result = cluster.commands.run("run", "--jar", jar, "Fragile", "--name", "fragile", *words)
+        told = all(text in result.stderr for text in ("a planted bug", "150", "Fragile.java"))
+        claim(
+            "bug", result.returncode == 1 and told, f"a bug fails its job: {result.stderr[-400:]}"
+        )
+        saved = cluster.commands.job("fragile").get("saved_round")
+        claim("bug", saved and "_SUCCESS" not in files.names("sums"), "it keeps its checkpoint")
+
+        hold(Faults(cluster).kill(cluster.machines, random.Random(setting.seed)), 0)
+        cluster.expect_everyone()
+        (flags / "throw").rename(flags / "diverge")
+        result = cluster.commands.run("resume", "fragile")
+        told = result.returncode == 1 and "not deterministic" in result.stderr
+        claim("bug", told, f"a diverging replay fails: {result.stderr[-300:]}")
+
+        (flags / "diverge").unlink()
+        events = setting.directory / "events"
+        result = cluster.commands.run("resume", "fragile", "--events", events)
+        parts = [name for name in files.names("sums") if name.startswith("part")]
+        lines = [
+            line for name in parts for line in files.read(f"sums/{name}").decode().splitlines()
+        ]
+        right = sorted(lines) == [f"{key} {sum(range(201))}" for key in range(10)]
+        claim("bug", result.returncode == 0 and right, f"resumed, it ends right: {lines}")
+        told = map(json.loads, events.read_text().splitlines())
+        times = Counter(event["round"] for event in told if event["event"] == "round")
+        claim("bug", max(times[number] for number in range(saved + 1)) <= 1, "from its checkpoint")
+
+
+def _compile(commands, directory):
+    tools, classes = Path(commands.java()).parent, directory / "classes"
+    shell(tools / "javac", "-cp", f"{commands.package}/lib/*", "-d", classes, FRAGILE)
+    shell(tools / "jar", "--create", "--file", directory / "fragile.jar", "-C", classes, ".")
+    return directory / "fragile.jar"

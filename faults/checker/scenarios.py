@@ -1,0 +1,55 @@
+"""The scenarios that stay within what is tolerated, and what each of them needs."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from . import aimed, operations, stripes, variations
+from .cluster import Cluster
+from .files import Directory
+from .record import Recorder
+
+# The longest come first. A need is an option of the check that must be set.
+NEEDS = {
+    variations.many_workers: ("isolated", "large"),
+    variations.five_controllers: ("isolated",),
+    variations.outside_record_and_checkpoints: ("isolated",),
+    aimed.phases_on_files: (),
+    aimed.phases_on_hdfs: ("isolated", "hdfs"),
+    aimed.phases_on_s3: ("s3",),
+    aimed.dead_datanodes: ("isolated", "hdfs"),
+    aimed.output_loses_power: ("isolated",),
+    stripes.large_pieces: ("isolated",),
+    stripes.large_pieces_on_racks: ("isolated",),
+    operations.drain: (),
+    operations.deaths_during_drains: (),
+    operations.racks: (),
+    operations.slow_worker: (),
+    operations.steadily_slow_worker: (),
+    operations.full_disks: ("isolated",),
+    operations.commands: (),
+    operations.buggy_jobs: (),
+}
+SCENARIOS = {scenario.__name__: scenario for scenario in NEEDS}
+
+
+def needs(name):
+    return NEEDS.get(SCENARIOS.get(name), ())
+
+
+@dataclass
+class Setting:
+    package: Path
+    directory: Path
+    recorder: Recorder
+    seed: int
+    hdfs: Path | None
+    s3: Path | None
+
+    def cluster(self, workers, isolated=False, **options):
+        cluster = Cluster(self.package, self.directory, self.recorder, workers, isolated, **options)
+        # K-means needs it.
+        cluster.environment["TESSERA_VECTOR_API"] = "on"
+        return cluster
+
+    def files(self):
+        return Directory(self.directory / "files")

@@ -1,0 +1,44 @@
+"""The counters job, through the command line alone."""
+
+KEYS = range(1, 7)
+SECONDS_OF_SILENCE = 4
+BAD_USAGE = 2
+
+
+class Counters:
+    """A counters job, with acknowledged updates whose sums are known."""
+
+    def __init__(self, commands, recorder, *options):
+        self._commands = commands
+        self._recorder = recorder
+        self._times = 0
+        commands.run("run", "counters", "--detach", *options)
+        self.add()
+
+    def add(self):
+        self._times += 1
+        saved = all(self._commands.update(k, k, f"{self._times}-{k}", 60) == 0 for k in KEYS)
+        self._recorder.claim("progress", saved, "updates are saved")
+
+    def expect_right(self, promise, when):
+        values = [self._commands.get(key, 60 if key == KEYS[0] else 10) for key in KEYS]
+        right = values == [key * self._times for key in KEYS]
+        self._recorder.claim(promise, right, f"{when}, every update is there: {values}")
+
+    def expect_working(self, promise, when):
+        self.expect_right(promise, when)
+        self.add()
+        self.expect_right(promise, f"{when} and more is added")
+
+    def expect_nothing_wrong(self, promise, when):
+        for key in KEYS[:3]:
+            value = self._commands.get(key, SECONDS_OF_SILENCE)
+            right = value in (None, key * self._times)
+            self._recorder.claim(
+                promise, right, f"{when}, key {key} is right or unanswered: {value}"
+            )
+
+    def expect_no_saving(self, promise, when):
+        status = self._commands.update(99, 1, when, SECONDS_OF_SILENCE)
+        self._recorder.claim(promise, status != 0, f"{when}, no update is acknowledged")
+        self._recorder.claim("check", status != BAD_USAGE, f"{when}, the update was a real one")

@@ -1,0 +1,51 @@
+import java.nio.file.Files;
+import java.nio.file.Path;
+import tessera.api.Codec;
+import tessera.api.Job;
+import tessera.api.LongTable;
+import tessera.api.Merge;
+import tessera.api.Options;
+import tessera.api.Output;
+import tessera.api.Partitioner;
+import tessera.api.Program;
+import tessera.api.Tables;
+
+/**
+ * Adds each round's number to keys 0 to 9, unless a file in the folder {@code --flags} makes it
+ * misbehave: "throw" in round 150, or "diverge" from what its program did before.
+ */
+public final class Fragile implements Job {
+  @Override
+  public Program declare(Tables tables, Options options) {
+    Path flags = Path.of(options.text("--flags"));
+    LongTable sums = tables.longs("sums", Partitioner.hash(), Merge.sum());
+    Output output = tables.output();
+
+    var add =
+        tables.kernel(
+            "add",
+            Codec.LONG,
+            (partition, round) -> {
+              if (round == 150 && Files.exists(flags.resolve("throw"))) {
+                throw new IllegalStateException("a planted bug");
+              }
+              for (long key = partition.index(); key < 10; key += partition.count()) {
+                partition.of(sums).update(key, round);
+              }
+            });
+    var write =
+        tables.kernel(
+            "write",
+            partition -> {
+              Output.Lines lines = partition.of(output);
+              partition.of(sums).forEach((key, sum) -> lines.add(key).add(sum).endLine());
+            });
+
+    return controller -> {
+      for (long round = Files.exists(flags.resolve("diverge")) ? 2 : 1; round <= 200; round++) {
+        controller.round(add, round);
+      }
+      controller.pass(write);
+    };
+  }
+}
