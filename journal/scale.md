@@ -19,7 +19,7 @@ would be the cost of size.** Two hops took 1.06 s a round against 1.08 direct (o
 one slow worker away), because a typical machine has time to spare for relaying. Direct exchange stays up to 80
 workers only because it has fewer parts; the threshold was not measured more finely.
 
-**Combining at the relay was not built.** By arithmetic on the `web` graph's law of popularity, a sender's 6.7M
+**Combining at the relay was not built then** ([it was later](relays.md)). By arithmetic on the `web` graph's law of popularity, a sender's 6.7M
 links that leave their sites have about 66% distinct targets, and a row of 25 senders about 50%. That saves a
 quarter of the second hop, an eighth of the bytes, on machines that are not short of time. `rmat` on 1,000 machines
 would gain far more in bytes, but there a round is mostly waiting.
