@@ -21,6 +21,12 @@ final class Speeds {
   /** A second measure that is this much below the first says that the machine has changed. */
   private static final double SLOWED_DOWN = 2;
 
+  /** Of a difference between machines that the gauge finds, this power shows in their parsing. */
+  private static final double CARRIED_INTO_PARSING = 0.6;
+
+  /** Neighbours on a host seldom make a machine slower than this, so all of it is believed. */
+  private static final double SURELY_SLOW = 0.5;
+
   /** One lane's speed, in any unit that all workers share; 0 if it was not measured. */
   record Speed(int worker, double speed) {}
 
@@ -61,7 +67,11 @@ final class Speeds {
 
   /** Each worker's part of the reading. The parts add up to 1. */
   double[] readingShares(double[] mostShares) {
-    return shares(normalised(lanes()), mostShares);
+    double[] foreseen =
+        Arrays.stream(relative)
+            .map(each -> each < SURELY_SLOW ? each : Math.pow(each, CARRIED_INTO_PARSING))
+            .toArray();
+    return new Speeds(placement, foreseen).shares(normalised(lanes()), mostShares);
   }
 
   /** Each worker's part of the links and pages; none for a worker without partitions. */
