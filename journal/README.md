@@ -25,6 +25,7 @@ are those of the day it was written, often from a busy machine.
 - [publishing](publishing.md): why a deposed leader can change nothing in an output, even on S3.
 - [stripes](stripes.md): what a checkpoint costs on one core, and which ways of making it cheaper paid.
 - [membership](membership.md): who is dead, slow or out of reach, and one remedy for all three.
+- [go-betweens](go-betweens.md): how controllers hear 1,000 workers on 66 connections, and how an empty round ends.
 - [record-on-zookeeper](record-on-zookeeper.md): who leads, and how a former leader is fenced.
 - [old-disks](old-disks.md): keeping a controller with an old or empty disk from voting.
 - [silent-datanode](silent-datanode.md): getting past a dead DataNode in seconds, where Hadoop takes a minute.

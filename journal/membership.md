@@ -39,12 +39,9 @@ asking it cost more. On 600 machines, two of the three runs in fresh processes m
 of the two that found their connections open did. So workers now keep their connections in use between jobs, and a
 new job takes the seats of the last.
 
-**Heartbeats go straight to every controller, not up the tree.** This departs from the plan. In a tree, a
-dead inner worker silences its whole subtree, and telling them apart takes a second mechanism. With a
-star, a standby already knows every worker when it takes over. The price is a connection from each worker
-to each controller, and up to about 1,000 small messages a second there: the interval grows with the
-cluster. Orders, barriers, aggregates, shared values and jars do use the tree, and the controller exchanges
-two messages a round whatever the size.
+**Heartbeats go to every controller, and not up the tree**, where a dead inner worker would silence all
+beneath it. So a standby already knows every worker when it takes over. On a large cluster they go through
+[go-betweens](go-betweens.md).
 
 **Stragglers.** A slow machine is a slow owner too, so a backup kernel would not cure it, and it was not
 built. Moving only some of its partitions means rebuilding its route on the very machine that is slow. So

@@ -69,6 +69,6 @@ vectors of up to 56 KB. The test also requires 20 rare situations, and every kin
   the invariants as a new `_SUCCESS`. Only real moves are reported now; an independent review accepted the change.
 - **14 planted bugs** are each caught by the invariant that they name, the slowest at seed 110.
 - **1,000 workers**, the ledger, one silent death: exact, with one recovery. No worker had more than 112
-  connections, and a round with its checkpoint cost the controller 5 messages. But heartbeats do not use
-  the tree: the controller has 1,001 connections, and answers about 1,200 heartbeats a second.
+  connections, and a round with its checkpoint cost the controller 5 messages. But the controller had
+  1,001 connections, until heartbeats were given [go-betweens](go-betweens.md).
 - **Fuzzing**, a minute each, found nothing: 2.5M frames, 0.8M recorded values, 0.8M segments.
