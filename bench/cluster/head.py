@@ -42,7 +42,7 @@ class Head:
     def muster(self):
         """Waits for nine in ten workers' machines and DataNodes, and a little for the rest, whom it returns."""
         workers = self.machine.workers
-        deadline = time.monotonic() + 150
+        deadline = time.monotonic() + 75
         while sum(self.points.reached(f"up/{host}") for host in workers) < 0.9 * len(workers) and time.monotonic() < deadline:
             time.sleep(0.2)
         absent = [point[3:] for point in self.points.wait_for_all([f"up/{host}" for host in workers], 10)]
