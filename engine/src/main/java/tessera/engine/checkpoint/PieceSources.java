@@ -59,6 +59,10 @@ final class PieceSources {
     }
   }
 
+  boolean isMember(String holder) {
+    return seats.containsKey(holder);
+  }
+
   /** As much of a stretch as a holder has, or nothing if it does not answer by that way. */
   Optional<List<Payload>> read(String holder, int way, Stretch stretch) throws IOException {
     if (holder.isEmpty() || holder.equals(plan.nameOf(self))) {

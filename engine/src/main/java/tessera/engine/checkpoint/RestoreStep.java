@@ -141,6 +141,8 @@ public final class RestoreStep implements Step {
         Collections.rotate(unheard, self);
         unheard.sort(Comparator.comparing(holder -> !holder.equals(name)));
       }
+      // A holder that was left out of the epoch is likely to be slow, or hard to reach.
+      unheard.sort(Comparator.comparing(holder -> !sources.isMember(holder)));
     }
 
     /** Returns the segment, if what this holder has completes it. */
