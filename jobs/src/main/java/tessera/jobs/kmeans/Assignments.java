@@ -4,22 +4,26 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Points;
 
 /**
- * One partition's clusters, with Hamerly's bound (2010) for each point: no other centroid is nearer
- * than this. While its own centroid is nearer than the bound, a point needs no search. Starting
- * afresh, as after a recovery, costs a full search and changes no answer.
+ * One partition's clusters. Each point has a bound for each of the {@link Screen}'s groups, as in
+ * Yinyang k-means (Ding and others, 2015): no centroid of the group, its own aside, is nearer than
+ * this. A group whose bound is beyond the point's own centroid needs no search. Starting afresh, as
+ * after a recovery, costs a full search and changes no answer.
+ *
+ * <p>A bound is kept as its <em>lead</em> over the distance to the point's own centroid, for which
+ * the upper half of a float is precise enough.
  */
 final class Assignments {
-  /** Far more than the rounding of a distance in doubles, or of a bound to a float. */
-  private static final double MARGIN = 1e-6;
+  /** Far more than the rounding of the few float operations that a bound goes through. */
+  private static final float MARGIN = 1e-6f;
 
   private final int[] clusters;
-  private final float[] bounds;
-  private final double[] lanes = new double[Simd.DISTANCE_LANES];
+  private final float[] distances;
+  private char[] leads = {};
   private @Nullable Centroids previous;
 
   Assignments(int size) {
     clusters = new int[size];
-    bounds = new float[size];
+    distances = new float[size];
   }
 
   int clusterOf(int place) {
@@ -29,52 +33,54 @@ final class Assignments {
   /** Assigns every point to these centroids, and shows each to the visitor in no fixed order. */
   void renew(Points.View points, Centroids centroids, Nearest.Visitor visitor) {
     long first = points.first();
-    double[] closing = closingSince(previous == null ? centroids : previous, centroids);
+    if (previous == null) {
+      leads = new char[Math.multiplyExact(centroids.screen().groups(), clusters.length)];
+    }
+    float[] closing = closingSince(previous == null ? centroids : previous, centroids);
     previous = centroids;
     Nearest search =
         new Nearest(
             centroids,
-            (number, values, offset, nearest, distance, others) -> {
-              clusters[(int) (number - first)] = nearest;
-              bounds[(int) (number - first)] = below(Math.sqrt(others));
-              visitor.visit(number, values, offset, nearest, distance);
+            found -> {
+              keep((int) (found.number - first), found);
+              found.showTo(visitor);
             });
     points.forEach(
         (number, values, offset) -> {
           int place = (int) (number - first);
-          int cluster = clusters[place];
-          double bound = bounds[place] - closing[cluster];
-          if (bound > 0) {
-            double distance = Simd.squaredDistance(values, offset, centroids.get(cluster), lanes);
-            if (distance < bound * bound * (1 - MARGIN)) {
-              bounds[place] = below(bound);
-              visitor.visit(number, values, offset, cluster, distance);
-              return;
-            }
-          }
-          search.add(number, values, offset);
+          recall(place, closing, search.nextBounds());
+          search.add(number, values, offset, clusters[place]);
         });
     search.flush();
   }
 
-  /** For each cluster, the most that any other centroid can have come closer to its points. */
-  private static double[] closingSince(Centroids earlier, Centroids now) {
-    double[] moved = now.distancesFrom(earlier);
-    int furthest = 0;
-    for (int index = 0; index < moved.length; index++) {
-      furthest = moved[index] > moved[furthest] ? index : furthest;
+  private void recall(int place, float[] closing, float[] bounds) {
+    for (int group = 0; group < bounds.length; group++) {
+      float lead = Float.intBitsToFloat(leads[place * bounds.length + group] << Character.SIZE);
+      bounds[group] = (distances[place] + lead) * (1 - MARGIN) - closing[group];
     }
-    double[] closing = new double[moved.length];
-    for (int index = 0; index < moved.length; index++) {
-      if (index != furthest) {
-        closing[index] = moved[furthest] * (1 + MARGIN);
-        closing[furthest] = Math.max(closing[furthest], moved[index] * (1 + MARGIN));
-      }
-    }
-    return closing;
   }
 
-  private static float below(double bound) {
-    return Math.nextDown((float) bound);
+  private void keep(int place, Nearest.Candidate found) {
+    float own = Math.nextDown((float) Math.sqrt(found.distance));
+    float[] bounds = found.bounds;
+    for (int group = 0; group < bounds.length; group++) {
+      // The point's own centroid is the nearest, so a lead is never below zero.
+      int lead = Math.max(0, Float.floatToRawIntBits(bounds[group] - own));
+      leads[place * bounds.length + group] = (char) (lead >> Character.SIZE);
+    }
+    clusters[place] = found.nearest;
+    distances[place] = own;
+  }
+
+  /** For each group, the most that any of its centroids can have come closer to a point. */
+  private static float[] closingSince(Centroids earlier, Centroids now) {
+    double[] moved = now.distancesFrom(earlier);
+    float[] closing = new float[now.screen().groups()];
+    for (int index = 0; index < moved.length; index++) {
+      int group = index / now.screen().groupWidth();
+      closing[group] = Math.max(closing[group], Math.nextUp((float) moved[index] * (1 + MARGIN)));
+    }
+    return closing;
   }
 }

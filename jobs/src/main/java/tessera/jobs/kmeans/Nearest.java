@@ -1,5 +1,7 @@
 package tessera.jobs.kmeans;
 
+import java.util.Arrays;
+import java.util.function.Consumer;
 import tessera.api.Points;
 
 /**
@@ -7,18 +9,24 @@ import tessera.api.Points;
  * the least {@link Simd#squaredDistance}: the {@link Screen} only spares most of those distances.
  */
 final class Nearest {
-  /** Small enough that a batch and two panels stay in the first-level cache. */
-  private static final int BATCH = 6 * Simd.TILE_ROWS;
+  /** Large enough that a group which few points need still gets whole tiles. */
+  private static final int BATCH = 16 * Simd.TILE_ROWS;
+
+  private static final float NONE = Float.POSITIVE_INFINITY;
 
   private final Centroids centroids;
   private final Screen screen;
-  private final Sink sink;
-  private final long[] numbers = new long[BATCH];
-  private final float[][] sources = new float[BATCH][];
-  private final int[] offsets = new int[BATCH];
+  private final Consumer<Candidate> sink;
+  private final Candidate[] batch = new Candidate[BATCH];
   private final float[] terms = new float[BATCH];
   private final float[][] rows;
   private final float[][] floors;
+
+  /** For each group, the rows that need it, and how many they are. */
+  private final int[][] needing;
+
+  private final int[] needed;
+  private final float[] untried;
   private final double[] lanes = new double[Simd.DISTANCE_LANES];
   private int waiting;
 
@@ -28,78 +36,161 @@ final class Nearest {
     void visit(long number, float[] values, int offset, int nearest, double distance);
   }
 
-  /** A visitor that is also given a floor under the squared distance to every other centroid. */
-  @FunctionalInterface
-  interface Sink {
-    void accept(
-        long number, float[] values, int offset, int nearest, double distance, float others);
+  /** A point, and what is known of it so far. */
+  static final class Candidate {
+    /** For each group: none of its centroids, the nearest aside, is at a lesser distance. */
+    final float[] bounds;
+
+    long number;
+    float[] values = {};
+    int offset;
+    int nearest;
+
+    /** Squared, unlike the bounds. */
+    double distance;
+
+    /** A bit for each group that is searched. */
+    private int doubted;
+
+    private Candidate(int groups) {
+      bounds = new float[groups];
+    }
+
+    void showTo(Visitor visitor) {
+      visitor.visit(number, values, offset, nearest, distance);
+    }
   }
 
-  Nearest(Centroids centroids, Sink sink) {
+  /** The sink gets each point when its search is over, and must not keep it. */
+  Nearest(Centroids centroids, Consumer<Candidate> sink) {
     this.centroids = centroids;
     this.sink = sink;
     screen = centroids.screen();
+    Arrays.setAll(batch, _ -> new Candidate(screen.groups()));
     rows = new float[BATCH][centroids.dimensions()];
-    floors = new float[BATCH][screen.width()];
+    floors = new float[BATCH][screen.groups() * screen.groupWidth()];
+    needing = new int[screen.groups()][BATCH];
+    needed = new int[screen.groups()];
+    untried = new float[screen.groups()];
   }
 
   static void findAll(Points.View points, Centroids centroids, Visitor visitor) {
-    Nearest search =
-        new Nearest(
-            centroids,
-            (number, values, offset, nearest, distance, _) ->
-                visitor.visit(number, values, offset, nearest, distance));
-    points.forEach(search::add);
+    Nearest search = new Nearest(centroids, found -> found.showTo(visitor));
+    points.forEach(
+        (number, values, offset) -> {
+          Arrays.fill(search.nextBounds(), 0);
+          search.add(number, values, offset, 0);
+        });
     search.flush();
   }
 
-  /** The sink gets the point by the next {@link #flush} at the latest. */
-  void add(long number, float[] values, int offset) {
-    numbers[waiting] = number;
-    sources[waiting] = values;
-    offsets[waiting] = offset;
-    terms[waiting] = screen.prepare(values, offset, rows[waiting]);
+  /** Where to put the next point's bounds, before it is added. */
+  float[] nextBounds() {
+    return batch[waiting].bounds;
+  }
+
+  /**
+   * Adds a point, which the sink gets by the next {@link #flush} at the latest.
+   *
+   * @param favourite the centroid that its bounds leave out
+   */
+  void add(long number, float[] values, int offset, int favourite) {
+    Candidate point = batch[waiting];
+    point.number = number;
+    point.values = values;
+    point.offset = offset;
+    point.nearest = favourite;
+    point.distance = distance(point, favourite);
+    float own = Math.nextUp((float) Math.sqrt(point.distance));
+    int doubted = 0;
+    for (int group = 0; group < needed.length; group++) {
+      // Without a branch, which could not be predicted.
+      int doubt = point.bounds[group] > own ? 0 : 1;
+      doubted |= doubt << group;
+      needing[group][needed[group]] = waiting;
+      needed[group] += doubt;
+    }
+    point.doubted = doubted;
+    if (doubted != 0) {
+      terms[waiting] = screen.prepare(values, offset, rows[waiting]);
+    }
     if (++waiting == BATCH) {
       flush();
     }
   }
 
   void flush() {
-    screen.floors(rows, terms, waiting, floors);
+    for (int group = 0; group < needed.length; group++) {
+      screen.floors(group, needing[group], needed[group], rows, terms, floors);
+      needed[group] = 0;
+    }
     for (int row = 0; row < waiting; row++) {
-      settle(row);
+      settle(batch[row], floors[row]);
+      sink.accept(batch[row]);
     }
     waiting = 0;
   }
 
-  private void settle(int row) {
-    long lowest = Simd.lowestTwo(floors[row]);
-    int nearest = (int) lowest;
-    float others = Float.intBitsToFloat((int) (lowest >>> Integer.SIZE));
-    double distance = distance(row, nearest);
-    if (others > distance) {
-      sink.accept(numbers[row], sources[row], offsets[row], nearest, distance, others);
-    } else {
-      settleNearTie(row, nearest, distance);
+  /** Tries centroids from the lowest floor up, until the floors rule out all that are left. */
+  private void settle(Candidate point, float[] floors) {
+    int width = screen.groupWidth();
+    floors[point.nearest] = NONE;
+    for (int left = point.doubted; left != 0; left &= left - 1) {
+      int group = Integer.numberOfTrailingZeros(left);
+      point.bounds[group] = NONE;
+      untried[group] = Simd.lowest(floors, group * width, width);
+    }
+    for (int group = likeliest(point); group >= 0; group = likeliest(point)) {
+      int index = group * width;
+      while (floors[index] != untried[group]) {
+        index++;
+      }
+      floors[index] = NONE;
+      untried[group] = Simd.lowest(floors, group * width, width);
+      compare(point, index);
+    }
+    for (int left = point.doubted; left != 0; left &= left - 1) {
+      int group = Integer.numberOfTrailingZeros(left);
+      lower(point, group, untried[group] > 0 ? (float) Math.sqrt(untried[group]) : 0);
     }
   }
 
-  private void settleNearTie(int row, int likeliest, double itsDistance) {
-    int nearest = likeliest;
-    double least = itsDistance;
-    for (int index = 0; index < centroids.count(); index++) {
-      if (floors[row][index] <= least && index != likeliest) {
-        double distance = distance(row, index);
-        if (distance < least || (distance == least && index < nearest)) {
-          nearest = index;
-          least = distance;
-        }
+  /** The group with the lowest floor, or -1 if even that rules it out. */
+  private int likeliest(Candidate point) {
+    int likeliest = -1;
+    double limit = Math.min(point.distance, Float.MAX_VALUE);
+    for (int left = point.doubted; left != 0; left &= left - 1) {
+      int group = Integer.numberOfTrailingZeros(left);
+      if (untried[group] <= limit) {
+        limit = untried[group];
+        likeliest = group;
       }
     }
-    sink.accept(numbers[row], sources[row], offsets[row], nearest, least, 0);
+    return likeliest;
   }
 
-  private double distance(int row, int index) {
-    return Simd.squaredDistance(sources[row], offsets[row], centroids.get(index), lanes);
+  private void compare(Candidate point, int index) {
+    double distance = distance(point, index);
+    if (distance < point.distance || (distance == point.distance && index < point.nearest)) {
+      lost(point, point.nearest, point.distance);
+      point.nearest = index;
+      point.distance = distance;
+    } else {
+      lost(point, index, distance);
+    }
+  }
+
+  private void lost(Candidate point, int index, double distance) {
+    lower(point, index / screen.groupWidth(), Math.nextDown((float) Math.sqrt(distance)));
+  }
+
+  private static void lower(Candidate point, int group, float bound) {
+    if (bound < point.bounds[group]) {
+      point.bounds[group] = bound;
+    }
+  }
+
+  private double distance(Candidate point, int index) {
+    return Simd.squaredDistance(point.values, point.offset, centroids.get(index), lanes);
   }
 }

@@ -11,6 +11,9 @@ import java.util.Arrays;
  * dimensions, under {@code (3d + 8) · 2^-24} of {@code |x|² + |c|²}. Both are measured from the
  * middle of the centroids, which keeps floors tight for data that is far from the origin. Where a
  * float would overflow, the floor is negative.
+ *
+ * <p>Centroids stand in <em>groups</em> of whole tiles, and a point may need only some of them. The
+ * last group is padded with infinite floors.
  */
 final class Screen {
   /** Covers whatever is lost to underflow. */
@@ -18,13 +21,16 @@ final class Screen {
 
   private static final float MAX_SQUARED_LENGTH = 1e37f;
 
-  /** The floor of the centroids that pad the last panel, above that of any real one. */
-  private static final float PADDING = 3e38f;
+  /** A point keeps two bytes for each group, which this holds to a sixteenth of its own size. */
+  private static final int DIMENSIONS_PER_GROUP = 8;
+
+  private static final int MOST_GROUPS = 16;
 
   private static final int CENTRE_SAMPLES = 31;
 
   private final float[] centre;
   private final float shrink;
+  private final int groupPanels;
 
   /** Each holds -2c for one SIMD register's worth of centroids, dimension by dimension. */
   private final float[][] panels;
@@ -36,9 +42,12 @@ final class Screen {
     centre = middleOf(centroids);
     shrink = 1 - (4 * dimensions + 32) * 0x1p-24f;
     int lanes = Simd.FLOAT_LANES;
-    panels = new float[2 * Math.ceilDiv(centroids.count(), 2 * lanes)][dimensions * lanes];
+    int mostGroups = Math.clamp(dimensions / DIMENSIONS_PER_GROUP, 1, MOST_GROUPS);
+    groupPanels = 2 * Math.ceilDiv(centroids.count(), 2 * lanes * mostGroups);
+    int groups = Math.ceilDiv(centroids.count(), groupWidth());
+    panels = new float[groups * groupPanels][dimensions * lanes];
     centroidTerms = new float[panels.length * lanes];
-    Arrays.fill(centroidTerms, PADDING);
+    Arrays.fill(centroidTerms, Float.POSITIVE_INFINITY);
     float[] centred = new float[dimensions];
     for (int index = 0; index < centroids.count(); index++) {
       double[] centroid = centroids.get(index);
@@ -68,9 +77,13 @@ final class Screen {
     return middle;
   }
 
-  /** How many floors a point gets: one for each centroid, then padding. */
-  int width() {
-    return centroidTerms.length;
+  int groups() {
+    return panels.length / groupPanels;
+  }
+
+  /** How many centroids a group has, padding included. */
+  int groupWidth() {
+    return groupPanels * Simd.FLOAT_LANES;
   }
 
   /** Copies a point into a row for {@link #floors}, and returns its term. */
@@ -86,11 +99,14 @@ final class Screen {
     return -2 * MAX_SQUARED_LENGTH;
   }
 
-  /** Fills the floors of the first rows, and perhaps of others in their last tile. */
-  void floors(float[][] rows, float[] terms, int count, float[][] floors) {
-    for (int panel = 0; panel < panels.length; panel += 2) {
-      for (int row = 0; row < count; row += Simd.TILE_ROWS) {
-        Simd.multiplyTile(rows, terms, row, panels, centroidTerms, panel, floors);
+  /** Fills one group's floors for the chosen rows, whose list must have room for whole tiles. */
+  void floors(int group, int[] chosen, int count, float[][] rows, float[] terms, float[][] floors) {
+    for (int at = count; at % Simd.TILE_ROWS != 0; at++) {
+      chosen[at] = chosen[0];
+    }
+    for (int panel = group * groupPanels; panel < (group + 1) * groupPanels; panel += 2) {
+      for (int at = 0; at < count; at += Simd.TILE_ROWS) {
+        Simd.multiplyTile(rows, terms, chosen, at, panels, centroidTerms, panel, floors);
       }
     }
   }

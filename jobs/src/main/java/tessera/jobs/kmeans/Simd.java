@@ -4,7 +4,6 @@ import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
@@ -17,12 +16,10 @@ final class Simd {
   private static final VectorShape SHAPE =
       VectorShape.forBitSize(Math.min(512, VectorShape.preferredShape().vectorBitSize()));
   private static final VectorSpecies<Float> FLOATS = SHAPE.withLanes(float.class);
-  private static final VectorSpecies<Integer> INTS = SHAPE.withLanes(int.class);
   private static final VectorSpecies<Double> DOUBLES = SHAPE.withLanes(double.class);
   private static final VectorSpecies<Long> LONGS = SHAPE.withLanes(long.class);
   private static final VectorSpecies<Float> HALF_FLOATS =
       VectorShape.forBitSize(SHAPE.vectorBitSize() / 2).withLanes(float.class);
-  private static final IntVector LANE_NUMBERS = IntVector.zero(INTS).addIndex(1);
 
   static final int FLOAT_LANES = FLOATS.length();
 
@@ -79,38 +76,39 @@ final class Simd {
     return total;
   }
 
-  /** For six rows and the columns of two panels, stores both terms plus the dot product. */
+  /** For six chosen rows and the columns of two panels, stores both terms plus the dot product. */
   static void multiplyTile(
       float[][] rows,
       float[] rowTerms,
-      int row,
+      int[] chosen,
+      int at,
       float[][] panels,
       float[] columnTerms,
       int panel,
       float[][] into) {
-    float[] row0 = rows[row];
-    float[] row1 = rows[row + 1];
-    float[] row2 = rows[row + 2];
-    float[] row3 = rows[row + 3];
-    float[] row4 = rows[row + 4];
-    float[] row5 = rows[row + 5];
+    float[] row0 = rows[chosen[at]];
+    float[] row1 = rows[chosen[at + 1]];
+    float[] row2 = rows[chosen[at + 2]];
+    float[] row3 = rows[chosen[at + 3]];
+    float[] row4 = rows[chosen[at + 4]];
+    float[] row5 = rows[chosen[at + 5]];
     float[] left = panels[panel];
     float[] right = panels[panel + 1];
     int column = panel * FLOAT_LANES;
     FloatVector leftTerms = FloatVector.fromArray(FLOATS, columnTerms, column);
     FloatVector rightTerms = FloatVector.fromArray(FLOATS, columnTerms, column + FLOAT_LANES);
-    FloatVector left0 = leftTerms.add(rowTerms[row]);
-    FloatVector right0 = rightTerms.add(rowTerms[row]);
-    FloatVector left1 = leftTerms.add(rowTerms[row + 1]);
-    FloatVector right1 = rightTerms.add(rowTerms[row + 1]);
-    FloatVector left2 = leftTerms.add(rowTerms[row + 2]);
-    FloatVector right2 = rightTerms.add(rowTerms[row + 2]);
-    FloatVector left3 = leftTerms.add(rowTerms[row + 3]);
-    FloatVector right3 = rightTerms.add(rowTerms[row + 3]);
-    FloatVector left4 = leftTerms.add(rowTerms[row + 4]);
-    FloatVector right4 = rightTerms.add(rowTerms[row + 4]);
-    FloatVector left5 = leftTerms.add(rowTerms[row + 5]);
-    FloatVector right5 = rightTerms.add(rowTerms[row + 5]);
+    FloatVector left0 = leftTerms.add(rowTerms[chosen[at]]);
+    FloatVector right0 = rightTerms.add(rowTerms[chosen[at]]);
+    FloatVector left1 = leftTerms.add(rowTerms[chosen[at + 1]]);
+    FloatVector right1 = rightTerms.add(rowTerms[chosen[at + 1]]);
+    FloatVector left2 = leftTerms.add(rowTerms[chosen[at + 2]]);
+    FloatVector right2 = rightTerms.add(rowTerms[chosen[at + 2]]);
+    FloatVector left3 = leftTerms.add(rowTerms[chosen[at + 3]]);
+    FloatVector right3 = rightTerms.add(rowTerms[chosen[at + 3]]);
+    FloatVector left4 = leftTerms.add(rowTerms[chosen[at + 4]]);
+    FloatVector right4 = rightTerms.add(rowTerms[chosen[at + 4]]);
+    FloatVector left5 = leftTerms.add(rowTerms[chosen[at + 5]]);
+    FloatVector right5 = rightTerms.add(rowTerms[chosen[at + 5]]);
     for (int i = 0; i < row0.length; i++) {
       FloatVector a = FloatVector.fromArray(FLOATS, left, i * FLOAT_LANES);
       FloatVector b = FloatVector.fromArray(FLOATS, right, i * FLOAT_LANES);
@@ -133,39 +131,27 @@ final class Simd {
       left5 = a.fma(x, left5);
       right5 = b.fma(x, right5);
     }
-    left0.intoArray(into[row], column);
-    right0.intoArray(into[row], column + FLOAT_LANES);
-    left1.intoArray(into[row + 1], column);
-    right1.intoArray(into[row + 1], column + FLOAT_LANES);
-    left2.intoArray(into[row + 2], column);
-    right2.intoArray(into[row + 2], column + FLOAT_LANES);
-    left3.intoArray(into[row + 3], column);
-    right3.intoArray(into[row + 3], column + FLOAT_LANES);
-    left4.intoArray(into[row + 4], column);
-    right4.intoArray(into[row + 4], column + FLOAT_LANES);
-    left5.intoArray(into[row + 5], column);
-    right5.intoArray(into[row + 5], column + FLOAT_LANES);
+    left0.intoArray(into[chosen[at]], column);
+    right0.intoArray(into[chosen[at]], column + FLOAT_LANES);
+    left1.intoArray(into[chosen[at + 1]], column);
+    right1.intoArray(into[chosen[at + 1]], column + FLOAT_LANES);
+    left2.intoArray(into[chosen[at + 2]], column);
+    right2.intoArray(into[chosen[at + 2]], column + FLOAT_LANES);
+    left3.intoArray(into[chosen[at + 3]], column);
+    right3.intoArray(into[chosen[at + 3]], column + FLOAT_LANES);
+    left4.intoArray(into[chosen[at + 4]], column);
+    right4.intoArray(into[chosen[at + 4]], column + FLOAT_LANES);
+    left5.intoArray(into[chosen[at + 5]], column);
+    right5.intoArray(into[chosen[at + 5]], column + FLOAT_LANES);
   }
 
-  /**
-   * Returns the place of a lowest value in the low half, and the bits of the lowest of the others
-   * in the high half. Negative values count as zero, which lets floats be compared as ints.
-   */
-  static long lowestTwo(float[] values) {
-    IntVector lowest = IntVector.broadcast(INTS, Integer.MAX_VALUE);
-    IntVector second = lowest;
-    IntVector starts = IntVector.zero(INTS);
-    for (int i = 0; i < values.length; i += FLOAT_LANES) {
-      IntVector next = FloatVector.fromArray(FLOATS, values, i).reinterpretAsInts().max(0);
-      starts = starts.blend(IntVector.broadcast(INTS, i), next.lt(lowest));
-      second = second.min(lowest.max(next));
-      lowest = lowest.min(next);
+  /** The lowest of some values, or else any of them that is negative: they are compared as ints. */
+  static float lowest(float[] values, int start, int count) {
+    IntVector lowest = FloatVector.fromArray(FLOATS, values, start).reinterpretAsInts();
+    for (int i = FLOAT_LANES; i < count; i += FLOAT_LANES) {
+      lowest = lowest.min(FloatVector.fromArray(FLOATS, values, start + i).reinterpretAsInts());
     }
-    IntVector places = starts.add(LANE_NUMBERS);
-    VectorMask<Integer> winners = lowest.eq(lowest.reduceLanes(VectorOperators.MIN));
-    int place = IntVector.zero(INTS).blend(places, winners).reduceLanes(VectorOperators.MAX);
-    int others = lowest.blend(second, places.eq(place)).reduceLanes(VectorOperators.MIN);
-    return (long) others << Integer.SIZE | place;
+    return Float.intBitsToFloat(lowest.reduceLanes(VectorOperators.MIN));
   }
 
   /**

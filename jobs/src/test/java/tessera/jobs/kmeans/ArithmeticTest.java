@@ -12,7 +12,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** The SIMD arithmetic against plain loops. The build runs it at several register widths. */
 class ArithmeticTest {
   private static final int COUNT = 700;
-  private static final int[][] DIMENSIONS_AND_CLUSTERS = {{1, 1}, {2, 5}, {16, 32}, {43, 70}};
+  private static final int[][] DIMENSIONS_AND_CLUSTERS = {
+    {1, 1}, {2, 5}, {16, 32}, {43, 70}, {17, 150}, {64, 33}
+  };
 
   @ParameterizedTest
   @EnumSource
@@ -22,7 +24,7 @@ class ArithmeticTest {
       Scale scale = Scale.of(Data.view(points, 0, COUNT));
       Centroids centroids = Data.firstOf(points, shape[1]);
       Assignments assignments = new Assignments(COUNT);
-      for (int round = 0; round < 8; round++) {
+      for (int round = 0; round < 12; round++) {
         ClusterSums sums = new ClusterSums(scale, centroids.count());
         double[] distances = new double[COUNT];
         assignments.renew(
