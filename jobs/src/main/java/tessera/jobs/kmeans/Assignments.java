@@ -1,13 +1,13 @@
 package tessera.jobs.kmeans;
 
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import tessera.api.Points;
 
 /**
- * One partition's clusters. Each point has a bound for each of the {@link Screen}'s groups, as in
- * Yinyang k-means (Ding and others, 2015): no centroid of the group, its own aside, is nearer than
- * this. A group whose bound is beyond the point's own centroid needs no search. Starting afresh, as
- * after a recovery, costs a full search and changes no answer.
+ * One partition's clusters and their sums. Each point has a bound for each of the {@link Screen}'s
+ * groups, as in Yinyang k-means (Ding and others, 2015): no centroid of the group, its own aside,
+ * is nearer than this. A group whose bound is beyond the point's own centroid needs no search.
+ * Starting afresh, as after a recovery, costs a full search and changes no answer.
  *
  * <p>A bound is kept as its <em>lead</em> over the distance to the point's own centroid, for which
  * the upper half of a float is precise enough.
@@ -16,13 +16,21 @@ final class Assignments {
   /** Far more than the rounding of the few float operations that a bound goes through. */
   private static final float MARGIN = 1e-6f;
 
+  private static final int UNASSIGNED = -1;
+
   private final int[] clusters;
   private final float[] distances;
-  private char[] leads = {};
-  private @Nullable Centroids previous;
+  private final char[] leads;
+  private final ClusterSums sums;
+  private Centroids previous;
+  private double cost;
 
-  Assignments(int size) {
+  Assignments(int size, Scale scale, Centroids first) {
     clusters = new int[size];
+    Arrays.fill(clusters, UNASSIGNED);
+    leads = new char[Math.multiplyExact(first.screen().groups(), size)];
+    sums = new ClusterSums(scale, first.count());
+    previous = first;
     distances = new float[size];
   }
 
@@ -30,26 +38,28 @@ final class Assignments {
     return clusters[place];
   }
 
-  /** Assigns every point to these centroids, and shows each to the visitor in no fixed order. */
-  void renew(Points.View points, Centroids centroids, Nearest.Visitor visitor) {
+  /** What {@link ClusterSums#totals} says of the present clusters. */
+  long[] totals() {
+    return sums.totals();
+  }
+
+  /** The summed squared distances. Only shown, so its last digits may vary. */
+  double cost() {
+    return cost;
+  }
+
+  /** Assigns every point to these centroids. */
+  void renew(Points.View points, Centroids centroids) {
     long first = points.first();
-    if (previous == null) {
-      leads = new char[Math.multiplyExact(centroids.screen().groups(), clusters.length)];
-    }
-    float[] closing = closingSince(previous == null ? centroids : previous, centroids);
+    float[] closing = closingSince(previous, centroids);
     previous = centroids;
-    Nearest search =
-        new Nearest(
-            centroids,
-            found -> {
-              keep((int) (found.number - first), found);
-              found.showTo(visitor);
-            });
+    cost = 0;
+    Nearest search = new Nearest(centroids, found -> keep((int) (found.number - first), found));
     points.forEach(
         (number, values, offset) -> {
           int place = (int) (number - first);
           recall(place, closing, search.nextBounds());
-          search.add(number, values, offset, clusters[place]);
+          search.add(number, values, offset, Math.max(0, clusters[place]));
         });
     search.flush();
   }
@@ -69,8 +79,15 @@ final class Assignments {
       int lead = Math.max(0, Float.floatToRawIntBits(bounds[group] - own));
       leads[place * bounds.length + group] = (char) (lead >> Character.SIZE);
     }
-    clusters[place] = found.nearest;
     distances[place] = own;
+    cost += found.distance;
+    if (clusters[place] != found.nearest) {
+      if (clusters[place] != UNASSIGNED) {
+        sums.remove(found.values, found.offset, clusters[place]);
+      }
+      sums.add(found.values, found.offset, found.nearest);
+      clusters[place] = found.nearest;
+    }
   }
 
   /** For each group, the most that any of its centroids can have come closer to a point. */

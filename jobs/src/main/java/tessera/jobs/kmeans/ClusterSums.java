@@ -15,8 +15,6 @@ final class ClusterSums {
   /** For each limb and dimension, the double whose last bit is worth that limb's unit. */
   private final double[] anchors;
 
-  private double cost;
-
   ClusterSums(Scale scale, int clusters) {
     dimensions = scale.dimensions();
     anchors = new double[scale.limbs() * dimensions];
@@ -27,19 +25,22 @@ final class ClusterSums {
     totals = new long[clusters * stride];
   }
 
-  void add(float[] values, int offset, int cluster, double distance) {
-    Simd.addExactly(values, offset, dimensions, anchors, totals, cluster * stride);
-    totals[cluster * stride + anchors.length]++;
-    cost += distance;
+  void add(float[] values, int offset, int cluster) {
+    change(values, offset, cluster, 1);
+  }
+
+  /** Undoes an {@link #add} to the last bit, so that only points that move cost anything. */
+  void remove(float[] values, int offset, int cluster) {
+    change(values, offset, cluster, -1);
+  }
+
+  private void change(float[] values, int offset, int cluster, int sign) {
+    Simd.addExactly(values, offset, dimensions, sign, anchors, totals, cluster * stride);
+    totals[cluster * stride + anchors.length] += sign;
   }
 
   long[] totals() {
-    return totals;
-  }
-
-  /** The summed squared distances. Only shown, so its last digits may vary. */
-  double cost() {
-    return cost;
+    return totals.clone();
   }
 
   static long[] merge(long[] totals, long[] others) {

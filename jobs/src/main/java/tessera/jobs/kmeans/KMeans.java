@@ -40,7 +40,11 @@ public final class KMeans implements Job {
     Aggregate<long[]> sums = tables.aggregate("sums", Codec.LONGS, ClusterSums::merge);
     DoubleAggregate cost = tables.doubleAggregate("cost", Merge.sum());
     Derived<Assignments> assignments =
-        tables.derived("assignments", partition -> new Assignments(partition.of(points).size()));
+        tables.derived(
+            "assignments",
+            partition ->
+                new Assignments(
+                    partition.of(points).size(), partition.get(scale), partition.get(centroids)));
 
     Kernel<Codec.Nothing> survey =
         tables.kernel(
@@ -49,15 +53,8 @@ public final class KMeans implements Job {
         tables.kernel(
             "assign",
             partition -> {
-              Centroids current = partition.get(centroids);
-              ClusterSums own = new ClusterSums(partition.get(scale), current.count());
-              partition
-                  .get(assignments)
-                  .renew(
-                      partition.of(points),
-                      current,
-                      (_, values, offset, cluster, distance) ->
-                          own.add(values, offset, cluster, distance));
+              Assignments own = partition.get(assignments);
+              own.renew(partition.of(points), partition.get(centroids));
               partition.update(sums, own.totals());
               partition.update(cost, own.cost());
             });
@@ -67,7 +64,7 @@ public final class KMeans implements Job {
             partition -> {
               Points.View own = partition.of(points);
               Assignments clusters = partition.get(assignments);
-              clusters.renew(own, partition.get(centroids), (_, _, _, _, _) -> {});
+              clusters.renew(own, partition.get(centroids));
               Output.Lines lines = partition.of(output);
               for (int i = 0; i < own.size(); i++) {
                 lines.add(own.first() + i).add(clusters.clusterOf(i)).endLine();

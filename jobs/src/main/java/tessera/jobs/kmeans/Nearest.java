@@ -55,10 +55,6 @@ final class Nearest {
     private Candidate(int groups) {
       bounds = new float[groups];
     }
-
-    void showTo(Visitor visitor) {
-      visitor.visit(number, values, offset, nearest, distance);
-    }
   }
 
   /** The sink gets each point when its search is over, and must not keep it. */
@@ -75,7 +71,12 @@ final class Nearest {
   }
 
   static void findAll(Points.View points, Centroids centroids, Visitor visitor) {
-    Nearest search = new Nearest(centroids, found -> found.showTo(visitor));
+    Nearest search =
+        new Nearest(
+            centroids,
+            found ->
+                visitor.visit(
+                    found.number, found.values, found.offset, found.nearest, found.distance));
     points.forEach(
         (number, values, offset) -> {
           Arrays.fill(search.nextBounds(), 0);

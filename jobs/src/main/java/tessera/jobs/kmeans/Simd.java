@@ -155,18 +155,25 @@ final class Simd {
   }
 
   /**
-   * Adds a point's limbs to the totals from {@code start}. Adding an anchor rounds a value to that
-   * limb's unit and leaves the count of units in the low bits; the exact rest goes to the next
-   * limb.
+   * Adds a point's limbs, or with a sign of -1 their opposites, to the totals from {@code start}.
+   * Adding an anchor rounds a value to that limb's unit and leaves the count of units in the low
+   * bits; the exact rest goes to the next limb.
    */
   static void addExactly(
-      float[] values, int offset, int dimensions, double[] anchors, long[] totals, int start) {
+      float[] values,
+      int offset,
+      int dimensions,
+      double sign,
+      double[] anchors,
+      long[] totals,
+      int start) {
     int whole = DOUBLES.loopBound(dimensions);
     for (int i = 0; i < whole; i += DOUBLES.length()) {
       DoubleVector rest =
           (DoubleVector)
               FloatVector.fromArray(HALF_FLOATS, values, offset + i)
                   .convertShape(VectorOperators.F2D, DOUBLES, 0);
+      rest = rest.mul(sign);
       for (int at = i; at < anchors.length; at += dimensions) {
         DoubleVector anchor = DoubleVector.fromArray(DOUBLES, anchors, at);
         DoubleVector rounded = rest.add(anchor);
@@ -177,7 +184,7 @@ final class Simd {
       }
     }
     for (int i = whole; i < dimensions; i++) {
-      double rest = values[offset + i];
+      double rest = sign * values[offset + i];
       for (int at = i; at < anchors.length; at += dimensions) {
         double rounded = rest + anchors[at];
         totals[start + at] +=

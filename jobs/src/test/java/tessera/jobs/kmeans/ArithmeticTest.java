@@ -23,23 +23,26 @@ class ArithmeticTest {
       float[][] points = data.points(COUNT, shape[0], shape[1]);
       Scale scale = Scale.of(Data.view(points, 0, COUNT));
       Centroids centroids = Data.firstOf(points, shape[1]);
-      Assignments assignments = new Assignments(COUNT);
+      Assignments assignments = new Assignments(COUNT, scale, centroids);
       for (int round = 0; round < 12; round++) {
         ClusterSums sums = new ClusterSums(scale, centroids.count());
+        assignments.renew(Data.view(points, 0, COUNT), centroids);
         double[] distances = new double[COUNT];
-        assignments.renew(
+        Nearest.findAll(
             Data.view(points, 0, COUNT),
             centroids,
-            (number, values, offset, cluster, distance) -> {
-              distances[(int) number] += distance;
-              sums.add(values, offset, cluster, distance);
-            });
+            (number, _, _, _, distance) -> distances[(int) number] += distance);
+        double cost = 0;
         for (int number = 0; number < COUNT; number++) {
           int nearest = plainNearest(points[number], centroids);
           assertThat(assignments.clusterOf(number)).isEqualTo(nearest);
           assertThat(distances[number])
               .isEqualTo(plainDistance(points[number], centroids.get(nearest)));
+          sums.add(points[number], 0, nearest);
+          cost += distances[number];
         }
+        assertThat(assignments.totals()).isEqualTo(sums.totals());
+        assertThat(assignments.cost()).isEqualTo(cost);
         centroids = ClusterSums.means(scale, sums.totals(), centroids);
       }
     }
@@ -77,7 +80,7 @@ class ArithmeticTest {
     long[] totals = new ClusterSums(scale, 2).totals();
     for (int part = 1; part < cuts.length; part++) {
       ClusterSums sums = new ClusterSums(scale, 2);
-      Arrays.stream(points, cuts[part - 1], cuts[part]).forEach(point -> sums.add(point, 0, 0, 0));
+      Arrays.stream(points, cuts[part - 1], cuts[part]).forEach(point -> sums.add(point, 0, 0));
       totals = ClusterSums.merge(totals, sums.totals());
     }
     return ClusterSums.means(scale, totals, Data.firstOf(points, 2));
