@@ -38,7 +38,7 @@ machine is busiest. They have connections of their own, between the same machine
 
 A controller decodes three times as many heartbeats as before, in a third of the messages. In the drill, kills of one
 worker, one go-between and six go-betweens were noticed in 0.11 to 0.15 s, and stopped processes in 3.1 to 3.5 s, as with
-silence anywhere. Stopping and killing the leader evicted nobody.
+silence anywhere. Stopping and killing the leader evicted nobody, and the ledger was exact.
 
 ## An empty round
 
