@@ -68,5 +68,4 @@ worker could not reach HDFS and was left out, and each time all wrote again.
 2. Have idle workers try paths to each other and to the store, so that a job starts without the bad machines.
 3. Leave out every worker that fails to write in one go, not one for each epoch.
 4. Judge stragglers while loading, and cut ranges by each machine's speed.
-5. A checkpoint at Larkspur's load takes a round or more. Stripes would send 1.33 times its bytes in place of 2;
-   they were not built, and checkpoints on HDFS were not timed on a cluster.
+5. A checkpoint at Larkspur's load takes a round or more, even as [stripes](stripes.md).
