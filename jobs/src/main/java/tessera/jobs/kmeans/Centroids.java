@@ -38,6 +38,10 @@ final class Centroids {
   /** Built on first use, and shared by all of a worker's kernels. */
   synchronized Screen screen() {
     if (screen == null) {
+      if (ModuleLayer.boot().findModule("jdk.incubator.vector").isEmpty()) {
+        throw new IllegalStateException(
+            "k-means needs the Vector API: start the workers without TESSERA_VECTOR_API=off");
+      }
       screen = new Screen(this);
     }
     return screen;
