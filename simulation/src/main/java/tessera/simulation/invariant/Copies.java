@@ -86,7 +86,7 @@ final class Copies implements Observer {
 
   @Override
   public void committed(Machine machine, Disk disk, String location) {
-    disk.read(location)
+    disk.readUnspoiled(location)
         .ifPresent(
             content ->
                 committed.put(

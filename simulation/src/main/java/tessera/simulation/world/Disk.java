@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import tessera.engine.port.FileStore.Entry;
 
 /** What one disk or store holds, and what is wrong with it. Nothing here takes time. */
@@ -38,6 +39,9 @@ public final class Disk {
     boolean durable;
     boolean corrupted;
     long version;
+
+    /** What its writer wrote, if it was corrupted before it was committed. */
+    byte @Nullable [] unspoiled;
 
     Content(boolean directory) {
       this.directory = directory;
@@ -179,6 +183,13 @@ public final class Disk {
 
   public Optional<byte[]> read(String location) {
     return Optional.ofNullable(entries.get(location)).map(f -> Arrays.copyOf(f.bytes, f.length));
+  }
+
+  /** A file that has just been committed, less any corruption that struck while it was written. */
+  public Optional<byte[]> readUnspoiled(String location) {
+    return Optional.ofNullable(entries.get(location))
+        .map(f -> f.unspoiled)
+        .or(() -> read(location));
   }
 
   /** Whether the file exists and would survive a loss of power. */

@@ -1,5 +1,6 @@
 package tessera.simulation.world;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +101,7 @@ final class SimulatedFiles implements FileStore {
     private final Disk disk;
     private final String location;
     private final Disk.Content file;
-    private int position;
+    private final ByteArrayOutputStream written = new ByteArrayOutputStream();
     private boolean closed;
 
     FileWriter(Disk disk, String location, Disk.Content file) {
@@ -112,8 +113,8 @@ final class SimulatedFiles implements FileStore {
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
       prepare();
-      disk.write(file, position, bytes, offset, length);
-      position += length;
+      disk.write(file, written.size(), bytes, offset, length);
+      written.write(bytes, offset, length);
     }
 
     @Override
@@ -122,6 +123,7 @@ final class SimulatedFiles implements FileStore {
       closed = true;
       disk.requireDirectoryOf(location);
       file.durable = true;
+      file.unspoiled = file.corrupted ? written.toByteArray() : null;
       world.observers().forEach(observer -> observer.committed(machine, disk, location));
       returnSlowly();
     }
