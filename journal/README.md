@@ -29,6 +29,7 @@ are those of the day it was written, often from a busy machine.
 - [record-on-zookeeper](record-on-zookeeper.md): who leads, and how a former leader is fenced.
 - [old-disks](old-disks.md): keeping a controller with an old or empty disk from voting.
 - [silent-datanode](silent-datanode.md): getting past a dead DataNode in seconds, where Hadoop takes a minute.
+- [hdfs-output](hdfs-output.md): keeping HDFS to paths that are in use, and writing only the parts that are missing.
 - [full-heap](full-heap.md): a kernel that fills the heap fails its own job, and not the cluster.
 - [simulator](simulator.md): the real engine on a seeded network, disk and clock, and the bugs that it found.
 

@@ -20,8 +20,8 @@ client is known to do.
 0.4 s without progress we ask its DataNodes, over their RPC port, whether they are there. One that
 has not answered 1.5 s later is a suspect until it does. The transfer starts again, a write from a
 spool on the local disk. A thin layer before the NameNode keeps suspects out of new blocks and puts
-them last for reads. Hadoop's timeouts stay long, and the fourth attempt simply waits, so being slow
-is never an error. Avoiding suspects never leaves a block with fewer than two copies.
+them last for reads. Hadoop's timeouts stay long, and the last attempt simply waits, so being slow
+is never an error ([later changes](hdfs-output.md)). Avoiding suspects never leaves a block with fewer than two copies.
 
 ## Results
 

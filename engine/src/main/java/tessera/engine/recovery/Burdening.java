@@ -9,9 +9,8 @@ import tessera.engine.wire.Plan;
 
 /** Works out how much each worker has to write, and how fast its machine is. */
 final class Burdening {
-  // Rounds are only a rough guide to writing, so no machine is trusted to be very unlike the rest.
-  private static final int LEAST_SLOWNESS = 50;
-  private static final int MOST_SLOWNESS = 300;
+  private static final int LEAST_SLOWNESS = 80;
+  private static final int MOST_SLOWNESS = 200;
 
   private Burdening() {}
 
@@ -36,13 +35,16 @@ final class Burdening {
             pace.applyAsDouble(plan.members().get(each))
                 / (counts[each] == 0 ? all / sizes.length : owned[each] / counts[each]));
     double median = Arrays.stream(times).sorted().toArray()[workers / 2];
+    // Writing is mostly the operating system's work, in which machines differ less than in rounds.
     return new Burdens(
         IntStream.range(0, workers)
             .map(each -> (int) (100 * owned[each] * workers / all))
             .toArray(),
         Arrays.stream(times)
             .mapToInt(
-                time -> Math.clamp((long) (100 * time / median), LEAST_SLOWNESS, MOST_SLOWNESS))
+                time ->
+                    Math.clamp(
+                        (long) (100 * Math.sqrt(time / median)), LEAST_SLOWNESS, MOST_SLOWNESS))
             .toArray());
   }
 }

@@ -56,7 +56,7 @@ public sealed interface EpochMessage {
    * Down the tree, before a pass that may write output. Each has a percentage for every worker.
    *
    * @param shares how much of the tables it holds, against the mean
-   * @param slowness how long it takes over the same work, against the median
+   * @param slowness how long it should take to write the same bytes, against the median
    */
   record Burdens(int[] shares, int[] slowness) implements EpochMessage {}
 
