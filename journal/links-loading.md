@@ -45,5 +45,5 @@ sends one value to each partition, whose owner adds it to all the targets. With 
 
 **Left undone.** An unsorted input is read whole again after a death, though only the lost quarter is kept.
 A partition has one range, so a sorted input whose blocks lie scattered over HDFS is read where it lies and
-then mostly shuffled. Weights always take 8 bytes. Memory is checked against a lower bound, so a graph that
+then mostly shuffled; [files that lie whole on a machine](uneven-machines.md) are not. Weights always take 8 bytes. Memory is checked against a lower bound, so a graph that
 only just does not fit runs out of heap instead of being refused.

@@ -47,7 +47,8 @@ beneath it. So a standby already knows every worker when it takes over. On a lar
 built. Moving only some of its partitions means rebuilding its route on the very machine that is slow. So
 it gives up all of them, once it has been 2.5 times slower for each partition in three rounds running and
 has cost more than the move is likely to. Skewed data looks the same from outside: if the slowness follows
-the partitions, they are remembered as heavy and nobody is blamed for them again.
+the partitions, they are remembered as heavy and nobody is blamed for them again. [Uneven machines](uneven-machines.md) says
+how that cost is reckoned, and how a machine that is slow from the start gets less.
 
 **Lost links are read again, not saved.** Three copies of the links would be by far the largest write of
 every night, to serve the few nights with a death, when the input is already durable.

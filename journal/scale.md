@@ -67,5 +67,5 @@ worker could not reach HDFS and was left out, and each time all wrote again.
 1. Keep the parts that were written when an epoch ends in a pass, so that one worker's failure does not repeat all.
 2. Have idle workers try paths to each other and to the store, so that a job starts without the bad machines.
 3. Leave out every worker that fails to write in one go, not one for each epoch.
-4. Judge stragglers while loading, and cut ranges by each machine's speed.
+4. Cut ranges by each machine's speed: since done, in [uneven-machines](uneven-machines.md).
 5. A checkpoint at Larkspur's load takes a round or more, even as [stripes](stripes.md).
