@@ -82,7 +82,7 @@ def suffer(machine, remote, case, strike):
     remote.reach(f"{case.name}/armed/{machine.host}")
     due.wait()
     if not ended.is_set():
-        threading.Thread(target=remote.reach, args=(f"{case.name}/struck/{machine.host}",)).start()
+        threading.Thread(target=remote.reach, args=(f"{case.name}/struck/{machine.host}",), daemon=True).start()
         ACTIONS[strike.action](machine, ended)
         machine.start_missing()
     remote.reach(f"{case.name}/back/{machine.host}")
