@@ -1,0 +1,67 @@
+package tessera.simulation.formats;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.LongStream;
+import tessera.api.Codec;
+import tessera.api.Lifetime;
+import tessera.api.LinkInput;
+import tessera.api.Links;
+import tessera.api.Merge;
+import tessera.api.Partitioner;
+import tessera.engine.job.Arguments;
+import tessera.engine.job.Declarations;
+import tessera.engine.links.Pages;
+import tessera.engine.step.Placement;
+import tessera.engine.step.Snapshot;
+import tessera.engine.table.HeldTable;
+import tessera.engine.table.HeldTables;
+import tessera.engine.table.PageRanges;
+import tessera.engine.table.TablePartition;
+
+/** A table of each kind that is saved in a way of its own, each with the one partition 0. */
+public final class EveryTable {
+  private static final Placement PLACEMENT =
+      new Placement(new int[1], List.of(new Placement.Machine("host", 1, 1 << 20)));
+  private static final Declarations JOB =
+      new Declarations(
+          (tables, options) -> {
+            Links links = tables.links("links", LinkInput.from(options, LinkInput.Use.FOLLOW));
+            tables.longs("longs", Partitioner.hash(), Merge.sum());
+            tables.vectors("vectors", Partitioner.hash(), 3, Merge.sum(), Lifetime.JOB);
+            tables.objects("objects", Codec.STRING, Codec.LONG, Long::sum);
+            tables.longs("kept pages", links.pages(), Merge.min());
+            tables.doubles("fresh pages", links.pages(), Merge.exactSum(1), Lifetime.ROUND);
+            return _ -> {};
+          },
+          new Arguments(List.of("--input", "unread"), "/"));
+
+  private EveryTable() {}
+
+  /** The pages have the ids from 0. */
+  public static List<HeldTable<?>> empty(int pages) {
+    PageRanges ranges =
+        new PageRanges() {
+          @Override
+          public int partitionOf(long id) {
+            return 0;
+          }
+
+          @Override
+          public Pages pages(int partition) {
+            return new Pages(LongStream.range(0, pages).toArray(), new int[pages], null);
+          }
+        };
+    return new HeldTables(JOB.allTables(), PLACEMENT, 0, _ -> ranges).all();
+  }
+
+  /** The partition's next segment. */
+  public static byte[] save(TablePartition partition) throws IOException {
+    ByteArrayOutputStream saved = new ByteArrayOutputStream();
+    Snapshot snapshot = partition.snapshot(0, 0);
+    snapshot.writeTo(saved);
+    snapshot.release();
+    return saved.toByteArray();
+  }
+}

@@ -1,0 +1,137 @@
+package tessera.simulation.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.reflect.ParameterizedType;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tessera.api.Codec;
+import tessera.api.Partitioner;
+import tessera.engine.record.JobRecord;
+import tessera.engine.record.Slot;
+import tessera.engine.record.Term;
+import tessera.engine.table.HeldTable;
+import tessera.engine.table.NumberTable;
+import tessera.engine.table.Parcels;
+import tessera.engine.wire.PieceName;
+import tessera.engine.wire.Wire;
+
+/**
+ * What the record and checkpoints hold, against the file that was made when {@link Term#FORMAT} got
+ * its number. Other tests show that a release reads what it writes, so it reads those bytes too.
+ */
+class StoredFormatsTest {
+  private static final int PAGES = 70;
+
+  /** Besides a job's slots. Some of these lie in a slot as bytes. */
+  private static final List<String> RECORDED =
+      List.of(
+          "record.Term$Head",
+          "record.EventLog$Page",
+          "recovery.Leftovers$Listed",
+          "program.History$Entries",
+          "links.Loader$Layout",
+          "vectors.PointTable$Layout",
+          "membership.HighWaterMark$Stored");
+
+  /** The frontier cannot be computed again, so its tables must outlast an upgrade. */
+  private static final List<String> FRONTIER =
+      List.of(
+          "StoredUrl", "Leases$Saved", "Queue$Saved", "FrontierTables$Settings", "Receipts$Saved");
+
+  private final List<String> lines = new ArrayList<>();
+
+  @Test
+  void nothingStoredChangesWithoutANewFormatNumber() throws Exception {
+    describeRecord();
+    describeFrontier();
+    describeSegments();
+    lines.add("a piece's name: " + ((PieceName) new Specimens().make(PieceName.class)).fileName());
+    lines.add("a key's partition: " + Partitioner.hash().partitionOf(7, 1 << 16));
+
+    Path golden = Path.of("src/test/formats", Term.FORMAT + ".txt");
+    Path found = Files.write(Path.of("target/stored-formats.txt"), lines);
+    assertThat(found)
+        .as(
+            "Unless only a name has changed, raise Term.FORMAT, and move %s to %s under that number",
+            found.toAbsolutePath(), golden.toAbsolutePath().getParent())
+        .hasSameTextualContentAs(golden);
+  }
+
+  private void describeRecord() throws ClassNotFoundException {
+    List<Class<?>> types = new ArrayList<>();
+    Stream.of(JobRecord.class.getDeclaredFields())
+        .filter(field -> field.getType() == Slot.class)
+        .map(field -> ((ParameterizedType) field.getGenericType()).getActualTypeArguments()[0])
+        .forEach(type -> types.add((Class<?>) type));
+    for (String name : RECORDED) {
+      types.add(Class.forName("tessera.engine." + name));
+    }
+    types.forEach(this::describeOnWire);
+  }
+
+  private <T> void describeOnWire(Class<T> type) {
+    describe(type, value -> Wire.encode(type, value));
+  }
+
+  private void describeFrontier() throws ClassNotFoundException {
+    for (String name : FRONTIER) {
+      describeInTable(Class.forName("tessera.jobs.frontier." + name).asSubclass(Record.class));
+    }
+  }
+
+  private <T extends Record> void describeInTable(Class<T> type) {
+    describe(type, Codec.ofRecord(type)::encode);
+  }
+
+  private <T> void describe(Class<T> type, Function<T, byte[]> encode) {
+    lines.add(type.getName() + Specimens.shapeOf(type));
+    addBytes(encode.apply(type.cast(new Specimens().make(type))));
+  }
+
+  /** Values that lie close together, then some with a heavy tail, then a removal. */
+  private void describeSegments() throws IOException {
+    for (HeldTable<?> table : EveryTable.empty(PAGES)) {
+      lines.add("segments of " + table.name());
+      int keys = table.name().endsWith("pages") ? PAGES : 2;
+      send(table, Parcels.Kind.UPDATES, keys, key -> (1L << 50) + 4 * key);
+      send(table, Parcels.Kind.UPDATES, Math.min(keys, 9), key -> 3L << 5 * key);
+      send(table, Parcels.Kind.REMOVALS, 1, _ -> 0);
+    }
+  }
+
+  private void send(HeldTable<?> table, Parcels.Kind kind, int keys, LongUnaryOperator values)
+      throws IOException {
+    boolean updates = kind == Parcels.Kind.UPDATES;
+    ByteBuffer parcel = ByteBuffer.allocate(8 << 10).order(ByteOrder.LITTLE_ENDIAN);
+    for (long key = 0; key < keys; key++) {
+      if (table instanceof NumberTable numbers) {
+        parcel.putInt(0).putInt(1).putLong(key);
+        for (int element = 0; updates && element < numbers.width(); element++) {
+          parcel.putLong(values.applyAsLong(key));
+        }
+      } else {
+        byte[] name = Codec.STRING.encode("key " + key);
+        byte[] value = updates ? Codec.LONG.encode(values.applyAsLong(key)) : new byte[0];
+        parcel.putInt(0).putInt(name.length).putInt(value.length).put(name).put(value);
+      }
+    }
+    table.receive(kind, parcel.flip());
+    table.commit(0);
+    addBytes(EveryTable.save(table.partition(0)));
+  }
+
+  private void addBytes(byte[] bytes) {
+    lines.add("  " + HexFormat.of().formatHex(bytes));
+  }
+}
