@@ -131,6 +131,10 @@ def full_disks(setting):
             cluster.recorder.claim("full-disk", why, f"status says why: {said}")
             hold(faults.power_loss([cluster.leader]), 1)
             counters.expect_nothing_wrong("full-disk", "with every disk full")
+            cluster.workers[0].kill()
+            cluster.workers[0].start()
+            time.sleep(5)
+        cluster.expect_everyone()
         counters.expect_working("full-disk", "once there is room")
 
 

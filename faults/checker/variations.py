@@ -74,7 +74,9 @@ def _expect_plain_text_refused(cluster):
 
 def many_workers(setting):
     """Any worker may be a relay or an inner node of a tree, so faults take a tenth at a time."""
-    with setting.cluster(workers=MANY_WORKERS, isolated=True) as cluster:
+    cluster = setting.cluster(workers=MANY_WORKERS, isolated=True)
+    cluster.environment["TESSERA_HEAP"] = "192m"
+    with cluster:
         episodes, draw = Episodes(cluster, setting.seed), random.Random(setting.seed)
         faults = episodes.faults
 
