@@ -174,6 +174,7 @@ def dead_datanodes(setting):
                     cluster.recorder.claim("silent-datanode", not running, what)
                     hdfs.kill(machine)
                 job.wait()
+                hdfs.await_gone(machine)
                 job.inspect("without a DataNode")
                 hdfs.start(machine)
 

@@ -23,7 +23,7 @@ class JavaServer:
     def __enter__(self):
         with open(self._log, "a") as log:
             self._process = subprocess.Popen(self._line, stdout=log, stderr=log)
-        if not wait_until(self._listens, 90):
+        if not wait_until(lambda: _listens(self.host, self.port), 90):
             raise RuntimeError(f"a server did not start: see {self._log}")
         return self
 
@@ -35,9 +35,10 @@ class JavaServer:
         self.__exit__()
         self.__enter__()
 
-    def _listens(self):
-        with contextlib.suppress(OSError), socket.create_connection((self.host, self.port), 1):
-            return True
+
+def _listens(host, port):
+    with contextlib.suppress(OSError), socket.create_connection((host, port), 1):
+        return True
 
 
 def zookeeper(commands, directory, host):
@@ -73,6 +74,7 @@ class Hdfs:
     """A NameNode beside the clients, and a DataNode on each worker's machine, by bench/hdfs."""
 
     NAMENODE = f"{CLIENT}:8020"
+    DATANODE_PORT = 9866
 
     def __init__(self, cluster, jars):
         self.files = files.Hdfs(f"hdfs://{self.NAMENODE}/check")
@@ -92,7 +94,7 @@ class Hdfs:
             self._run(CLIENT, "stop", server)
 
     def start(self, machine):
-        folder, address = self._directory / machine.name, f"{machine.host}:9866"
+        folder, address = self._directory / machine.name, f"{machine.host}:{self.DATANODE_PORT}"
         self._run(machine.host, "datanode", self._jars, folder, address, self.NAMENODE)
 
     def silence(self, machine):
@@ -100,6 +102,10 @@ class Hdfs:
 
     def kill(self, machine):
         self._run(CLIENT, "stop", self._directory / machine.name)
+
+    def await_gone(self, machine):
+        """A killed process keeps its sockets for a moment, and then resets whoever it accepted."""
+        wait_until(lambda: not _listens(machine.host, self.DATANODE_PORT + 2), 30)
 
     def _run(self, host, *words):
         line = [*self._cluster.network.enter(host), self._jars / "hdfs", *words]
