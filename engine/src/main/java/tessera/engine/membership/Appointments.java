@@ -47,7 +47,7 @@ public final class Appointments {
   /**
    * Replaces go-betweens that have gone, and adds more as the cluster grows.
    *
-   * @param seated the members of the largest running job, in order
+   * @param seated the members of the largest job that has not stopped, in order
    */
   public void review(Optional<List<Member>> seated) {
     List<Member> live = roster.heartbeats().stream().map(Message.Heartbeat::worker).toList();

@@ -21,7 +21,6 @@ import tessera.engine.recovery.Cluster;
 import tessera.engine.recovery.JobRun;
 import tessera.engine.wire.Failure;
 import tessera.engine.wire.JobSpec;
-import tessera.engine.wire.JobState;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Reply;
@@ -188,10 +187,12 @@ final class Leader {
     return !following.contains(worker) && cluster.term().isBehind(seen);
   }
 
-  /** The members of the largest running job. */
+  /**
+   * The members of the largest job. They count while it recovers: that is when go-betweens change.
+   */
   private Optional<List<Member>> seated() {
     return jobs.all().stream()
-        .filter(job -> job.state() == JobState.RUNNING)
+        .filter(job -> !job.state().stopped())
         .flatMap(job -> job.record().owners.get().stream())
         .map(JobRecord.Owners::members)
         .max(Comparator.comparingInt(List::size));
