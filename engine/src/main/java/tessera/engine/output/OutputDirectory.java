@@ -133,7 +133,8 @@ public final class OutputDirectory {
     files.delete(bin);
   }
 
-  private String stagedMark(Publication publication) {
+  /** The file that is to become {@code _SUCCESS}. Without it, nothing can be published. */
+  public String stagedMark(Publication publication) {
     return staging + "/" + publication.winners().get(SUCCESS);
   }
 

@@ -77,10 +77,14 @@ final class Conclusion {
     Term.Changes changes = new Term.Changes();
     record.ending.set(new JobRecord.Ending(state, failure), changes);
     boolean resumable = state == JobState.FAILED;
+    List<String> directories = new ArrayList<>();
+    if (state == JobState.CANCELLED) {
+      // First, or a deposed leader could put the mark beside whichever parts were still there.
+      record.publication.get().map(output()::stagedMark).ifPresent(directories::add);
+    }
     if (!resumable) {
       record.strip(changes);
     }
-    List<String> directories = new ArrayList<>();
     if (!needsStaging(record) && !record.job().output().isEmpty()) {
       directories.add(output().staging());
     }
