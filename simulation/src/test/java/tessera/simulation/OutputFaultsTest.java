@@ -17,10 +17,12 @@ import tessera.api.Output;
 import tessera.api.Partitioner;
 import tessera.api.Program;
 import tessera.api.Tables;
+import tessera.jobs.ledger.Ledger;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.SoleJob;
 import tessera.simulation.invariant.Lines;
 import tessera.simulation.invariant.OutputIsWholeAndFinal;
+import tessera.simulation.workload.LedgerWorkload;
 import tessera.simulation.world.Disk;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
@@ -63,23 +65,24 @@ class OutputFaultsTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 7, 39})
   void survivorsOfADeathWriteNoPartTwice(int victim) {
-    SoleJob.Ending ending =
-        run(
-            victim,
-            cluster -> {
-              Machine doomed = cluster.workers().get(victim);
-              onPartCommitted(
-                  cluster,
-                  machine -> {
-                    if (machine.equals(doomed)) {
-                      cluster.world().timeline().after(1, doomed::cutPower);
-                    }
-                  });
-            });
+    SoleJob.Ending ending = run(victim, cluster -> killAfterFirstPart(cluster, victim));
 
     assertThat(values(ending, "fault", "cause")).hasSize(1);
     assertThat(values(ending, "pass", "kept_parts"))
         .containsExactly(String.valueOf(PARTS - PARTS_EACH));
+    assertThat(committed).isBetween(PARTS + 1, PARTS + PARTS_EACH);
+  }
+
+  /** The ledger's last pass reads from the dead worker, so some survivors' parts wait for it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7, 39})
+  void survivorsThatWaitForTheDeadWriteNoPartTwiceEither(int victim) {
+    var size = new LedgerWorkload.Size(2, PARTS, 100, KEYS);
+    var ledger = new SoleJob(Ledger::new, size.options(), Map.of());
+    SoleJob.Ending ending =
+        run(ledger, size.lines(), victim, cluster -> killAfterFirstPart(cluster, victim));
+
+    assertThat(values(ending, "fault", "cause")).hasSize(1);
     assertThat(committed).isBetween(PARTS + 1, PARTS + PARTS_EACH);
   }
 
@@ -96,9 +99,15 @@ class OutputFaultsTest {
   }
 
   private SoleJob.Ending run(int seed, Consumer<Cluster> faults) {
+    var squares = new SoleJob(() -> OutputFaultsTest::squares, List.of(), Map.of());
+    List<String> lines =
+        LongStream.range(0, KEYS).mapToObj(key -> key + " " + key * key).sorted().toList();
+    return run(squares, lines, seed, faults);
+  }
+
+  private SoleJob.Ending run(SoleJob job, List<String> lines, int seed, Consumer<Cluster> faults) {
     SoleJob.Ending ending =
-        new SoleJob(() -> OutputFaultsTest::squares, List.of(), Map.of())
-            .run(
+        job.run(
                 WORKERS,
                 PARTS,
                 seed,
@@ -108,10 +117,19 @@ class OutputFaultsTest {
                   faults.accept(stage.cluster());
                 })
             .requireDone();
-    assertThat(Lines.ofParts(ending.files()))
-        .isEqualTo(
-            LongStream.range(0, KEYS).mapToObj(key -> key + " " + key * key).sorted().toList());
+    assertThat(Lines.ofParts(ending.files())).isEqualTo(lines);
     return ending;
+  }
+
+  private static void killAfterFirstPart(Cluster cluster, int victim) {
+    Machine doomed = cluster.workers().get(victim);
+    onPartCommitted(
+        cluster,
+        machine -> {
+          if (machine.equals(doomed)) {
+            cluster.world().timeline().after(1, doomed::cutPower);
+          }
+        });
   }
 
   private static void onPartCommitted(Cluster cluster, Consumer<Machine> action) {
