@@ -28,7 +28,7 @@ class Aimed:
         self._cluster = cluster
         self._files = files
         self._draw = random.Random(seed)
-        self._options = ("--checkpoint-every", 1, *job_options)
+        self._options = job_options
         self._reference = PageRank(seed, pages=150_000, links=400_000, iterations=ITERATIONS)
         self._reference.write_input(files, "links")
         self._count = 0
@@ -37,11 +37,11 @@ class Aimed:
         for _ in range(2):
             self._try("output", lambda job: None)
 
-    def strike(self, phase, fault):
-        hit = any(self._try(phase, fault) for _ in range(TRIES))
+    def strike(self, phase, fault, checkpoint_every=1):
+        hit = any(self._try(phase, fault, checkpoint_every) for _ in range(TRIES))
         self._cluster.recorder.claim("check", hit, f"{fault.__name__} struck during {phase}")
 
-    def _try(self, phase, fault):
+    def _try(self, phase, fault, checkpoint_every=1):
         cluster, name = self._cluster, f"pagerank-{self._count}"
         self._count += 1
         cluster.expect_everyone()
@@ -51,7 +51,10 @@ class Aimed:
         if self._draw.random() < 0.5:
             job.leave_old_output()
         self.listings = Listings(cluster.recorder, self._files, name)
-        job.start(*self._options, "--partitions", self._draw.choice([24, 37, 64]))
+        partitions = self._draw.choice([24, 37, 64])
+        job.start(
+            *self._options, "--checkpoint-every", checkpoint_every, "--partitions", partitions
+        )
         hit = getattr(self, f"_await_{phase}")(job)
         fault(job)
         job.wait()
@@ -142,7 +145,10 @@ def _strike_all(aimed, phases):
 
 def phases_on_files(setting):
     with setting.cluster(workers=5) as cluster:
-        _strike_all(Aimed(cluster, setting.files(), setting.seed), PHASES)
+        _strike_all(aimed := Aimed(cluster, setting.files(), setting.seed), PHASES)
+        # The job starts again from its input, so parts that survivors keep may no longer fit.
+        for fault in (aimed.killed_worker, aimed.workers_in_turn, aimed.killed_leader):
+            aimed.strike("output", fault, checkpoint_every=0)
 
 
 def phases_on_s3(setting):

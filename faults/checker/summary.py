@@ -53,6 +53,7 @@ def _totals(record):
             "leases": len(record["lease"]),
             "completions": count("complete", "OK"),
             "batch jobs": len(record["job"]),
+            "parts kept across a fault": sum(each.get("kept_parts", 0) for each in record["event"]),
             "ports": len(record["port"]),
             "direct observations": len(record["claim"]),
             "faults on the leader": sum(fault["leader"] for fault in faults),
