@@ -19,6 +19,7 @@ are those of the day it was written, often from a busy machine.
 - [relays](relays.md): combining at the relay without a cost to recovery, and choosing between one hop and two.
 - [start-up](start-up.md): what starting six JVMs costs, and the caches that shorten it.
 - [scale](scale.md): what broke first on 8, 64, 600 and 1,000 machines.
+- [cluster-rig](cluster-rig.md): unattended tables of faults on many machines, and the run beside Spark on eight.
 
 ## Faults
 
