@@ -100,16 +100,38 @@ def steadily_slow_worker(setting):
     _expect_given_up(setting, Generated("rmat", "30M", 200), stopped_seconds=0.018)
 
 
+def slow_from_the_start(setting):
+    """Links are shared out unevenly, and again after a death. The bits stay the same."""
+    with setting.cluster(workers=5) as cluster:
+        cluster.expect_everyone()
+        draw, faults = random.Random(setting.seed), Faults(cluster)
+        slow, doomed = draw.sample(cluster.workers, 2)
+        uneven = _after_a_calm_run(cluster, setting.files(), Generated("rmat", "60M", 12))
+        with faults.slow(slow, 0.018):
+            uneven.start("--checkpoint-every", 2)
+            running = uneven.wait(lambda: "checkpoint" in uneven.events.seen)
+            cluster.recorder.add("shares", slow=slow.name, status=cluster.commands.status())
+            cluster.recorder.claim("check", running, "the job still runs when the fault strikes")
+            with faults.kill([doomed], draw):
+                uneven.finish()
+
+
+def _after_a_calm_run(cluster, files, reference):
+    """Returns a second job, not yet started, whose bits the verdict compares with the first's."""
+    calm, second = (
+        BatchJob(cluster.commands, cluster.recorder, files, cluster.logs, name, reference)
+        for name in ("calm", "slowed")
+    )
+    calm.start("--partitions", 7)
+    calm.finish()
+    return second
+
+
 def _expect_given_up(setting, reference, stopped_seconds):
     with setting.cluster(workers=4) as cluster:
         cluster.expect_everyone()
-        files, slow = setting.files(), random.Random(setting.seed).choice(cluster.workers)
-        calm, slowed = (
-            BatchJob(cluster.commands, cluster.recorder, files, cluster.logs, name, reference)
-            for name in ("calm", "slowed")
-        )
-        calm.start("--partitions", 7)
-        calm.finish()
+        slow = random.Random(setting.seed).choice(cluster.workers)
+        slowed = _after_a_calm_run(cluster, setting.files(), reference)
         slowed.start()
         slowed.wait(lambda: len(slowed.events.of("round")) > 20)
         with Faults(cluster).slow(slow, stopped_seconds):

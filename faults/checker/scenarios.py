@@ -25,6 +25,7 @@ NEEDS = {
     operations.racks: (),
     operations.slow_worker: (),
     operations.steadily_slow_worker: (),
+    operations.slow_from_the_start: (),
     operations.full_disks: ("isolated",),
     operations.commands: (),
     operations.buggy_jobs: (),

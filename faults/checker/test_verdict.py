@@ -109,6 +109,10 @@ DOCTORED = {
     "a _SUCCESS that goes": ({"watched": {"listings": [{}, NEW, {"new": 1}, NEW]}}, "output-whole"),
     "a load that stays stuck": ({"ranking": {"end": 21}}, "progress"),
     "an eviction for a pause": ({"recovery": {"end": 6}}, "nobody-evicted"),
+    "an eviction of a bystander": (
+        {"recovery": {"end": 6}, "paused": {"but": ["worker-12"]}},
+        "nobody-evicted",
+    ),
     "an open port": ({"port": {"admitted": ["no certificate"]}}, "mutual-tls"),
     "a blind probe": ({"port": {"admits_own": False}}, "check"),
     "a worker that stays away": ({"everyone": {"held": False}}, "rejoin"),

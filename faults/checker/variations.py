@@ -6,9 +6,11 @@ import time
 from functools import partial
 
 from . import local, servers
+from .commands import shell
 from .episodes import SECONDS_TO_ROUTE_AROUND, Episodes
 from .faults import both_ways, hold, paths_between
 from .network import CLIENT
+from .record import now
 
 # Enough for a grid of two hops, and for a tree of several levels.
 MANY_WORKERS = 90
@@ -85,6 +87,14 @@ def many_workers(setting):
                 time.sleep(1)
                 cluster.recorder.expect_progress(SECONDS_TO_ROUTE_AROUND, "with two workers lost")
 
+        def lost_go_between(fault):
+            # Lets the last episode's recoveries be reported first.
+            time.sleep(2)
+            start, lost = now(), draw.choice(_workers_near_the_leader(cluster))
+            hold(fault([lost]), 8)
+            when = f"loss of {lost.name}, which the leader talks to"
+            cluster.recorder.add("expect_no_eviction", start, when=when, but=[lost.name])
+
         def a_tenth(fault):
             hold(fault(draw.sample(cluster.workers, MANY_WORKERS // 10)), draw.uniform(3.5, 6))
 
@@ -104,5 +114,12 @@ def many_workers(setting):
         ]
         steps += [episodes.storm, episodes.lost_worker_disks, episodes.harmless_pause] * 2
         steps += [episodes.leaders_in_turn, episodes.lost_controller_disk]
+        steps += [partial(lost_go_between, each) for each in (kill, faults.pause)]
         steps = draw.sample(steps, len(steps))
         local.play(cluster, setting.seed, steps, ("--partitions", 2 * MANY_WORKERS), others=True)
+
+
+def _workers_near_the_leader(cluster):
+    line = [*cluster.network.enter(cluster.leader.host), "ss", "-Htn", "state", "established"]
+    sockets = shell(*line, capture_output=True, text=True).stdout.replace("]", "")
+    return [worker for worker in cluster.workers if f"{worker.host}:" in sockets]

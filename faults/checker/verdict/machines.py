@@ -1,5 +1,7 @@
 """Progress, membership, ports, and what scenarios observed directly."""
 
+import re
+
 from ..record import SIGNS_OF_PROGRESS, sign_of_progress
 
 
@@ -14,8 +16,11 @@ def check(record):
             yield "progress", f"no {', '.join(late)} in time: {expected}"
     for calm in record["expect_no_eviction"]:
         for event in record["event"]:
-            if calm["start"] < event["end"] < calm["end"] and event["event"] == "recovery":
-                if "worker-" in event["cause"]:
+            if calm["start"] < event["end"] < calm["end"] and event["event"] in (
+                "recovery",
+                "fault",
+            ):
+                if set(re.findall(r"worker-\d*", event["cause"])) - set(calm.get("but", [])):
                     yield "nobody-evicted", f"after a {calm['when']}: {event}"
     for port in record["port"]:
         if port["admitted"] and not port["open_by_design"]:
