@@ -51,8 +51,15 @@ last two runs of the 18 by speed, and the second slow one, had the power of 0.6.
 | 18, one stopped 15 ms of every 20 | by speed | 2 | 12.1 to 15.2 | 21.8 to 23.0 | 42.6 to 47.3 |
 
 So rounds are about 7% shorter in one series and 19% in the other; we do not know why they differ. The stopped worker
-shared its one core with what stopped it, and measured nearer a third of the usual speed than a quarter. On one busy machine,
-`bench/pagerank/run WORK SEED clean slow --links 300M` gave 11.2 and 11.6 s clean, and 17.0 and 17.8 s with a slow worker.
+shared its one core with what stopped it, and measured nearer a third of the usual speed than a quarter.
+
+On one quiet machine, with 500M `rmat` links (`bench/pagerank/run WORK 60317 clean slow`, three runs of each commit in
+turn, all with the same bits):
+
+| | Clean | One worker at a quarter speed | Limit, 1.25 T + 10 s |
+|---|---|---|--:|
+| d754b89 | 13.9 to 14.9 | 36.5 to 37.8 | 27.8 |
+| a6bc266 | 13.7 to 14.2 | 19.6 to 21.7 | 27.7 |
 
 ## Locality
 
