@@ -18,7 +18,7 @@ import tessera.engine.port.FileStore;
 import tessera.engine.port.LinkSource;
 import tessera.storage.generate.GeneratedLinks;
 import tessera.storage.optional.OptionalLibraries;
-import tessera.storage.remote.Poll;
+import tessera.storage.remote.Sampling;
 
 /**
  * Links from files. A split is a range of a file's bytes, cut without opening the file; the first
@@ -99,7 +99,7 @@ public final class LinkFiles implements LinkSource {
     }
     // Each lies on machines of its own, to which this one may have no path, and the job is waiting.
     OptionalDouble mean =
-        Poll.mean(
+        Sampling.mean(
             samples.stream()
                 .<Callable<Double>>map(split -> () -> estimateLinks(split) / split.bytes())
                 .toList(),

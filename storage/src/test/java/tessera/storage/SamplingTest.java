@@ -9,21 +9,21 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import tessera.storage.remote.Poll;
+import tessera.storage.remote.Sampling;
 
-class PollTest {
+class SamplingTest {
   private static final Duration LONG = Duration.ofMinutes(1);
   private static final Callable<Double> NEVER = () -> new CompletableFuture<Double>().get();
 
   @Test
   void allSamplesCountWhenAllCome() throws IOException {
-    assertThat(Poll.mean(List.of(() -> 1.0, () -> 3.0), LONG, LONG)).hasValue(2);
+    assertThat(Sampling.mean(List.of(() -> 1.0, () -> 3.0), LONG, LONG)).hasValue(2);
   }
 
   @Test
   void aSampleThatNeverComesIsDoneWithout() throws IOException {
-    assertThat(Poll.mean(List.of(NEVER, () -> 3.0), LONG, Duration.ZERO)).hasValue(3);
-    assertThat(Poll.mean(List.of(NEVER), Duration.ZERO, LONG)).isEmpty();
+    assertThat(Sampling.mean(List.of(NEVER, () -> 3.0), LONG, Duration.ZERO)).hasValue(3);
+    assertThat(Sampling.mean(List.of(NEVER), Duration.ZERO, LONG)).isEmpty();
   }
 
   @Test
@@ -32,6 +32,6 @@ class PollTest {
         () -> {
           throw new IOException("unreadable");
         };
-    assertThatIOException().isThrownBy(() -> Poll.mean(List.of(NEVER, failing), LONG, LONG));
+    assertThatIOException().isThrownBy(() -> Sampling.mean(List.of(NEVER, failing), LONG, LONG));
   }
 }

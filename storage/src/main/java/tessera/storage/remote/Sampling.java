@@ -14,8 +14,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /** Takes samples side by side, and does without those that come late. */
-public final class Poll {
-  private Poll() {}
+public final class Sampling {
+  private Sampling() {}
 
   /**
    * The mean of the samples that came in time, if any did. One that fails in time fails them all.
