@@ -24,6 +24,12 @@ public record RoundOrder(
   /** In place of a kernel: each service handles the {@link Calls} that a worker alone is told. */
   public static final int SERVE = -1;
 
+  /** How a partition's number stands in the name of its output file. */
+  public static String digitsOf(int partition) {
+    String digits = Integer.toString(partition);
+    return "0".repeat(Math.max(0, 5 - digits.length())) + digits;
+  }
+
   /** One worker's outside requests for a round, in the order of their arrival. */
   public record Calls(List<Call> calls) {}
 

@@ -41,15 +41,10 @@ record Parts(
   }
 
   private Part fresh(RoundOrder order, int partition, Lane lane) {
-    String location = order.partPrefix() + fiveDigits(partition) + order.partSuffix();
+    String location = order.partPrefix() + RoundOrder.digitsOf(partition) + order.partSuffix();
     return switch (format) {
       case TEXT -> new PartLines(files, location, lane);
       case PARQUET -> new PartRows(files, location, lane, parquet);
     };
-  }
-
-  private static String fiveDigits(int partition) {
-    String digits = Integer.toString(partition);
-    return "0".repeat(Math.max(0, 5 - digits.length())) + digits;
   }
 }

@@ -205,8 +205,7 @@ public final class ProgramRun implements Controller {
       int earlier = products.writingRounds();
       Map<String, String> parts = new TreeMap<>(products.parts());
       for (int partition : last.parts()) {
-        String digits = Integer.toString(partition);
-        String part = PART + "0".repeat(Math.max(0, 5 - digits.length())) + digits;
+        String part = PART + RoundOrder.digitsOf(partition);
         String name = earlier == 0 ? part : part + "-" + earlier;
         parts.put(
             name + job.outputFormat().extension(),
