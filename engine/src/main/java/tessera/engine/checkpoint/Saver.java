@@ -56,7 +56,7 @@ public final class Saver {
     this.self = self;
     scheduler = ports.scheduler();
     scope = new Scope(scheduler, onFailure);
-    tree = new Tree(plan.members().size(), plan.fanOut());
+    tree = Tree.of(plan);
     Optional<PieceDirectory> shared = PieceDirectory.shared(ports.files(), plan.spec());
     copies =
         new Copies(

@@ -273,7 +273,7 @@ public final class Peers {
       scheduler.post(() -> Peers.this.closed(connection));
     }
 
-    /** Any frame carries this node's version, so the other end can say what is wrong too. */
+    /** Any frame carries this node's build, so the other end can say what is wrong too. */
     private void refuse(Connection connection) {
       reply(connection, new Message.Hello(""));
       scheduler.schedule(Ticks.LENGTH, connection::close);

@@ -9,6 +9,10 @@ import tessera.engine.wire.Plan;
 public record Tree(int workers, int fanOut) {
   public static final int ROOT = 0;
 
+  public static Tree of(Plan plan) {
+    return new Tree(plan.members().size(), plan.fanOut());
+  }
+
   public int parentOf(int worker) {
     return worker == ROOT ? Plan.CONTROLLER : (worker - 1) / fanOut;
   }

@@ -50,7 +50,7 @@ public final class Appointments {
    * @param seated the members of the largest job that has not stopped, in order
    */
   public void review(Optional<List<Member>> seated) {
-    List<Member> live = roster.heartbeats().stream().map(Message.Heartbeat::worker).toList();
+    List<Member> live = roster.workers();
     chosen.keySet().removeIf(worker -> !roster.isAlive(worker));
     if (live.size() <= mostHeardDirectly) {
       goBetweens.clear();

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Optional;
 import tessera.engine.exchange.Ticks;
 import tessera.engine.wire.Member;
-import tessera.engine.wire.Message;
 
 /**
  * Live workers that are given no partitions: for a while if they are slow or hard to reach, longer
@@ -64,10 +63,7 @@ public final class Exclusions {
 
   /** The live workers that are not excluded, in name order. */
   public List<Member> eligible() {
-    return roster.heartbeats().stream()
-        .map(Message.Heartbeat::worker)
-        .filter(worker -> reason(worker).isEmpty())
-        .toList();
+    return roster.workers().stream().filter(worker -> reason(worker).isEmpty()).toList();
   }
 
   private Optional<Exclusion> of(Member worker) {

@@ -174,6 +174,11 @@ public final class Roster {
     return byName.values().stream().map(entry -> entry.heartbeat).toList();
   }
 
+  /** The live workers, in name order. */
+  public List<Member> workers() {
+    return byName.values().stream().map(entry -> entry.heartbeat.worker()).toList();
+  }
+
   public Set<String> names() {
     return Collections.unmodifiableSet(byName.keySet());
   }

@@ -47,7 +47,7 @@ public final class ControllerNode {
   private final BooleanSupplier voting;
   private final Peers peers;
   private final LogFile log;
-  private final Relay relay;
+  private final Forwarder forwarder;
   private final Roster roster = new Roster();
   private final Map<String, Heard> others = new TreeMap<>();
   private @Nullable Leader leader;
@@ -67,7 +67,7 @@ public final class ControllerNode {
     this.tuning = tuning;
     peers = new Peers(ports.scheduler(), ports.network(), new Listener());
     log = new LogFile(ports, settings.stateDirectory());
-    relay = new Relay(ports.scheduler(), peers);
+    forwarder = new Forwarder(ports.scheduler(), peers);
   }
 
   public void start() {
@@ -92,7 +92,7 @@ public final class ControllerNode {
                 new Leftovers(ports, term),
                 tuning),
             this::controllers,
-            relay);
+            forwarder);
   }
 
   /** This controller may no longer be the leader. */
@@ -191,7 +191,7 @@ public final class ControllerNode {
         case Message.Heartbeat heartbeat -> heard(from, heartbeat);
         case Message.Heartbeats bundle -> heard(from, bundle);
         case Message.Ask ask -> asked(from, ask);
-        case Message.Answer answer -> relay.answered(answer);
+        case Message.Answer answer -> forwarder.answered(answer);
         case Message.Presence(Status.Controller other) ->
             others.put(other.address(), new Heard(other, roster.now()));
         case Message.Envelope envelope -> {

@@ -34,18 +34,13 @@ final class Leader {
 
   private final Cluster cluster;
   private final Supplier<List<Status.Controller>> controllers;
-  private final Relay relay;
+  private final Forwarder forwarder;
   private final Jobs jobs;
   private final Watchers watchers;
   private final Confirmations confirmations;
   private final Appointments appointments;
 
-  /** Workers whose marks have been checked, so that they may have been given this term's own. */
-  private final Set<String> vetted = new HashSet<>();
-
-  /** Those that have since shown it. Until then, what was checked may have been an old copy. */
-  private final Set<String> following = new HashSet<>();
-
+  private final Vetting vetting;
   private final Set<Member> starved = new HashSet<>();
 
   /** Why this leader must do nothing at all, if so. */
@@ -53,12 +48,13 @@ final class Leader {
 
   private boolean deposed;
 
-  Leader(Cluster cluster, Supplier<List<Status.Controller>> controllers, Relay relay) {
-    this.relay = relay;
+  Leader(Cluster cluster, Supplier<List<Status.Controller>> controllers, Forwarder forwarder) {
+    this.forwarder = forwarder;
     this.cluster = cluster;
     this.controllers = controllers;
     jobs = new Jobs(cluster);
     confirmations = new Confirmations(cluster.term());
+    vetting = new Vetting(cluster.term());
     watchers = new Watchers(cluster.ports().scheduler());
     appointments =
         new Appointments(
@@ -166,7 +162,7 @@ final class Leader {
 
   private void vet(Message.Heartbeat heartbeat) {
     String name = heartbeat.worker().name();
-    if (halted.isEmpty() && isAhead(name, heartbeat.seen())) {
+    if (halted.isEmpty() && vetting.isAhead(name, heartbeat.seen())) {
       halted =
           Optional.of(
               name
@@ -177,14 +173,6 @@ final class Leader {
       LOG.error(halted.get());
       close();
     }
-  }
-
-  private boolean isAhead(String worker, Message.Mark seen) {
-    Message.Mark own = cluster.term().mark();
-    if (!vetted.add(worker) && seen.term() == own.term() && seen.revision() <= own.revision()) {
-      following.add(worker);
-    }
-    return !following.contains(worker) && cluster.term().isBehind(seen);
   }
 
   /**
@@ -228,10 +216,7 @@ final class Leader {
 
   private Reply drain(String name) {
     Optional<Member> worker =
-        cluster.roster().heartbeats().stream()
-            .map(Message.Heartbeat::worker)
-            .filter(each -> each.name().equals(name))
-            .findFirst();
+        cluster.roster().workers().stream().filter(each -> each.name().equals(name)).findFirst();
     if (worker.isEmpty()) {
       return Reply.badInput("no worker named " + name + " is answering; status lists them");
     }
@@ -249,7 +234,7 @@ final class Leader {
                 .map(Status.Controller::address))
         .findFirst()
         .ifPresentOrElse(
-            address -> relay.ask(address, log, client),
+            address -> forwarder.ask(address, log, client),
             () ->
                 client.accept(
                     Reply.badInput(

@@ -115,10 +115,7 @@ final class Epoch implements Script.Progress {
 
   void start() {
     Map<String, String> addresses = new HashMap<>();
-    cluster
-        .roster()
-        .heartbeats()
-        .forEach(each -> addresses.put(each.worker().name(), each.worker().address()));
+    cluster.roster().workers().forEach(each -> addresses.put(each.name(), each.address()));
     Script.Start start = new Script.Start(record.inputs.get(), record.checkpoint.get(), addresses);
     scope.start(
         "program", () -> new Script(cluster.ports(), scope, barrier, plan, stamp, this).run(start));

@@ -3,7 +3,6 @@ package tessera.engine.recovery;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,7 +10,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import tessera.engine.checkpoint.Manifest;
 import tessera.engine.checkpoint.Restoration;
 import tessera.engine.exchange.Scope;
@@ -184,7 +182,9 @@ final class Script implements Rounds {
       throw new Failure.At("round " + order.round(), e);
     }
     replies = dispatch.replies(report);
-    details = describe(order.round(), scope.nowNanos() - startNanos, step, report.outcome());
+    details =
+        RoundEvent.fields(
+            job, order.round(), scope.nowNanos() - startNanos, step, report.outcome());
     return report.outcome();
   }
 
@@ -227,27 +227,5 @@ final class Script implements Rounds {
       winners.put(file.getKey(), directory.stage(file.getKey(), file.getValue(), epoch));
     }
     return directory.prepare(winners, job.declaredOutput().orElseThrow().overwrite(), epoch);
-  }
-
-  private List<Field> describe(long round, long nanos, Report step, RoundReport.Outcome outcome) {
-    Map<String, Field> fields = new LinkedHashMap<>();
-    Consumer<Field> add = field -> fields.putIfAbsent(field.name(), field);
-    add.accept(Field.of("round", round));
-    add.accept(Field.seconds("seconds", nanos));
-    add.accept(Field.of("bytes_sent", step.bytesSent()));
-    add.accept(Field.seconds("compute_seconds", 1000 * step.computeMicros()));
-    add.accept(Field.seconds("exchange_seconds", 1000 * step.exchangeMicros()));
-    if (!outcome.keptParts().isEmpty()) {
-      add.accept(Field.of("kept_parts", outcome.keptParts().size()));
-    }
-    job.allLongAggregates()
-        .forEach(each -> add.accept(Field.of(each.name(), outcome.longs()[each.index()])));
-    job.allDoubleAggregates()
-        .forEach(
-            each ->
-                add.accept(
-                    Field.of(each.name(), Outcomes.value(each, outcome.doubles()[each.index()]))));
-    fields.keySet().removeAll(List.of("event", "at"));
-    return List.copyOf(fields.values());
   }
 }

@@ -22,7 +22,7 @@ final class Poll {
 
   Poll(Streams streams, Plan plan, int self) {
     this.streams = streams;
-    Tree tree = new Tree(plan.members().size(), plan.fanOut());
+    Tree tree = Tree.of(plan);
     parent = tree.parentOf(self);
     children = tree.childrenOf(self);
   }

@@ -24,7 +24,7 @@ final class Subtree {
   Subtree(Streams streams, Plan plan, int self) {
     this.streams = streams;
     this.self = self;
-    tree = new Tree(plan.members().size(), plan.fanOut());
+    tree = Tree.of(plan);
     children = tree.childrenOf(self);
   }
 

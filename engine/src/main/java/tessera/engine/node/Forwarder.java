@@ -11,7 +11,7 @@ import tessera.engine.wire.Reply;
 import tessera.engine.wire.Request;
 
 /** Passes clients' requests on to other nodes, and their answers back. Lives on the loop. */
-final class Relay {
+final class Forwarder {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   private final Scheduler scheduler;
@@ -19,7 +19,7 @@ final class Relay {
   private final Map<Long, Consumer<Reply>> waiting = new HashMap<>();
   private long lastId;
 
-  Relay(Scheduler scheduler, Peers peers) {
+  Forwarder(Scheduler scheduler, Peers peers) {
     this.scheduler = scheduler;
     this.peers = peers;
   }

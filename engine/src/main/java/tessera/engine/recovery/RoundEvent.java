@@ -1,0 +1,39 @@
+package tessera.engine.recovery;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import tessera.engine.job.Declarations;
+import tessera.engine.job.RoundReport;
+import tessera.engine.kernel.Outcomes;
+import tessera.engine.wire.EpochMessage.Report;
+import tessera.engine.wire.Event.Field;
+
+/** What watchers are told of a round or a pass: its costs, and then its aggregates. */
+final class RoundEvent {
+  private RoundEvent() {}
+
+  static List<Field> fields(
+      Declarations job, long round, long nanos, Report step, RoundReport.Outcome outcome) {
+    Map<String, Field> fields = new LinkedHashMap<>();
+    Consumer<Field> add = field -> fields.putIfAbsent(field.name(), field);
+    add.accept(Field.of("round", round));
+    add.accept(Field.seconds("seconds", nanos));
+    add.accept(Field.of("bytes_sent", step.bytesSent()));
+    add.accept(Field.seconds("compute_seconds", 1000 * step.computeMicros()));
+    add.accept(Field.seconds("exchange_seconds", 1000 * step.exchangeMicros()));
+    if (!outcome.keptParts().isEmpty()) {
+      add.accept(Field.of("kept_parts", outcome.keptParts().size()));
+    }
+    job.allLongAggregates()
+        .forEach(each -> add.accept(Field.of(each.name(), outcome.longs()[each.index()])));
+    job.allDoubleAggregates()
+        .forEach(
+            each ->
+                add.accept(
+                    Field.of(each.name(), Outcomes.value(each, outcome.doubles()[each.index()]))));
+    fields.keySet().removeAll(List.of("event", "at"));
+    return List.copyOf(fields.values());
+  }
+}
