@@ -2,6 +2,7 @@ package tessera.node;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -62,6 +63,7 @@ public final class ControllerProcess extends NodeProcess {
     ControllerSettings settings =
         new ControllerSettings(
             name,
+            new SecureRandom().nextLong(),
             ProcessHandle.current().pid(),
             state.path().toString(),
             options.dashboard(),

@@ -25,14 +25,15 @@ public final class HighWaterMark {
   /** The mark twice over, so that damage shows. */
   private record Stored(Mark mark, long check) {
     static long checkOf(Mark mark) {
-      return Partitioner.mix(Partitioner.mix(mark.term()) + mark.revision());
+      return Partitioner.mix(
+          Partitioner.mix(Partitioner.mix(mark.term()) + mark.revision()) + mark.author());
     }
   }
 
   private final FileStore files;
   private final String location;
   private final Scope scope;
-  private Mark seen = new Mark(0, 0);
+  private Mark seen = new Mark(0, 0, 0);
   private boolean writing;
 
   public HighWaterMark(Ports ports, String stateDirectory) {

@@ -52,6 +52,7 @@ public final class ControllerNode {
   private final Map<String, Heard> others = new TreeMap<>();
   private @Nullable Leader leader;
   private boolean joined;
+  private long termsLed;
 
   /**
    * Makes a controller that stands by.
@@ -79,7 +80,7 @@ public final class ControllerNode {
   public void lead(Records records) {
     standBy();
     LOG.info("leading in term {}", records.term());
-    Term term = new Term(records);
+    Term term = new Term(records, settings.incarnation() + ++termsLed);
     leader =
         new Leader(
             new Cluster(

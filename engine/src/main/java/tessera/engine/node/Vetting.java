@@ -9,10 +9,7 @@ import tessera.engine.wire.Message.Mark;
 final class Vetting {
   private final Term term;
 
-  /** Workers whose marks have been checked, so that they may have been given this term's own. */
-  private final Set<String> vetted = new HashSet<>();
-
-  /** Those that have since shown it. Until then, what was checked may have been an old copy. */
+  /** Workers that have shown a mark of this term's own, and so had none that was ahead of it. */
   private final Set<String> following = new HashSet<>();
 
   Vetting(Term term) {
@@ -21,8 +18,7 @@ final class Vetting {
 
   /** Whether a worker has seen more of the record than this leader has. */
   boolean isAhead(String worker, Mark seen) {
-    Mark own = term.mark();
-    if (!vetted.add(worker) && seen.term() == own.term() && seen.revision() <= own.revision()) {
+    if (seen.author() == term.mark().author()) {
       following.add(worker);
     }
     return !following.contains(worker) && term.isBehind(seen);

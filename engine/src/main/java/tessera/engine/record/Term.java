@@ -16,7 +16,7 @@ import tessera.engine.wire.Wire;
  */
 public final class Term {
   /** Of the record, and of the checkpoints that it points at. */
-  public static final int FORMAT = 3;
+  public static final int FORMAT = 4;
 
   private static final int COUNTER_BITS = 38;
   private static final String HEAD = "head";
@@ -25,13 +25,16 @@ public final class Term {
   private record Head(int format, long revision) {}
 
   private final Records records;
+  private final long author;
   private final Head inherited;
   private long stamp;
   private long issued;
   private long written;
   private boolean over;
 
-  public Term(Records records) {
+  /** The author is a number that no other term has had. */
+  public Term(Records records, long author) {
+    this.author = author;
     this.records = records;
     byte[] head = records.initial().get(HEAD);
     inherited = head == null ? new Head(FORMAT, 0) : Wire.decode(Head.class, head);
@@ -50,7 +53,7 @@ public final class Term {
   }
 
   public Message.Mark mark() {
-    return new Message.Mark(records.term(), written);
+    return new Message.Mark(records.term(), written, author);
   }
 
   /** Why this release cannot use the record, if it cannot. */

@@ -120,8 +120,13 @@ public sealed interface Message {
     public static final int ENOUGH_WAYS = 2;
   }
 
-  /** How far the record has come: the leader's term, and how many writes there have ever been. */
-  record Mark(long term, long revision) {}
+  /**
+   * How far the record has come: the leader's term, and how many writes there have ever been.
+   *
+   * @param author tells this term from one of the same number, in a record since lost or rolled
+   *     back
+   */
+  record Mark(long term, long revision, long author) {}
 
   /**
    * What a worker must keep of one job.

@@ -44,6 +44,8 @@ public final class Cluster {
   private record Identity(String name, String rack, int lanes) {}
 
   /** Starts every node. */
+  private long controllersStarted;
+
   public Cluster(World world, Shape shape) {
     this.world = world;
     this.shape = shape;
@@ -165,7 +167,9 @@ public final class Cluster {
       WorkerSettings settings = new WorkerSettings(member, 1, STATE, false, addresses);
       life.post(() -> new WorkerNode(ports, settings).start());
     } else {
-      ControllerSettings settings = new ControllerSettings(machine.name(), 1, STATE, "", addresses);
+      ControllerSettings settings =
+          new ControllerSettings(
+              machine.name(), ++controllersStarted << 32, 1, STATE, "", addresses);
       life.post(
           () -> {
             ControllerNode node = new ControllerNode(ports, settings, shape.tuning(), () -> true);
