@@ -52,6 +52,19 @@ The workers held 10.2 GB, or 20 bytes a link, from the end of loading to the end
 use. They now collect once after loading, concurrently, and shrink the heap (`SpareHeap`): 9.2 GB at the
 highest sample and 5.1 to 5.8 GB in rounds, as resident memory with the JVMs included.
 
+Later the main job held 9.6 to 10.5 GB in rounds. Collection logs showed that the collection always ran, but
+that on 6 workers of 16 it found loading's 1 GB of slabs still live. We found nothing that kept them. Our reading,
+not proved with a heap dump: concurrent marking starts from all young survivors, dead objects in the old
+generation keep young ones surviving, and any one that leads to the pool keeps every slab. The pool now lets go
+of its slabs when the bundle is built (`Blocks.discard`), and 12 logged workers of 12 shrank.
+
+| 500M links, one seed, same answer | Resident in round 20 | Seconds |
+|---|---|---|
+| Before, 7 runs | 7.6 to 10.0 GB | 11.0 to 16.8, median 13.5 |
+| After, 5 runs | 6.4 to 6.7 GB | 11.0 to 15.6, median 12.2 |
+
+The times differ by less than their noise, and the peak is the same, 10 to 11 GB.
+
 ## 5. The scan's instructions
 
 With the misses gone, the scan was 25 s for 30 rounds. It marked each target's last link with a bit, and stored
@@ -86,7 +99,7 @@ parsing 8, unpacking runs 6, and a long tail. A round now moves about 15 bytes a
 it for ferries. A weighted scan takes twice as long as a plain one, and its round about 1.3x.
 
 The `web` graph held 15 to 19 bytes a link in rounds, not 11: it has a page for every 13 links, and in one
-run of two the heap did not shrink after loading. We did not find out why.
+run of two the heap did not shrink after loading. Section 4 has the likely cause; `web` was not measured again.
 A last `rmat` run held 11.6 to 12.2 bytes a link in rounds, of which 7.7 were heap in use, and 18.6 at the
 highest sample. A last run with a worker killed took 31.9 s (6.0 s to recover) beside a clean one of 18.5 s,
 at a load average of 65; an earlier pair took 19.3 and 16.3 s.

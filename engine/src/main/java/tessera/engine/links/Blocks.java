@@ -1,6 +1,8 @@
 package tessera.engine.links;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +19,9 @@ final class Blocks {
 
   /** Part of a slab, filled with whole runs from its start to its end. */
   static final class Block {
-    final byte[] slab;
     final int start;
     final int limit;
+    byte[] slab;
     int end;
 
     private Block(byte[] slab, int start, int limit) {
@@ -29,6 +31,7 @@ final class Blocks {
     }
   }
 
+  private final List<Block> all = new ArrayList<>();
   private final ArrayDeque<Block> free = new ArrayDeque<>();
   private final int blockBytes;
   private final int leastSlabBytes;
@@ -56,6 +59,18 @@ final class Blocks {
     free.push(block);
   }
 
+  /**
+   * Lets go of the slabs, after which no block can be read. Forgetting this pool is not enough: a
+   * concurrent collection takes any young object that an old one points at for live, even if both
+   * are dead, and one such object that leads here would keep every slab.
+   */
+  synchronized void discard() {
+    byte[] nothing = new byte[0];
+    all.forEach(block -> block.slab = nothing);
+    all.clear();
+    free.clear();
+  }
+
   synchronized long bytes() {
     return allocatedBytes;
   }
@@ -73,7 +88,9 @@ final class Blocks {
 
   private synchronized void add(byte[] slab) {
     for (int at = 0; at + blockBytes + Run.SLACK_BYTES <= slab.length; at += blockBytes) {
-      free.add(new Block(slab, at, at + blockBytes));
+      Block block = new Block(slab, at, at + blockBytes);
+      all.add(block);
+      free.add(block);
     }
   }
 }

@@ -143,6 +143,7 @@ final class ShuffleStep implements Step {
     }
     Bundle bundle =
         new BundleBuilder(input, order.cut(), ranges, parsed.blocks()).build(owned, lanes);
+    parsed.blocks().discard();
     heldLinks.add(bundle);
     return Wire.encode(long[].class, new long[] {bundle.identity()});
   }
