@@ -60,7 +60,7 @@ of its slabs when the bundle is built (`Blocks.discard`), and 12 logged workers 
 
 | 500M links, one seed, same answer | Resident in round 20 | Seconds |
 |---|---|---|
-| Before, 7 runs | 7.6 to 10.0 GB | 11.0 to 16.8, median 13.5 |
+| Before, 7 runs | 7.6 to 10.0 GB | 11.0 to 16.8, median 14.5 |
 | After, 5 runs | 6.4 to 6.7 GB | 11.0 to 15.6, median 12.2 |
 
 The times differ by less than their noise, and the peak is the same, 10 to 11 GB.
