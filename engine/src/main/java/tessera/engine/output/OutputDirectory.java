@@ -103,7 +103,11 @@ public final class OutputDirectory {
     } else if (files.describe(location + "/" + SUCCESS).isEmpty()) {
       throw removed(staging);
     }
-    files.delete(staging);
+    try {
+      files.delete(staging);
+    } catch (IOException _) {
+      // The output is whole, so the job is done; what it leaves behind is removed after that.
+    }
   }
 
   /** Removes another job's staging. Its mark goes first, so that no rest of it is published. */
