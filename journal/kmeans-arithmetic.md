@@ -26,7 +26,7 @@ nothing. Nanoseconds a point in rounds 8 to 16, one AVX-512 core of a nearly idl
 | 256 clouds, started from the first points | 551-642 | 220-323 |
 | 256 clouds, started from their centres | not run | 98-118 |
 
-It is kept; the full search remains, for k-means||. Elkan's k bounds a point would be twice the size
+It was later replaced, as told below. Elkan's k bounds a point would be twice the size
 of the data, and were not built. Held to AVX2, uniform data took 1,050-1,330 ns, and to 128 bits
 1,420-1,800, with the same centroids.
 
@@ -45,10 +45,27 @@ machine, Spark's round took 0.82 s; ours could not run yet, so there is no quiet
 one-core figure we expected 75 ms of computing a round, and saw 140-190 on the busy machine. Another
 15-50 ms goes outside the kernels, where centroids and sums travel; with two limbs we saw 100.
 
-**On a quiet machine** we expected the ratio to rise, and [it fell to 3.3](../docs/performance.md#k-means). A second VM
+**On a quiet machine** we expected the ratio to rise, and it fell to 3.3. A second VM
 of that kind, which had AVX2 but not AVX-512, spent about 0.27 s of a round in the kernels, and 15 to 70 ms outside
 them. One worker of 16 threads, fewer partitions, no checkpoints, a small young generation and no start-up caches each
 left the kernels' time alone, and 4 cores took 0.88 s. So it is the arithmetic, at 1,700 to 2,200 ns a point.
+
+**A bound for each group.** The tile already ran near the processor's peak, so only doing less could help. On uniform data one
+bound seldom holds, since the second centroid is nearly as close as the first. But the best of any 16 is much further. So each
+point keeps a bound for each tile's worth of centroids, as in Yinyang, and a tile multiplies only the points that doubt it. That
+kept the blocked arithmetic, and searched 100, 100, 96, 29, 50, 48, 36, 41, 30 and 38% of the groups in the ten rounds. A point takes
+40 bytes beside its 512, where it took 8. Sums are exact, so a partition now keeps them, and changes them only for points that move.
+
+| Held to AVX2, on a busy machine; ns a point | Round 3 | 6 | 10 |
+|---|--:|--:|--:|
+| One bound | 1,480 | 1,340 | 1,230 |
+| Groups, with a branch for each | 1,640 | 1,190 | 1,000 |
+| Without the branches | 1,590 | 1,080 | 920 |
+| And sums kept | 1,560 | 1,100 | 850 |
+
+Batches of 36 to 192 points made no difference. The first three rounds are slower than before, and with AVX-512, whose groups are
+twice as wide, the first version gained nothing and the last was not timed. On the quiet AVX2 machine, in turn with d754b89, the median round went from 0.29-0.40 s
+to 0.20-0.22, and the mean of all but the first from 0.30-0.39 to 0.23-0.26, with the same centroids.
 
 **What failed.** The first round takes 1.1-1.6 s, while the SIMD loops are compiled. We guessed that
 many threads in uncompiled code starve the compiler, and made the first batches take turns (a994f03).

@@ -1,7 +1,8 @@
 # What broke first at each size
 
 One-core VMs with 4 GiB, whose processors differ by up to 2.5 times and whose network is tunnelled. The figures
-are in [scaling](../docs/scaling.md), and every run's events in `bench/results/cluster/`, the failed ones too.
+are in [scaling](../docs/scaling.md), and every run's events in `bench/results/cluster/`, the failed ones too. The first
+four sections are about the runs in `first-tries` there.
 
 ## 8 machines: bytes
 
@@ -62,10 +63,41 @@ either one cures them.
 Once past that, 978 workers loaded 500M links in 5.8 s and ran 30 rounds. The output never finished: five times a
 worker could not reach HDFS and was left out, and each time all wrote again.
 
+## The second time
+
+Between the two, we built [detours over existing paths](membership.md), [go-betweens](go-betweens.md),
+[steered pipelines and kept parts](hdfs-output.md), [shares by speed](uneven-machines.md), [stripes](stripes.md) and
+[combining at relays](relays.md). One cluster of VMs then grew from 204 to 264, 608 and 1,000 machines, at 217e1e0.
+
+**What was cured.** On 64 and 256 machines, 55 jobs ran unattended, and none met a fault that we had not caused. On 600, the first
+small job met one bad machine and some that could not write, and left them out. After that no path between workers ended an
+epoch. A death cost one epoch and 7 to 9 s of recovery, where it had cost three and 29 s. Output took 13 to 15 s, where it had taken up to 68.
+
+**What broke first on 600: loading.** It took 66, 43, 153 and 32 s, against 20 on 64 machines. In the second, `status` showed most
+workers parsing for 15 to 19 s and the last until about 23, and then over 13 s of shuffling and building. The third and
+fourth lost five epochs of 25 s each to a worker that could reach none of a block's three DataNodes. So some splits are still read
+from afar, over new paths. We think, from the code and not from a log, that these are the ones that `Readers` takes from a holder which
+has reached its limit of memory: at Larkspur's load that limit is close to an even share, and three machines were out. The
+loads of 66 and 153 s fit the same cause, but that is a guess. **Wrong guess: that reading where the data lies was settled**, on
+the evidence of 19 machines whose paths all opened.
+
+**Rounds took 1.8 to 1.9 s**, against 1.4 to 1.6 the first time, and were slower on 64 as well. The two machines that we sampled lost
+15 to 26% of their time to their hosts. We did not run the old commit in turn, so a cost of the new code is not ruled out.
+
+**What broke first on 1,000: the NameNode's machine.** It already had paths to 600 others. When 392 more DataNodes started at once, it lost
+those to the controllers and opened none to the newcomers, and stayed so for the four minutes that we could pay for. HDFS is the
+one star that is left. The client ran there too. No job ran.
+
+**Our own mistakes.** To save machine time, the last three runs on 600 overlapped with adding VMs, which may have hurt their paths. And
+there was no case for 1,000 machines that needed no HDFS; one improvised for a local directory was rightly refused.
+
 ## What to try next
 
-1. Keep the parts that were written when an epoch ends in a pass, so that one worker's failure does not repeat all.
-2. Have idle workers try paths to each other and to the store, so that a job starts without the bad machines.
-3. Leave out every worker that fails to write in one go, not one for each epoch.
-4. Cut ranges by each machine's speed: since done, in [uneven-machines](uneven-machines.md).
-5. A checkpoint at Larkspur's load takes a round or more, even as [stripes](stripes.md).
+1. Never read from afar while a holder is in the job: let the holder parse the excess and pass it on packed, by the grid. Failing
+   that, hand a split that cannot be read to another worker within the step, so that it costs no epoch.
+2. Log each loading step's slowest worker in the events. Two of four loads on 600 are unexplained for lack of it.
+3. Time d754b89 and the present code in turn on the same 64 machines.
+4. For 1,000 machines, start DataNodes a few at a time, keep the client off the NameNode's machine, and have a case without HDFS.
+
+With the best load that we saw (32 s), these rounds and this output, a night with a death would still take about 130 s. Two minutes also
+needs the rounds of the first runs.

@@ -72,3 +72,11 @@ vectors of up to 56 KB. The test also requires 20 rare situations, and every kin
   connections, and a round with its checkpoint cost the controller 5 messages. But the controller had
   1,001 connections, until heartbeats were given [go-betweens](go-betweens.md).
 - **Fuzzing**, a minute each, found nothing: 2.5M frames, 0.8M recorded values, 0.8M segments.
+
+## Later seeds
+
+Four seeds failed during and after the work for large clusters. 5396 showed an older bug: after a pause, an acknowledgement
+went down a closed connection. 108108 was the invariant's own fault: it blamed the engine for a stripe
+that a disk corrupted before its commit. Its replacement was checked independently. In 328837 a worker under a new name brought a
+mark of the present term, and the leader halted as if its record had been erased; a term's marks now carry a token. In 441972 the store
+went down just after `_SUCCESS` was written, and a finished job failed over its staging directory.
