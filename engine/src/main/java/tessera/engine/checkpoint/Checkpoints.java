@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import tessera.engine.exchange.Scope;
+import tessera.engine.task.Scope;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.JobSpec;
 import tessera.engine.wire.PieceName;

@@ -13,8 +13,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import tessera.engine.exchange.Grid;
-import tessera.engine.exchange.Scope;
 import tessera.engine.port.FileStore;
+import tessera.engine.task.Scope;
 import tessera.engine.wire.Payload;
 import tessera.engine.wire.Plan;
 

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.function.IntFunction;
 import tessera.engine.step.Lanes;
 import tessera.engine.step.Step;
+import tessera.engine.task.Scope;
+import tessera.engine.transport.Streams;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.Payload;
 import tessera.engine.wire.Plan;

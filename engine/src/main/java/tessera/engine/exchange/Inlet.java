@@ -5,6 +5,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Violation;
+import tessera.engine.task.Scope;
+import tessera.engine.task.TaskQueue;
+import tessera.engine.transport.Streams;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.Payload;
 

@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.engine.step.Step;
+import tessera.engine.task.Scope;
+import tessera.engine.transport.Streams;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.Payload;
 import tessera.engine.wire.Plan;

@@ -2,6 +2,8 @@ package tessera.engine.exchange;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import tessera.engine.task.Scope;
+import tessera.engine.transport.Streams;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.Payload;
 

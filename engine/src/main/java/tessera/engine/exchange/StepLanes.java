@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.engine.step.Aborted;
 import tessera.engine.step.Lane;
 import tessera.engine.step.Lanes;
+import tessera.engine.task.Scope;
 import tessera.engine.wire.Failure;
 
 /** The threads that one worker's steps run on. */

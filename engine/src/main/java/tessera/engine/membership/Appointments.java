@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tessera.api.Partitioner;
-import tessera.engine.exchange.Ticks;
+import tessera.engine.task.Ticks;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
 

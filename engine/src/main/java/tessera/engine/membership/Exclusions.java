@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import tessera.engine.exchange.Ticks;
+import tessera.engine.task.Ticks;
 import tessera.engine.wire.Member;
 
 /**

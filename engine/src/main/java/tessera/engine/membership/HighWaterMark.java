@@ -7,9 +7,9 @@ import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Partitioner;
-import tessera.engine.exchange.Scope;
 import tessera.engine.port.FileStore;
 import tessera.engine.port.Ports;
+import tessera.engine.task.Scope;
 import tessera.engine.wire.Message.Mark;
 import tessera.engine.wire.Wire;
 

@@ -3,7 +3,7 @@ package tessera.engine.membership;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import tessera.engine.exchange.Ticks;
+import tessera.engine.task.Ticks;
 
 /** By which ways one controller has lately heard one worker, and who has found its port shut. */
 final class Ways {

@@ -4,8 +4,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import tessera.engine.exchange.Peers;
-import tessera.engine.exchange.Ticks;
+import tessera.engine.task.Ticks;
+import tessera.engine.transport.Peers;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
 

@@ -1,11 +1,11 @@
 package tessera.engine.recovery;
 
-import tessera.engine.exchange.Peers;
 import tessera.engine.exchange.Tuning;
 import tessera.engine.membership.Exclusions;
 import tessera.engine.membership.Roster;
 import tessera.engine.port.Ports;
 import tessera.engine.record.Term;
+import tessera.engine.transport.Peers;
 
 /** What all of a leader's jobs share. */
 public record Cluster(

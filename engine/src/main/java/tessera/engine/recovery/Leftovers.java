@@ -5,9 +5,9 @@ import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.engine.exchange.Scope;
 import tessera.engine.port.Ports;
 import tessera.engine.record.Term;
+import tessera.engine.task.Scope;
 import tessera.engine.wire.Wire;
 
 /**

@@ -7,9 +7,9 @@ import org.slf4j.LoggerFactory;
 import tessera.engine.checkpoint.Checkpoints;
 import tessera.engine.checkpoint.Manifest;
 import tessera.engine.checkpoint.Restoration;
-import tessera.engine.exchange.Ticks;
 import tessera.engine.record.JobRecord;
 import tessera.engine.record.Term;
+import tessera.engine.task.Ticks;
 import tessera.engine.wire.Event.Field;
 
 /**

@@ -6,10 +6,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.engine.checkpoint.Holders;
-import tessera.engine.exchange.Ticks;
 import tessera.engine.membership.Exclusions;
 import tessera.engine.membership.Stragglers;
 import tessera.engine.record.JobRecord;
+import tessera.engine.task.Ticks;
 import tessera.engine.wire.JobSpec;
 import tessera.engine.wire.Member;
 

@@ -2,9 +2,9 @@ package tessera.engine.recovery;
 
 import java.util.Optional;
 import tessera.engine.checkpoint.Holders;
-import tessera.engine.exchange.Ticks;
 import tessera.engine.membership.Roster;
 import tessera.engine.record.JobRecord;
+import tessera.engine.task.Ticks;
 import tessera.engine.wire.Member;
 
 /** Whether a job's next epoch can begin with the workers that there are. */

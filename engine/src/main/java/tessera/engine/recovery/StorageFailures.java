@@ -3,8 +3,8 @@ package tessera.engine.recovery;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import tessera.engine.exchange.Ticks;
 import tessera.engine.port.Company;
+import tessera.engine.task.Ticks;
 import tessera.engine.wire.Failure;
 import tessera.engine.wire.Member;
 

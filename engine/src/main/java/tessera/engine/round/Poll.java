@@ -1,8 +1,8 @@
 package tessera.engine.round;
 
 import java.util.concurrent.CompletableFuture;
-import tessera.engine.exchange.Streams;
 import tessera.engine.exchange.Tree;
+import tessera.engine.transport.Streams;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.Plan;
 

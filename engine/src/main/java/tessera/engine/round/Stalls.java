@@ -1,7 +1,7 @@
 package tessera.engine.round;
 
 import java.util.Arrays;
-import tessera.engine.exchange.Ticks;
+import tessera.engine.task.Ticks;
 
 /**
  * How long this process has lately stood still, by how late its ticks come. Timings of steps miss

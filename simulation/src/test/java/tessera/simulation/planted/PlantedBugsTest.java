@@ -27,13 +27,13 @@ class PlantedBugsTest {
       List.of(
           new PlantedBug(
               "no deduplication of resent messages",
-              "engine/exchange/Streams",
+              "engine/transport/Streams",
               "stream.sawResend = true;",
               "receiver.receive(sender, envelope.body().get(), payload);",
               "NothingReportsAViolation"),
           new PlantedBug(
               "no epoch check",
-              "engine/exchange/Streams",
+              "engine/transport/Streams",
               "envelope.epoch() != epoch ||",
               "",
               "NothingReportsAViolation"),
@@ -111,13 +111,13 @@ class PlantedBugsTest {
               "OutputIsWholeAndFinal"),
           new PlantedBug(
               "no resending after a reconnect",
-              "engine/exchange/Streams",
+              "engine/transport/Streams",
               "broken = false;",
               "broken = false; unacknowledged.clear();",
               "JobsFinish"),
           new PlantedBug(
               "timeouts that count a node's own pause",
-              "engine/exchange/Ticks",
+              "engine/task/Ticks",
               "scheduler.schedule(LENGTH, () -> { every(scheduler, action); action.run(); });",
 """
 long from = scheduler.nowNanos();
@@ -162,7 +162,7 @@ scheduler.schedule(LENGTH, () -> {
 
   @Test
   void aBugThatNoLongerAppliesSaysSo(@TempDir Path classes) {
-    PlantedBug bug = new PlantedBug("stale", "engine/exchange/Streams", "long gone;", "", "none");
+    PlantedBug bug = new PlantedBug("stale", "engine/transport/Streams", "long gone;", "", "none");
 
     assertThatThrownBy(() -> bug.plant(classes)).hasMessageContaining("no longer applies");
   }

@@ -1,4 +1,4 @@
-package tessera.engine.exchange;
+package tessera.engine.transport;
 
 import java.util.ArrayDeque;
 import java.util.List;
@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tessera.engine.port.Network.Connection;
+import tessera.engine.task.Ticks;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.Message.Envelope;
 import tessera.engine.wire.Payload;

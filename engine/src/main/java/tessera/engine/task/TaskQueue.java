@@ -1,4 +1,4 @@
-package tessera.engine.exchange;
+package tessera.engine.task;
 
 import java.io.IOException;
 import java.util.ArrayDeque;

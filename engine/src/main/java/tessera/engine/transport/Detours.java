@@ -1,4 +1,4 @@
-package tessera.engine.exchange;
+package tessera.engine.transport;
 
 import java.util.ArrayList;
 import java.util.HashMap;

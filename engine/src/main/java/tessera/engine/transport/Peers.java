@@ -1,4 +1,4 @@
-package tessera.engine.exchange;
+package tessera.engine.transport;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
 import tessera.engine.port.Network;
 import tessera.engine.port.Network.Connection;
 import tessera.engine.port.Scheduler;
+import tessera.engine.task.Ticks;
 import tessera.engine.wire.Frames;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Payload;
