@@ -36,14 +36,14 @@ public final class LogFile {
   private final String location;
   private final Scope scope;
 
-  LogFile(Ports ports, String stateDirectory) {
+  public LogFile(Ports ports, String stateDirectory) {
     files = ports.files();
     location = stateDirectory + "/" + NAME;
     scope = new Scope(ports.scheduler(), _ -> {});
   }
 
   /** Reads on a task, and answers on the loop. */
-  void answer(Request.Log request, Consumer<Reply> client) {
+  public void answer(Request.Log request, Consumer<Reply> client) {
     scope.start(
         "log",
         () -> {

@@ -1,5 +1,6 @@
 package tessera.engine.recovery;
 
+import tessera.engine.assignment.Seating;
 import tessera.engine.exchange.Tuning;
 import tessera.engine.membership.Exclusions;
 import tessera.engine.membership.Roster;

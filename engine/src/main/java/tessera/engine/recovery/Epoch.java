@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import tessera.engine.assignment.Assignment;
+import tessera.engine.assignment.Burdening;
 import tessera.engine.checkpoint.Manifest;
 import tessera.engine.checkpoint.Renewals;
 import tessera.engine.checkpoint.Restoration;

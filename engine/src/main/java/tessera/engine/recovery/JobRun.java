@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.engine.assignment.Assignment;
 import tessera.engine.checkpoint.Checkpoints;
 import tessera.engine.checkpoint.Manifest;
 import tessera.engine.checkpoint.Restoration;

@@ -1,4 +1,4 @@
-package tessera.engine.node;
+package tessera.engine.node.worker;
 
 import java.util.LinkedHashMap;
 import java.util.List;

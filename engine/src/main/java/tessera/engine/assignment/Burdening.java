@@ -1,4 +1,4 @@
-package tessera.engine.recovery;
+package tessera.engine.assignment;
 
 import java.util.Arrays;
 import java.util.function.ToDoubleFunction;
@@ -8,7 +8,7 @@ import tessera.engine.wire.Member;
 import tessera.engine.wire.Plan;
 
 /** Works out how much each worker has to write, and how fast its machine is. */
-final class Burdening {
+public final class Burdening {
   private static final int LEAST_SLOWNESS = 80;
   private static final int MOST_SLOWNESS = 200;
 
@@ -20,7 +20,7 @@ final class Burdening {
    * @param sizes how much work each partition is; none is 0
    * @param pace how long a worker takes over one of its partitions, where 1 is usual
    */
-  static Burdens of(Plan plan, double[] sizes, ToDoubleFunction<Member> pace) {
+  public static Burdens of(Plan plan, double[] sizes, ToDoubleFunction<Member> pace) {
     int workers = plan.members().size();
     int[] counts = plan.placement().partitionCounts();
     double[] owned = new double[workers];

@@ -1,6 +1,7 @@
-package tessera.engine.node;
+package tessera.engine.node.worker;
 
 import java.util.List;
+import tessera.engine.port.FileStore;
 import tessera.engine.wire.Member;
 
 /**

@@ -1,4 +1,4 @@
-package tessera.engine.recovery;
+package tessera.engine.node.controller;
 
 import java.io.IOException;
 import java.util.Optional;
@@ -17,11 +17,11 @@ import tessera.engine.wire.Frames;
 import tessera.engine.wire.JobSpec;
 
 /** The checks that a job passes before it is recorded. They run on a task. */
-public final class Admission {
+final class Admission {
   private Admission() {}
 
   /** Checks a job and makes its directories, or throws {@link BadInputException}. */
-  public static JobRecord.Submitted admit(JobSpec spec, long staging, long stamp, Ports ports) {
+  static JobRecord.Submitted admit(JobSpec spec, long staging, long stamp, Ports ports) {
     if (!spec.name().matches("[A-Za-z0-9][A-Za-z0-9._-]{0,99}")) {
       throw new BadInputException(
           "--name takes letters, digits, dots, dashes and underscores, not \""
@@ -66,7 +66,7 @@ public final class Admission {
   }
 
   /** Checks that a job which failed while it was publishing can still finish that. */
-  public static JobRecord.Submitted readmit(
+  static JobRecord.Submitted readmit(
       JobRecord.Submitted job, Publication publication, Ports ports) {
     OutputDirectory output = new OutputDirectory(ports.files(), job.output(), job.staging());
     try {

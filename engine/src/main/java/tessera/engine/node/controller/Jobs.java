@@ -1,4 +1,4 @@
-package tessera.engine.node;
+package tessera.engine.node.controller;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import tessera.engine.output.Publication;
 import tessera.engine.record.JobRecord;
 import tessera.engine.record.Term;
-import tessera.engine.recovery.Admission;
 import tessera.engine.recovery.Cluster;
 import tessera.engine.recovery.JobRun;
 import tessera.engine.task.Scope;

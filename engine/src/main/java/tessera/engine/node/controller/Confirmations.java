@@ -1,4 +1,4 @@
-package tessera.engine.node;
+package tessera.engine.node.controller;
 
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,4 +1,4 @@
-package tessera.engine.recovery;
+package tessera.engine.assignment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

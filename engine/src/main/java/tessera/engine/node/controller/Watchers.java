@@ -1,4 +1,4 @@
-package tessera.engine.node;
+package tessera.engine.node.controller;
 
 import java.time.Duration;
 import java.util.List;

@@ -1,4 +1,4 @@
-package tessera.engine.node;
+package tessera.engine.node.worker;
 
 import tessera.engine.port.Network;
 

@@ -1,4 +1,4 @@
-package tessera.engine.recovery;
+package tessera.engine.assignment;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -21,7 +21,7 @@ public final class Seating {
    *
    * @param own the job's last members; a new job takes the seats that were last used by any
    */
-  List<Member> seat(List<Member> members, Optional<List<Member>> own) {
+  public List<Member> seat(List<Member> members, Optional<List<Member>> own) {
     List<Member> before = own.orElse(latest);
     Set<Member> staying = new HashSet<>(before.subList(0, Math.min(before.size(), members.size())));
     staying.retainAll(new HashSet<>(members));

@@ -1,4 +1,4 @@
-package tessera.engine.node;
+package tessera.engine.node.controller;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,16 +12,17 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.engine.assignment.Seating;
 import tessera.engine.exchange.Tuning;
 import tessera.engine.membership.Exclusions;
 import tessera.engine.membership.Roster;
+import tessera.engine.node.LogFile;
 import tessera.engine.port.Network.Connection;
 import tessera.engine.port.Ports;
 import tessera.engine.port.Records;
 import tessera.engine.record.Term;
 import tessera.engine.recovery.Cluster;
 import tessera.engine.recovery.Leftovers;
-import tessera.engine.recovery.Seating;
 import tessera.engine.task.Ticks;
 import tessera.engine.transport.Peers;
 import tessera.engine.wire.Member;

@@ -1,4 +1,4 @@
-package tessera.engine.recovery;
+package tessera.engine.assignment;
 
 import java.util.Arrays;
 import java.util.Comparator;
@@ -13,7 +13,7 @@ import tessera.engine.step.InputTable;
 import tessera.engine.wire.Member;
 
 /** Decides who owns which partitions, moving as few as it can. */
-final class Assignment {
+public final class Assignment {
   /** Several partitions a worker let a dead one's load be spread; too many make parcels tiny. */
   private static final int PARTITIONS_PER_WORKER = 8;
 
@@ -27,7 +27,7 @@ final class Assignment {
    * @param members in the order of their seats
    * @param moving whether the last epoch ended by choice, so that newcomers may take a full share
    */
-  static Owners of(
+  public static Owners of(
       JobRecord record, List<Member> members, boolean moving, ToDoubleFunction<Member> pace) {
     if (record.owners.get().isEmpty()) {
       return first(members, record.spec().partitions());
@@ -84,7 +84,7 @@ final class Assignment {
   /**
    * All alike but for what the inputs say. Even a partition that they leave empty costs a little.
    */
-  static double[] sizes(JobRecord.Inputs inputs, int partitions) {
+  public static double[] sizes(JobRecord.Inputs inputs, int partitions) {
     double[] sizes = new double[partitions];
     Arrays.fill(sizes, 1);
     for (InputTable.Loaded input : inputs.loaded()) {

@@ -1,4 +1,4 @@
-package tessera.engine.recovery;
+package tessera.engine.assignment;
 
 import java.util.Arrays;
 import java.util.Comparator;

@@ -1,4 +1,4 @@
-package tessera.engine.node;
+package tessera.engine.node.worker;
 
 import java.util.List;
 import java.util.Map;
@@ -8,6 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.engine.checkpoint.PieceStore;
 import tessera.engine.membership.HighWaterMark;
+import tessera.engine.node.LogFile;
 import tessera.engine.port.Network.Connection;
 import tessera.engine.port.Ports;
 import tessera.engine.record.Term;
