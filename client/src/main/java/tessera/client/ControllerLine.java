@@ -47,18 +47,18 @@ final class ControllerLine implements Network.Receiver {
     if (!probing) {
       probing = true;
       silentSinceNanos = scheduler.nowNanos();
-      send(PROBE, new Request.Specify(""));
+      send(Frames.head(new Message.Ask(PROBE, new Request.Specify(""))));
     } else if (scheduler.nowNanos() - silentSinceNanos > DEAD_NANOS) {
       close();
     }
   }
 
-  void send(long id, Request request) {
+  void send(ByteBuffer frame) {
     if (connection == null) {
       connection = network.connect(address, this);
       connection.send(Frames.head(new Message.Hello("")), ByteBuffer.allocate(0));
     }
-    connection.send(Frames.head(new Message.Ask(id, request)), ByteBuffer.allocate(0));
+    connection.send(frame, ByteBuffer.allocate(0));
   }
 
   void close() {

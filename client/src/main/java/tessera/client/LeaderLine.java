@@ -1,5 +1,6 @@
 package tessera.client;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -33,8 +34,11 @@ final class LeaderLine implements ControllerLine.Listener {
   private final String addresses;
   private final List<ControllerLine> lines;
   private final Map<Long, Question> open = new LinkedHashMap<>();
+
+  /** The controllers whose last answer came from another build. */
   private final Set<ControllerLine> strangers = new HashSet<>();
-  private boolean closed;
+
+  private @Nullable CompletableFuture<Void> closing;
   private @Nullable ControllerLine leading;
   private long lastId = ControllerLine.PROBE;
   private long probedNanos;
@@ -57,7 +61,7 @@ final class LeaderLine implements ControllerLine.Listener {
   CompletableFuture<Reply> ask(Request request, Duration timeout) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     synchronized (this) {
-      if (closed) {
+      if (closing != null) {
         reply.completeExceptionally(new RequestException(Reason.UNREACHABLE, CLOSED));
       } else {
         scheduler.post(
@@ -69,16 +73,16 @@ final class LeaderLine implements ControllerLine.Listener {
 
   /** Fails whatever is unanswered; the loop is not needed afterwards. Callable from anywhere. */
   synchronized CompletableFuture<Void> close() {
-    if (closed) {
-      return CompletableFuture.completedFuture(null);
+    if (closing == null) {
+      closing =
+          CompletableFuture.runAsync(
+              () -> {
+                lines.forEach(ControllerLine::close);
+                abandonAll(CLOSED);
+              },
+              scheduler::post);
     }
-    closed = true;
-    return CompletableFuture.runAsync(
-        () -> {
-          lines.forEach(ControllerLine::close);
-          abandonAll(CLOSED);
-        },
-        scheduler::post);
+    return closing;
   }
 
   private void begin(Question question) {
@@ -116,9 +120,17 @@ final class LeaderLine implements ControllerLine.Listener {
   }
 
   private void sendIfDue(Question question, long now) {
-    if (leading != null && question.due(now)) {
+    if (leading == null || !question.due(now)) {
+      return;
+    }
+    ByteBuffer frame = question.frame();
+    if (frame.remaining() > Network.MAX_FRAME_BYTES) {
+      // The network would throw, and so end the tick that every other request depends on.
+      open.remove(question.id);
+      question.tooLarge(frame.remaining());
+    } else {
       question.sent(now);
-      leading.send(question.id, question.request);
+      leading.send(frame);
     }
   }
 
@@ -142,7 +154,7 @@ final class LeaderLine implements ControllerLine.Listener {
     if (!line.equals(leading)) {
       leading = line;
       long now = scheduler.nowNanos();
-      for (Question question : open.values()) {
+      for (Question question : List.copyOf(open.values())) {
         question.leaderChanged(now);
         sendIfDue(question, now);
       }

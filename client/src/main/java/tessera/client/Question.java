@@ -1,9 +1,12 @@
 package tessera.client;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import tessera.client.RequestException.Reason;
 import tessera.engine.wire.Failure;
+import tessera.engine.wire.Frames;
+import tessera.engine.wire.Message;
 import tessera.engine.wire.Reply;
 import tessera.engine.wire.Request;
 
@@ -13,8 +16,8 @@ final class Question {
   private static final long BUSY_PAUSE_NANOS = Duration.ofMillis(20).toNanos();
 
   final long id;
-  final Request request;
 
+  private final Request request;
   private final CompletableFuture<Reply> reply;
   private final Duration timeout;
   private final long askedNanos;
@@ -29,6 +32,10 @@ final class Question {
     this.timeout = timeout;
     askedNanos = now;
     dueNanos = now;
+  }
+
+  ByteBuffer frame() {
+    return Frames.head(new Message.Ask(id, request));
   }
 
   /** A leader that is merely slow gets ever fewer repeats. */
@@ -76,6 +83,10 @@ final class Question {
     } else {
       fail(Reason.REFUSED, (failure.message() + "\n" + failure.stack()).strip());
     }
+  }
+
+  void tooLarge(int bytes) {
+    fail(Reason.BAD_REQUEST, "a request of " + bytes + " bytes is too large to send; split it");
   }
 
   void expire(String controllers) {

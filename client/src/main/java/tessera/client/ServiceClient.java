@@ -21,11 +21,8 @@ import tessera.engine.wire.Request;
  */
 public final class ServiceClient<Q, R> {
   private static final int BATCH_BYTES = 1 << 20;
-  private static final int MAX_CALL_BYTES = 32 << 20;
+  private static final int MAX_CALL_BYTES = Request.Call.MOST_BYTES - Request.Call.OVERHEAD_BYTES;
   private static final int MAX_UNANSWERED_BYTES = 64 << 20;
-
-  /** Counted with each request, so that empty ones are bounded too. */
-  private static final int OVERHEAD_BYTES = 64;
 
   private final String job;
   private final String service;
@@ -58,7 +55,11 @@ public final class ServiceClient<Q, R> {
     return callAll(List.of(request)).thenApply(List::getFirst);
   }
 
-  /** Sends requests that are handled in one round, and gives their replies in the same order. */
+  /**
+   * Sends requests that are handled in one round, and gives their replies in the same order.
+   *
+   * @throws IllegalArgumentException if together they take more than 8 MiB
+   */
   public CompletableFuture<List<R>> callAll(List<Q> requests) {
     if (requests.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
@@ -67,10 +68,10 @@ public final class ServiceClient<Q, R> {
     long bytes = 0;
     for (Q request : requests) {
       encoded.add(requestCodec.encode(request));
-      bytes += encoded.getLast().length + OVERHEAD_BYTES;
+      bytes += Request.Call.bytesOf(encoded.getLast());
     }
     if (bytes > MAX_CALL_BYTES) {
-      throw new IllegalArgumentException("a call of " + bytes + " bytes is over 32 MiB; split it");
+      throw new IllegalArgumentException("a call of " + bytes + " bytes is over 8 MiB; split it");
     }
     room.acquireUninterruptibly((int) bytes);
     Caller<R> caller = new Caller<>(encoded.size(), new CompletableFuture<>());
@@ -79,6 +80,10 @@ public final class ServiceClient<Q, R> {
   }
 
   private synchronized void add(Caller<R> caller, List<byte[]> encoded, int bytes) {
+    if (filling != null && filling.bytes + bytes > MAX_CALL_BYTES) {
+      // Together they would be refused, though each alone is fine.
+      send(filling);
+    }
     Batch batch = filling == null ? open() : filling;
     batch.callers.add(caller);
     batch.requests.addAll(encoded);

@@ -66,7 +66,9 @@ final class FakeControllers implements Scheduler, Network {
     return new Connection() {
       @Override
       public void send(ByteBuffer head, ByteBuffer body) {
-        if (!scripts.containsKey(address)) {
+        if (head.remaining() > MAX_FRAME_BYTES) {
+          throw new IllegalArgumentException("a frame is too long");
+        } else if (!scripts.containsKey(address)) {
           close();
         } else if (Frames.decode(head).message() instanceof Message.Ask ask) {
           if (!(ask.request() instanceof Request.Specify)) {

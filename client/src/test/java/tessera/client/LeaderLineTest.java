@@ -1,12 +1,15 @@
 package tessera.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Codec;
@@ -99,24 +102,70 @@ class LeaderLineTest {
   @Test
   void callsShareABatchAndEachGetsItsOwnReplies() {
     cluster.leads("a", call -> Optional.of(new Reply.Served(((Request.Call) call).requests())));
-    ServiceClient<Integer, Integer> echo =
-        new ServiceClient<>(
-            "job",
-            "echo",
-            Codec.INT,
-            Codec.INT,
-            request -> leader.ask(request, TIMEOUT),
-            cluster::post,
-            Runnable::run);
+    ServiceClient<Integer, Integer> echo = service(Codec.INT);
     List<CompletableFuture<Integer>> singles = new ArrayList<>();
-    IntStream.range(0, 20_000).forEach(number -> singles.add(echo.call(number)));
+    IntStream.range(0, 25_000).forEach(number -> singles.add(echo.call(number)));
     CompletableFuture<List<Integer>> several = echo.callAll(List.of(7, 8, 9));
     cluster.advance(Duration.ofSeconds(1));
 
     assertThat(singles.stream().map(CompletableFuture::resultNow).toList())
-        .isEqualTo(IntStream.range(0, 20_000).boxed().toList());
+        .isEqualTo(IntStream.range(0, 25_000).boxed().toList());
     assertThat(several).isCompletedWithValue(List.of(7, 8, 9));
     assertThat(cluster.deliveries).hasSize(2);
+  }
+
+  @Test
+  void aLargeCallDoesNotGetItsNeighboursRefused() {
+    cluster.leads(
+        "a",
+        request ->
+            Optional.of(
+                request instanceof Request.Call call && call.bytes() <= Request.Call.MOST_BYTES
+                    ? new Reply.Served(call.requests())
+                    : Reply.badInput("too large")));
+    ServiceClient<byte[], byte[]> echo = service(Codec.BYTES);
+    CompletableFuture<byte[]> small = echo.call(new byte[1000]);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> echo.call(new byte[Request.Call.MOST_BYTES]));
+    CompletableFuture<byte[]> large = echo.call(new byte[Request.Call.MOST_BYTES - 500]);
+    cluster.advance(Duration.ofSeconds(1));
+
+    assertThat(small.state()).isEqualTo(Future.State.SUCCESS);
+    assertThat(large.state()).isEqualTo(Future.State.SUCCESS);
+  }
+
+  @Test
+  void aRequestThatFitsNoFrameFailsAlone() {
+    cluster.leads("a", _ -> Optional.empty());
+    List<byte[]> requests = Collections.nCopies(65, new byte[1 << 20]);
+    CompletableFuture<Reply> huge =
+        leader.ask(new Request.Call("job", "service", requests), TIMEOUT);
+    CompletableFuture<Reply> usual = ask(Duration.ofSeconds(3));
+    cluster.leads("a", _ -> Optional.of(SERVED));
+    cluster.advance(Duration.ofSeconds(10));
+
+    assertThat(reason(huge)).isEqualTo(Reason.BAD_REQUEST);
+    assertThat(usual).isCompletedWithValue(SERVED);
+  }
+
+  @Test
+  void aSecondCloseWaitsForTheFirstSoThatNeitherStopsTheLoopEarly() {
+    leader.close();
+    CompletableFuture<Void> second = leader.close();
+    assertThat(second).isNotDone();
+    cluster.advance(Duration.ZERO);
+    assertThat(second).isCompleted();
+  }
+
+  private <T> ServiceClient<T, T> service(Codec<T> codec) {
+    return new ServiceClient<>(
+        "job",
+        "echo",
+        codec,
+        codec,
+        request -> leader.ask(request, TIMEOUT),
+        cluster::post,
+        Runnable::run);
   }
 
   private CompletableFuture<Reply> ask(Duration wait) {

@@ -22,7 +22,6 @@ import tessera.engine.wire.Request;
 public final class Calls {
   private static final long MOST_OPEN_BYTES = 96 << 20;
   private static final long MOST_ROUND_BYTES = 8 << 20;
-  private static final int BYTES_PER_REQUEST = 48;
 
   /** One client's call. Its reply is set by the task that runs its round. */
   public static final class Call {
@@ -34,11 +33,7 @@ public final class Calls {
     Call(Request.Call request, Consumer<Reply> client) {
       this.request = request;
       this.client = client;
-      bytes =
-          BYTES_PER_REQUEST
-              + request.requests().stream()
-                  .mapToLong(each -> BYTES_PER_REQUEST + each.length)
-                  .sum();
+      bytes = request.bytes();
     }
 
     Request.Call request() {
@@ -55,9 +50,10 @@ public final class Calls {
 
   public void add(Request.Call request, Consumer<Reply> client) {
     Call call = new Call(request, client);
-    if (call.bytes > MOST_ROUND_BYTES) {
+    if (call.bytes > Request.Call.MOST_BYTES) {
       client.accept(
-          Reply.badInput("a call may hold at most " + MOST_ROUND_BYTES + " bytes; split it"));
+          Reply.badInput(
+              "a call may hold at most " + Request.Call.MOST_BYTES + " bytes; split it"));
     } else if (openBytes + call.bytes > MOST_OPEN_BYTES) {
       client.accept(new Reply.Busy());
     } else {

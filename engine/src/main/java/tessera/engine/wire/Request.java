@@ -32,7 +32,22 @@ public sealed interface Request {
    * Encoded requests to one of a job's services. Answered by {@link Reply.Served} once all are
    * saved, or by {@link Reply.Busy}. A refusal means that this copy of the call changed nothing.
    */
-  record Call(String job, String service, List<byte[]> requests) implements Request {}
+  record Call(String job, String service, List<byte[]> requests) implements Request {
+    /** The leader refuses a call of more {@link #bytes}. */
+    public static final int MOST_BYTES = 8 << 20;
+
+    /** Counted for the call and for each request, so that empty ones are bounded too. */
+    public static final int OVERHEAD_BYTES = 48;
+
+    public long bytes() {
+      return OVERHEAD_BYTES + requests.stream().mapToLong(Call::bytesOf).sum();
+    }
+
+    /** What one request adds to a call's {@link #bytes}. */
+    public static long bytesOf(byte[] request) {
+      return (long) OVERHEAD_BYTES + request.length;
+    }
+  }
 
   /**
    * Moves a worker's partitions away without a rollback, and gives it no more until it restarts.
