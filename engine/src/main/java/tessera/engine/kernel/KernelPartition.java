@@ -15,68 +15,40 @@ import tessera.api.Points;
 import tessera.api.Shared;
 import tessera.api.Values;
 import tessera.api.VectorTable;
-import tessera.engine.step.Lane;
-import tessera.engine.table.HeldTables;
+import tessera.engine.kernel.view.DoubleView;
+import tessera.engine.kernel.view.KernelRun;
+import tessera.engine.kernel.view.LongView;
+import tessera.engine.kernel.view.ObjectView;
+import tessera.engine.kernel.view.VectorView;
 
 /** One partition, as one run of a kernel sees it. */
 final class KernelPartition implements Partition {
   private final Workshop workshop;
-  private final int index;
-  private final Lane lane;
-  private final Workbench bench;
+  private final KernelRun run;
   private final Tally tally;
-  private final Part lines;
+  private final Output.Lines lines;
 
   // Made on first use, so that a kernel may ask for one in its innermost loop.
   private final @Nullable Object[] tableViews;
   private final Links.@Nullable View[] linkViews;
 
-  private boolean ended;
-
-  KernelPartition(Workshop workshop, int index, Lane lane, Tally tally, Part lines) {
+  KernelPartition(Workshop workshop, KernelRun run, Tally tally, Output.Lines lines) {
     this.workshop = workshop;
-    this.index = index;
-    this.lane = lane;
+    this.run = run;
     this.tally = tally;
     this.lines = lines;
-    bench = workshop.bench(lane.index());
-    bench.attach(lane);
     tableViews = new Object[workshop.tables().all().size()];
     linkViews = new Links.View[workshop.links().size()];
   }
 
-  Lane lane() {
-    return lane;
-  }
-
-  Workbench bench() {
-    return bench;
-  }
-
-  HeldTables tables() {
-    return workshop.tables();
-  }
-
-  void end() {
-    ended = true;
-  }
-
-  /** A view that outlived its kernel would race with whichever now has the lane. */
-  void checkRunning() {
-    if (ended) {
-      throw new IllegalStateException(
-          "a partition and its views last only while their kernel runs");
-    }
-  }
-
   @Override
   public int index() {
-    return index;
+    return run.partition();
   }
 
   @Override
   public long nanoTime() {
-    return lane.nowNanos();
+    return run.lane().nowNanos();
   }
 
   @Override
@@ -88,21 +60,21 @@ final class KernelPartition implements Partition {
   public LongTable.View of(LongTable table) {
     return tableViews[table.index()] instanceof LongView view
         ? view
-        : keep(table.index(), new LongView(this, table));
+        : keep(table.index(), new LongView(run, table));
   }
 
   @Override
   public DoubleTable.View of(DoubleTable table) {
     return tableViews[table.index()] instanceof DoubleView view
         ? view
-        : keep(table.index(), new DoubleView(this, table));
+        : keep(table.index(), new DoubleView(run, table));
   }
 
   @Override
   public VectorTable.View of(VectorTable table) {
     return tableViews[table.index()] instanceof VectorView view
         ? view
-        : keep(table.index(), new VectorView(this, table));
+        : keep(table.index(), new VectorView(run, table));
   }
 
   @Override
@@ -110,21 +82,21 @@ final class KernelPartition implements Partition {
   public <K, V> ObjectTable.View<K, V> of(ObjectTable<K, V> table) {
     return tableViews[table.index()] instanceof ObjectView<?, ?> view
         ? (ObjectView<K, V>) view
-        : keep(table.index(), new ObjectView<>(this, table));
+        : keep(table.index(), new ObjectView<>(run, table));
   }
 
   private <T> T keep(int table, T view) {
-    checkRunning();
+    run.checkRunning();
     tableViews[table] = view;
     return view;
   }
 
   @Override
   public Links.View of(Links links) {
-    checkRunning();
+    run.checkRunning();
     Links.View view = linkViews[links.index()];
     if (view == null) {
-      view = workshop.links().get(links.index()).view(this);
+      view = workshop.links().get(links.index()).view(run);
       linkViews[links.index()] = view;
     }
     return view;
@@ -132,19 +104,19 @@ final class KernelPartition implements Partition {
 
   @Override
   public Points.View of(Points points) {
-    checkRunning();
-    return workshop.points(points).view(index, lane);
+    run.checkRunning();
+    return workshop.points(points).view(run.partition(), run.lane());
   }
 
   @Override
   public Values.View of(Values values) {
-    checkRunning();
-    return workshop.values(values).view(index, lane);
+    run.checkRunning();
+    return workshop.values(values).view(run.partition(), run.lane());
   }
 
   @Override
   public Output.Lines of(Output output) {
-    checkRunning();
+    run.checkRunning();
     return lines;
   }
 
@@ -155,25 +127,25 @@ final class KernelPartition implements Partition {
 
   @Override
   public <T> T get(Derived<T> derived) {
-    checkRunning();
+    run.checkRunning();
     return workshop.get(derived, this);
   }
 
   @Override
   public void update(LongAggregate aggregate, long value) {
-    checkRunning();
+    run.checkRunning();
     tally.update(aggregate, value);
   }
 
   @Override
   public void update(DoubleAggregate aggregate, double value) {
-    checkRunning();
+    run.checkRunning();
     tally.update(aggregate, value);
   }
 
   @Override
   public <T> void update(Aggregate<T> aggregate, T value) {
-    checkRunning();
+    run.checkRunning();
     tally.update(aggregate, value);
   }
 }

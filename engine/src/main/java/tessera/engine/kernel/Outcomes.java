@@ -8,7 +8,7 @@ import tessera.api.Table;
 import tessera.api.VectorTable;
 import tessera.engine.job.Declarations;
 import tessera.engine.job.RoundReport;
-import tessera.engine.table.Fold;
+import tessera.engine.table.primitive.Fold;
 
 /** What the controller needs to make sense of a round's report. */
 public final class Outcomes {

@@ -13,6 +13,10 @@ import tessera.api.Kernel;
 import tessera.api.Partition;
 import tessera.engine.job.RoundOrder;
 import tessera.engine.job.RoundReport;
+import tessera.engine.kernel.pages.LoadedLinks;
+import tessera.engine.kernel.part.ComparedPart;
+import tessera.engine.kernel.part.Parts;
+import tessera.engine.kernel.view.KernelRun;
 import tessera.engine.step.Aborted;
 import tessera.engine.step.Activity;
 import tessera.engine.step.Lane;
@@ -79,12 +83,14 @@ final class Round implements Step {
   private void runKernel(Consumer<Partition> body, int index, Lane lane) {
     Tally tally = tallyByLane.computeIfAbsent(lane.index(), _ -> new Tally(workshop.job()));
     ComparedPart lines = parts.of(order, index, lane);
-    KernelPartition partition = new KernelPartition(workshop, index, lane, tally, lines);
+    KernelRun run = new KernelRun(index, lane, workshop.tables(), workshop.bench(lane.index()));
     busy.add(index);
     try (lines) {
       Headroom.hold();
-      body.accept(partition);
-      parts.commit(lines, order, index, tally);
+      body.accept(new KernelPartition(workshop, run, tally, lines));
+      if (lines.commit()) {
+        tally.addPart(index, parts.settle(lines, order, index));
+      }
     } catch (Aborted e) {
       throw e;
     } catch (Throwable e) {
@@ -92,7 +98,7 @@ final class Round implements Step {
       String where = ", partition " + index;
       throw lines.failure().map(cause -> at(where, cause)).orElseGet(() -> blame(where, e));
     } finally {
-      partition.end();
+      run.end();
       busy.remove(index);
     }
   }

@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import tessera.engine.job.Declarations;
 import tessera.engine.job.RoundOrder;
+import tessera.engine.kernel.part.Parts;
+import tessera.engine.kernel.part.WrittenParts;
 import tessera.engine.port.Ports;
 import tessera.engine.step.HotKey;
 import tessera.engine.step.InputTable;

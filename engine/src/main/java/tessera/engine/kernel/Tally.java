@@ -3,6 +3,7 @@ package tessera.engine.kernel;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import tessera.api.Aggregate;
@@ -10,7 +11,7 @@ import tessera.api.DoubleAggregate;
 import tessera.api.LongAggregate;
 import tessera.engine.job.Declarations;
 import tessera.engine.job.RoundReport;
-import tessera.engine.table.Fold;
+import tessera.engine.table.primitive.Fold;
 import tessera.engine.wire.WireException;
 
 /**
@@ -69,12 +70,10 @@ final class Tally {
     objects.put(aggregate.index(), before == null ? value : aggregate.merge().apply(before, value));
   }
 
-  void addPart(int partition) {
+  /** Notes a durable output file, and how its name ends if an earlier epoch wrote it. */
+  void addPart(int partition, Optional<String> keptSuffix) {
     parts.add(partition);
-  }
-
-  void keepPart(int partition, String suffix) {
-    keptParts.put(partition, suffix);
+    keptSuffix.ifPresent(suffix -> keptParts.put(partition, suffix));
   }
 
   void addReplies(Map<Integer, byte[]> more) {

@@ -12,12 +12,14 @@ import tessera.api.Points;
 import tessera.api.Shared;
 import tessera.api.Values;
 import tessera.engine.job.Declarations;
+import tessera.engine.kernel.pages.LoadedLinks;
 import tessera.engine.links.LinkTable;
 import tessera.engine.links.Pages;
 import tessera.engine.step.InputTable;
 import tessera.engine.step.Placement;
 import tessera.engine.table.HeldTables;
 import tessera.engine.table.PageRanges;
+import tessera.engine.table.access.Workbench;
 import tessera.engine.values.ValueTable;
 import tessera.engine.vectors.PointTable;
 

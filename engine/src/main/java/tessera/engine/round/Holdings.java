@@ -7,7 +7,7 @@ import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.engine.checkpoint.PieceDirectory;
 import tessera.engine.job.Declarations;
-import tessera.engine.kernel.WrittenParts;
+import tessera.engine.kernel.part.WrittenParts;
 import tessera.engine.output.OutputDirectory;
 import tessera.engine.port.Ports;
 import tessera.engine.step.InputTable;

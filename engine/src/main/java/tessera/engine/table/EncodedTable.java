@@ -5,13 +5,15 @@ import java.nio.ByteBuffer;
 import tessera.api.ObjectTable;
 import tessera.api.Partitioner;
 import tessera.engine.step.Placement;
+import tessera.engine.table.log.ObjectPartition;
+import tessera.engine.table.primitive.Bytes;
 
 /**
  * A table of any keys and values. Its parcels and questions are lists of entries: a partition, the
  * lengths of a key and a value, and those. Only an update has a value.
  */
 public final class EncodedTable<K, V> extends HeldTable<ObjectPartition<K, V>> {
-  static final int ENTRY_HEADER_BYTES = 3 * Integer.BYTES;
+  public static final int ENTRY_HEADER_BYTES = 3 * Integer.BYTES;
 
   private final ObjectTable<K, V> declared;
 
@@ -20,15 +22,15 @@ public final class EncodedTable<K, V> extends HeldTable<ObjectPartition<K, V>> {
     declared = table;
   }
 
-  ObjectTable<K, V> declared() {
+  public ObjectTable<K, V> declared() {
     return declared;
   }
 
-  int partitionOfKey(K key) {
+  public int partitionOfKey(K key) {
     return partitionOf(declared.placement().applyAsLong(key));
   }
 
-  static void writeEntry(ByteBuffer out, int partition, byte[] key, byte[] value) {
+  public static void writeEntry(ByteBuffer out, int partition, byte[] key, byte[] value) {
     out.putInt(partition).putInt(key.length).putInt(value.length).put(key).put(value);
   }
 

@@ -21,7 +21,8 @@ public final class Fragments {
   private final Map<Whole, List<Fragment>> partial = new HashMap<>();
 
   /** Sends the bytes before the buffer's position. A sender's lane never repeats a serial. */
-  static void send(Lane lane, int worker, ByteBuffer parcel, int sender, int slot, int serial) {
+  public static void send(
+      Lane lane, int worker, ByteBuffer parcel, int sender, int slot, int serial) {
     int count = Math.ceilDiv(parcel.position(), BYTES_EACH);
     for (int number = 0; number < count; number++) {
       int length = Math.min(BYTES_EACH, parcel.position() - number * BYTES_EACH);

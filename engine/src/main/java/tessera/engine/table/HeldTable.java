@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Partitioner;
 import tessera.api.Table;
 import tessera.engine.step.Placement;
+import tessera.engine.table.partition.TablePartition;
+import tessera.engine.table.primitive.Fold;
 import tessera.engine.wire.WireException;
 
 /** The partitions of one table that a worker owns, and what other workers send to them. */
@@ -45,7 +47,7 @@ public abstract sealed class HeldTable<P extends TablePartition> permits NumberT
   }
 
   /** The partition of a long key, or of the number that a key is placed by. */
-  int partitionOf(long key) {
+  public int partitionOf(long key) {
     int partition = partitioner.partitionOf(key, count);
     if (partition < 0 || partition >= count) {
       throw new IllegalArgumentException(
@@ -55,7 +57,7 @@ public abstract sealed class HeldTable<P extends TablePartition> permits NumberT
     return partition;
   }
 
-  @Nullable P partitionIfOwned(int partition) {
+  public @Nullable P partitionIfOwned(int partition) {
     return partitions.get(partition);
   }
 

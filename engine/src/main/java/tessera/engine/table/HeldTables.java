@@ -12,6 +12,10 @@ import tessera.api.Partitioner;
 import tessera.api.Table;
 import tessera.api.VectorTable;
 import tessera.engine.step.Placement;
+import tessera.engine.table.dense.DensePartition;
+import tessera.engine.table.log.HashedPartition;
+import tessera.engine.table.partition.NumberPartition;
+import tessera.engine.table.primitive.Fold;
 
 /** All of a job's changing tables on one worker, each held as its declaration calls for. */
 public final class HeldTables {

@@ -29,14 +29,14 @@ public final class KeySample {
   private record Share(String key, double fraction) {}
 
   /** Takes a key that stands for so many updates. */
-  synchronized void add(long key, int weight) {
+  public synchronized void add(long key, int weight) {
     keys[(int) (taken % SIZE)] = key;
     weights[(int) (taken++ % SIZE)] = weight;
     updates += weight;
   }
 
   /** The same for a key that is not a number. */
-  synchronized void add(long hash, String label, int weight) {
+  public synchronized void add(long hash, String label, int weight) {
     labels[(int) (taken % SIZE)] = label;
     add(hash, weight);
   }

@@ -5,6 +5,10 @@ import java.util.function.IntFunction;
 import tessera.api.Partitioner;
 import tessera.api.Table;
 import tessera.engine.step.Placement;
+import tessera.engine.table.dense.DensePartition;
+import tessera.engine.table.partition.NumberPartition;
+import tessera.engine.table.primitive.Bytes;
+import tessera.engine.table.primitive.Fold;
 
 /** A table of longs, doubles or vectors: to the engine, each value is some longs. */
 public final class NumberTable extends HeldTable<NumberPartition> {
@@ -71,7 +75,7 @@ public final class NumberTable extends HeldTable<NumberPartition> {
     return answer;
   }
 
-  int answerBytesEach() {
+  public int answerBytesEach() {
     return 1 + width * Long.BYTES;
   }
 }

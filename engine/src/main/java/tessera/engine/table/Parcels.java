@@ -54,7 +54,7 @@ public final class Parcels {
   }
 
   /** Passes over some bytes, and returns where they start in the buffer's array. */
-  static int skip(ByteBuffer in, long bytes) {
+  public static int skip(ByteBuffer in, long bytes) {
     if (bytes > in.remaining()) {
       throw new WireException("a parcel was cut short");
     }

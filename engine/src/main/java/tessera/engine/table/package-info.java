@@ -1,7 +1,9 @@
 /**
- * A worker's changing tables. An update is combined on its sender ({@link
- * tessera.engine.table.NumberUpdates}), travels in a parcel to its {@link
- * tessera.engine.table.HeldTable}, merges into a partition's pending version, joins the frozen one
- * at the barrier, and leaves in that partition's next snapshot.
+ * A worker's changing tables. An update is combined on its sender ({@code access}), travels in a
+ * parcel to its {@link tessera.engine.table.HeldTable}, merges into a partition's pending version,
+ * joins the frozen one at the barrier, and leaves in that partition's next snapshot.
+ *
+ * <p>{@code partition} says what every partition does. {@code dense} holds those of tables on
+ * pages, and {@code log} all others. {@code primitive} is the unboxed arithmetic beneath them.
  */
 package tessera.engine.table;

@@ -21,6 +21,8 @@ import tessera.engine.job.Arguments;
 import tessera.engine.job.Declarations;
 import tessera.engine.job.RoundOrder;
 import tessera.engine.job.RoundReport;
+import tessera.engine.kernel.part.Parts;
+import tessera.engine.kernel.part.WrittenParts;
 import tessera.engine.links.Pages;
 import tessera.engine.step.Lane;
 import tessera.engine.step.Lanes;

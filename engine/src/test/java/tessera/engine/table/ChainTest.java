@@ -19,6 +19,11 @@ import tessera.api.Lifetime;
 import tessera.api.Merge;
 import tessera.engine.links.Pages;
 import tessera.engine.step.Snapshot;
+import tessera.engine.table.dense.DensePartition;
+import tessera.engine.table.log.HashedPartition;
+import tessera.engine.table.partition.NumberPartition;
+import tessera.engine.table.primitive.Bytes;
+import tessera.engine.table.primitive.Fold;
 import tessera.engine.wire.WireException;
 
 /** What checkpoints of one partition cost, and that they restore it. */

@@ -18,7 +18,7 @@ import tessera.engine.step.Snapshot;
 import tessera.engine.table.HeldTable;
 import tessera.engine.table.HeldTables;
 import tessera.engine.table.PageRanges;
-import tessera.engine.table.TablePartition;
+import tessera.engine.table.partition.TablePartition;
 
 /** A table of each kind that is saved in a way of its own, each with the one partition 0. */
 public final class EveryTable {

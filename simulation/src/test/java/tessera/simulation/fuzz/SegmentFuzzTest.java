@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.engine.checkpoint.Manifest;
 import tessera.engine.table.HeldTable;
-import tessera.engine.table.TablePartition;
+import tessera.engine.table.partition.TablePartition;
 import tessera.engine.wire.Wire;
 import tessera.engine.wire.WireException;
 import tessera.simulation.Simulation;

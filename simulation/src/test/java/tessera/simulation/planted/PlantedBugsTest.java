@@ -63,7 +63,7 @@ class PlantedBugsTest {
               "MergedExactlyOnce"),
           new PlantedBug(
               "a read of the pending version",
-              "engine/table/HashedPartition",
+              "engine/table/log/HashedPartition",
               "return frozen.find(key) != LogIndex.ABSENT;",
               "return frozen.find(key) != LogIndex.ABSENT || updates.find(key) >= 0;",
               "ReadsSeeTheLastBarrier"),
@@ -87,7 +87,7 @@ class PlantedBugsTest {
               "SavedMeansDurable"),
           new PlantedBug(
               "a restore that skips a table of pages",
-              "engine/table/DensePartition",
+              "engine/table/dense/DensePartition",
               "DenseChain.read(segment, frozen, changed, lifetime);",
               "",
               "CrashesLeaveResultsIdentical"),

@@ -1,0 +1,145 @@
+package tessera.engine.kernel.pages;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import tessera.api.DoubleTable;
+import tessera.api.Links;
+import tessera.api.Table;
+import tessera.engine.kernel.view.KernelRun;
+import tessera.engine.links.LinkTable;
+import tessera.engine.links.Scan;
+import tessera.engine.links.Wave;
+import tessera.engine.links.Weir;
+import tessera.engine.step.Lanes;
+import tessera.engine.step.Placement;
+import tessera.engine.table.HeldTables;
+import tessera.engine.table.NumberTable;
+import tessera.engine.table.Parcels;
+import tessera.engine.table.primitive.Fold;
+
+/** A loaded table of links, joined to the tables on its pages for one epoch. */
+public final class LoadedLinks {
+  /** In place of a double, for a page that sends nothing: a NaN that no kernel's value becomes. */
+  private static final long UNSENT = -1;
+
+  private final LinkTable links;
+  private final HeldTables tables;
+  private final Placement placement;
+  private final int worker;
+
+  /** By table, one for each time that a kernel sends to it in one round. */
+  private final Map<Integer, List<Wave>> waves = new TreeMap<>();
+
+  /** By table, for the values that this worker relays. */
+  private final Map<Integer, Weir> weirs = new ConcurrentSkipListMap<>();
+
+  private final AtomicLong bytesInWaves = new AtomicLong();
+
+  public LoadedLinks(LinkTable links, HeldTables tables, Placement placement, int worker) {
+    this.links = links;
+    this.tables = tables;
+    this.placement = placement;
+    this.worker = worker;
+  }
+
+  public String name() {
+    return links.name();
+  }
+
+  /** Callable from any thread. */
+  public long bytesInWaves() {
+    return bytesInWaves.get() + weirs.values().stream().mapToLong(Weir::bytes).sum();
+  }
+
+  /** Asked for at most once by each kernel. */
+  public Links.View view(KernelRun run) {
+    return new LinksView(this, links.links(), links.member(run.partition()), run);
+  }
+
+  /** Whether the table's waves hold doubles that are yet to be weighed, and not a merge's bits. */
+  boolean weighs(Table table) {
+    return links.links().input().weighted() && table instanceof DoubleTable;
+  }
+
+  /** The wave for a kernel that has sent to the table so many times before in this round. */
+  synchronized Wave wave(Table table, int earlier) {
+    List<Wave> ofTable = waves.computeIfAbsent(table.index(), _ -> new ArrayList<>());
+    if (ofTable.size() == earlier) {
+      Fold fold = tables.numbers(table).fold();
+      boolean weighs = weighs(table);
+      long silence = weighs && !fold.isExact() ? UNSENT : fold.identity();
+      Consumer<Scan> combiner = weighs ? weighing(fold) : combining(fold);
+      Arrivals local = new Arrivals(tables.numbers(table));
+      ofTable.add(
+          new Wave(links, placement, worker, silence, header(table.index()), combiner, local));
+      bytesInWaves.addAndGet(ofTable.getLast().bytes());
+    }
+    return ofTable.get(earlier);
+  }
+
+  private byte[] header(int table) {
+    ByteBuffer header =
+        ByteBuffer.allocate(Parcels.HEADER_BYTES + Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    return Parcels.Kind.LINKS.begin(header, links.links().index()).putInt(table).array();
+  }
+
+  private static Consumer<Scan> combining(Fold fold) {
+    return fold.kind() == Fold.Kind.ADD
+        ? Scan::sum
+        : scan -> scan.merge(fold.identity(), fold::apply);
+  }
+
+  private static Consumer<Scan> weighing(Fold fold) {
+    if (fold.isExact()) {
+      double scale = 1 / fold.toDouble(1);
+      return scan -> scan.sumWeighted(scale);
+    }
+    Scan.Weighing weighing =
+        (total, value, weight) ->
+            value == UNSENT
+                ? total
+                : fold.apply(total, fold.toBits(Double.longBitsToDouble(value) * weight));
+    return scan -> scan.mergeWeighted(fold.identity(), weighing);
+  }
+
+  /** The second sending stage of every round, once all of this worker's kernels have returned. */
+  public void send(Lanes lanes) throws IOException {
+    for (List<Wave> ofTable : waves.values()) {
+      for (Wave wave : ofTable) {
+        wave.send(lanes);
+      }
+    }
+  }
+
+  /** Is offered a parcel of values to relay, from where {@link #receive} takes one. */
+  public boolean hold(ByteBuffer parcel, int slot) {
+    int table = Parcels.readBelow(parcel, tables.all().size());
+    return weirs.computeIfAbsent(table, this::newWeir).hold(parcel, slot);
+  }
+
+  private Weir newWeir(int table) {
+    Fold fold = ((NumberTable) tables.all().get(table)).fold();
+    return new Weir(links, placement, worker, fold.identity(), fold::apply, header(table));
+  }
+
+  public void release(Lanes lanes) throws IOException {
+    for (Weir weir : weirs.values()) {
+      weir.release(lanes);
+    }
+  }
+
+  /** Takes a parcel of values, from just after the header that all parcels have. */
+  public void receive(ByteBuffer parcel) {
+    List<?> all = tables.all();
+    NumberTable table = (NumberTable) all.get(Parcels.readBelow(parcel, all.size()));
+    Wave.receive(links, parcel, new Arrivals(table));
+  }
+}

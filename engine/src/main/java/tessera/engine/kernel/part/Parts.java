@@ -1,0 +1,51 @@
+package tessera.engine.kernel.part;
+
+import java.util.Optional;
+import tessera.api.Output;
+import tessera.engine.job.RoundOrder;
+import tessera.engine.port.ColumnFormat;
+import tessera.engine.port.FileStore;
+import tessera.engine.step.Lane;
+
+/**
+ * Makes a job's output files, in the format that its user chose.
+ *
+ * @param mostHeldBytes the memory that a lane may spend on not writing a file again
+ */
+public record Parts(
+    FileStore files,
+    Output.Format format,
+    ColumnFormat parquet,
+    WrittenParts written,
+    long mostHeldBytes) {
+  public ComparedPart of(RoundOrder order, int partition, Lane lane) {
+    return new ComparedPart(
+        fresh(order, partition, lane),
+        lane,
+        written
+            .earlier(order, partition)
+            .map(WrittenParts.Written::print)
+            .filter(print -> print.bytes() <= mostHeldBytes));
+  }
+
+  /**
+   * Remembers a part that was committed with lines in it.
+   *
+   * @return how the name ends of the earlier file that stands in for it, if one does
+   */
+  public Optional<String> settle(ComparedPart part, RoundOrder order, int partition) {
+    if (part.isKept()) {
+      return Optional.of(written.earlier(order, partition).orElseThrow().suffix());
+    }
+    written.add(order, partition, part.print());
+    return Optional.empty();
+  }
+
+  private Part fresh(RoundOrder order, int partition, Lane lane) {
+    String location = order.partPrefix() + RoundOrder.digitsOf(partition) + order.partSuffix();
+    return switch (format) {
+      case TEXT -> new PartLines(files, location, lane);
+      case PARQUET -> new PartRows(files, location, lane, parquet);
+    };
+  }
+}

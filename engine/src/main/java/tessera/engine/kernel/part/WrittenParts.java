@@ -1,0 +1,33 @@
+package tessera.engine.kernel.part;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import tessera.engine.job.RoundOrder;
+
+/**
+ * The last output file that a worker made durable for each partition. It outlasts an epoch, so that
+ * a round which is run again need not write again. A staged file is never changed or removed before
+ * its job ends, and wins only by being named in a report of the present epoch.
+ */
+public final class WrittenParts {
+  private final Map<Integer, Written> byPartition = new ConcurrentHashMap<>();
+
+  /** What tells one file's fields from another's. */
+  record Print(long hash, long bytes) {}
+
+  record Written(String prefix, int writingRound, String suffix, Print print) {}
+
+  /** Only a file that was meant for the same final name will do: it cannot be given two. */
+  Optional<Written> earlier(RoundOrder order, int partition) {
+    return Optional.ofNullable(byPartition.get(partition))
+        .filter(file -> file.prefix.equals(order.partPrefix()))
+        .filter(file -> file.writingRound == order.writingRound());
+  }
+
+  void add(RoundOrder order, int partition, Print print) {
+    byPartition.put(
+        partition,
+        new Written(order.partPrefix(), order.writingRound(), order.partSuffix(), print));
+  }
+}

@@ -1,0 +1,71 @@
+package tessera.engine.kernel.view;
+
+import tessera.api.LongKeyed;
+import tessera.api.Table;
+import tessera.engine.table.access.NumberReads;
+import tessera.engine.table.access.NumberUpdates;
+import tessera.engine.table.partition.NumberPartition;
+import tessera.engine.table.primitive.Fold;
+
+/** What the views of longs, doubles and vectors share: all but turning values into bits. */
+abstract class NumberView implements LongKeyed {
+  private static final int VISITS_BETWEEN_CHECKS = 1 << 10;
+
+  final Fold fold;
+  private final KernelRun run;
+  private final NumberPartition own;
+  private final NumberUpdates updates;
+  private final NumberReads reads;
+  private int visits;
+
+  NumberView(KernelRun run, Table table) {
+    this.run = run;
+    fold = run.tables().numbers(table).fold();
+    own = run.tables().numbers(table).partition(run.partition());
+    updates = run.bench().numberUpdates(table);
+    reads = run.bench().numberReads(table);
+  }
+
+  final NumberUpdates updates() {
+    run.checkRunning();
+    return updates;
+  }
+
+  final NumberReads reads() {
+    run.checkRunning();
+    visited();
+    return reads;
+  }
+
+  final NumberPartition own() {
+    run.checkRunning();
+    return own;
+  }
+
+  /** Lets a recovery break into a long scan. */
+  final void visited() {
+    if (++visits % VISITS_BETWEEN_CHECKS == 0) {
+      run.lane().checkAborted();
+    }
+  }
+
+  @Override
+  public final boolean contains(long key) {
+    return reads().contains(key);
+  }
+
+  @Override
+  public final void prefetch(long... keys) {
+    reads().prefetch(keys);
+  }
+
+  @Override
+  public final void remove(long key) {
+    updates().remove(key);
+  }
+
+  @Override
+  public final long size() {
+    return own().size();
+  }
+}

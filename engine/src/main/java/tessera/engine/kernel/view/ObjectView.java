@@ -1,0 +1,68 @@
+package tessera.engine.kernel.view;
+
+import java.util.Collection;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import tessera.api.ObjectTable;
+import tessera.engine.table.access.ObjectReads;
+import tessera.engine.table.access.ObjectUpdates;
+import tessera.engine.table.log.ObjectPartition;
+
+/** A table of objects, as one kernel sees it. */
+public final class ObjectView<K, V> implements ObjectTable.View<K, V> {
+  private final KernelRun run;
+  private final ObjectPartition<K, V> own;
+  private final ObjectUpdates<K, V> updates;
+  private final ObjectReads<K, V> reads;
+
+  public ObjectView(KernelRun run, ObjectTable<K, V> table) {
+    this.run = run;
+    own = run.tables().objects(table).partition(run.partition());
+    updates = run.bench().objectUpdates(table);
+    reads = run.bench().objectReads(table);
+  }
+
+  @Override
+  public Optional<V> get(K key) {
+    checkRunning();
+    return reads.get(key);
+  }
+
+  @Override
+  public void prefetch(Collection<K> keys) {
+    checkRunning();
+    reads.prefetch(keys);
+  }
+
+  @Override
+  public void update(K key, V value) {
+    checkRunning();
+    updates.update(key, value);
+  }
+
+  @Override
+  public void remove(K key) {
+    checkRunning();
+    updates.remove(key);
+  }
+
+  @Override
+  public void forEach(BiConsumer<K, V> visitor) {
+    own.forEach(
+        (key, value) -> {
+          checkRunning();
+          visitor.accept(key, value);
+        });
+  }
+
+  @Override
+  public long size() {
+    checkRunning();
+    return own.size();
+  }
+
+  private void checkRunning() {
+    run.checkRunning();
+    run.lane().checkAborted();
+  }
+}

@@ -1,0 +1,34 @@
+package tessera.engine.table.access;
+
+import java.util.Arrays;
+import tessera.engine.table.EncodedTable;
+
+/** A key of an {@link EncodedTable}, equal to another when their bytes are. */
+final class EncodedKey implements Comparable<EncodedKey> {
+  /** About what a key costs in a hash map, beyond its own bytes and its value's. */
+  static final int OVERHEAD_BYTES = 128;
+
+  final int partition;
+  final byte[] bytes;
+
+  <K> EncodedKey(EncodedTable<K, ?> table, K key) {
+    partition = table.partitionOfKey(key);
+    bytes = table.declared().keyCodec().encode(key);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof EncodedKey key && Arrays.equals(bytes, key.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(bytes);
+  }
+
+  /** Lets a hash map cope with keys that were chosen to collide. */
+  @Override
+  public int compareTo(EncodedKey other) {
+    return Arrays.compare(bytes, other.bytes);
+  }
+}

@@ -1,0 +1,106 @@
+package tessera.engine.table.access;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import tessera.engine.table.EncodedTable;
+import tessera.engine.table.Parcels;
+import tessera.engine.table.log.ObjectPartition;
+
+/** One lane's reads of a table of objects. What other workers answer is kept for the round. */
+public final class ObjectReads<K, V> implements TableAccess {
+  private static final int MAX_KEYS_ASKED = 256;
+  private static final byte[] NO_VALUE = {};
+
+  private final EncodedTable<K, V> table;
+  private final Outbox outbox;
+  private final OpenQuestions questions;
+  private final long maxBytes;
+  private Map<EncodedKey, Optional<byte[]>> cache = new HashMap<>();
+  private long bytes;
+
+  ObjectReads(EncodedTable<K, V> table, Outbox outbox, long maxBytes) {
+    this.table = table;
+    this.outbox = outbox;
+    this.maxBytes = maxBytes;
+    questions = new OpenQuestions(outbox);
+  }
+
+  public Optional<V> get(K key) {
+    EncodedKey encoded = new EncodedKey(table, key);
+    ObjectPartition<K, V> owned = table.partitionIfOwned(encoded.partition);
+    if (owned != null) {
+      return Optional.ofNullable(owned.get(encoded.bytes));
+    }
+    if (!cache.containsKey(encoded)) {
+      prefetch(List.of(key));
+    }
+    return Objects.requireNonNull(cache.get(encoded)).map(table.declared().valueCodec()::decode);
+  }
+
+  /** Afterwards all of these keys are at hand, even if earlier ones had to make room. */
+  public void prefetch(Collection<K> keys) {
+    if (bytes > maxBytes) {
+      endRound();
+    }
+    Map<Integer, List<EncodedKey>> byOwner = new TreeMap<>();
+    Set<EncodedKey> wanted = new HashSet<>();
+    for (K key : keys) {
+      EncodedKey encoded = new EncodedKey(table, key);
+      if (table.partitionIfOwned(encoded.partition) == null
+          && !cache.containsKey(encoded)
+          && wanted.add(encoded)) {
+        int owner = outbox.placement().ownerOf(encoded.partition);
+        byOwner.computeIfAbsent(owner, _ -> new ArrayList<>()).add(encoded);
+      }
+    }
+    byOwner.forEach(
+        (owner, list) -> {
+          for (int from = 0; from < list.size(); from += MAX_KEYS_ASKED) {
+            ask(owner, list.subList(from, Math.min(list.size(), from + MAX_KEYS_ASKED)));
+          }
+        });
+    questions.awaitAll();
+  }
+
+  private void ask(int owner, List<EncodedKey> keys) {
+    int length =
+        keys.stream().mapToInt(key -> EncodedTable.ENTRY_HEADER_BYTES + key.bytes.length).sum();
+    ByteBuffer question = OpenQuestions.about(table, length);
+    keys.forEach(key -> EncodedTable.writeEntry(question, key.partition, key.bytes, NO_VALUE));
+    questions.ask(owner, question, answer -> keys.forEach(key -> remember(key, answer)));
+  }
+
+  private void remember(EncodedKey key, ByteBuffer answer) {
+    int length = Parcels.readBelow(answer, Integer.MAX_VALUE) - 1;
+    bytes += EncodedKey.OVERHEAD_BYTES + key.bytes.length + length;
+    if (length < 0) {
+      cache.put(key, Optional.empty());
+    } else {
+      int from = Parcels.skip(answer, length);
+      cache.put(key, Optional.of(Arrays.copyOfRange(answer.array(), from, from + length)));
+    }
+  }
+
+  @Override
+  public void endRound() {
+    if (!cache.isEmpty()) {
+      cache = new HashMap<>();
+      bytes = 0;
+    }
+  }
+
+  @Override
+  public long bytes() {
+    return bytes;
+  }
+}

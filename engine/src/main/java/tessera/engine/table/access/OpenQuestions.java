@@ -1,0 +1,49 @@
+package tessera.engine.table.access;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import tessera.engine.table.HeldTable;
+
+/** One lane's questions to other workers, of which a bounded number are unanswered at once. */
+final class OpenQuestions {
+  private static final int MAX_UNANSWERED = 64;
+
+  private record Asked(CompletableFuture<byte[]> answer, Consumer<ByteBuffer> reader) {}
+
+  private final Outbox outbox;
+  private final Queue<Asked> unanswered = new ArrayDeque<>();
+
+  OpenQuestions(Outbox outbox) {
+    this.outbox = outbox;
+  }
+
+  /** A question about a table, with room for exactly this many more bytes. */
+  static ByteBuffer about(HeldTable<?> table, int bytes) {
+    return ByteBuffer.allocate(Integer.BYTES + bytes)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(table.index());
+  }
+
+  void ask(int worker, ByteBuffer question, Consumer<ByteBuffer> reader) {
+    if (unanswered.size() == MAX_UNANSWERED) {
+      awaitOldest();
+    }
+    unanswered.add(new Asked(outbox.lane().ask(worker, question.array()), reader));
+  }
+
+  void awaitAll() {
+    while (!unanswered.isEmpty()) {
+      awaitOldest();
+    }
+  }
+
+  private void awaitOldest() {
+    Asked oldest = unanswered.remove();
+    byte[] answer = outbox.lane().await(oldest.answer());
+    oldest.reader().accept(ByteBuffer.wrap(answer).order(ByteOrder.LITTLE_ENDIAN));
+  }
+}

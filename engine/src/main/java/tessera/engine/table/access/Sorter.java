@@ -1,0 +1,118 @@
+package tessera.engine.table.access;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import tessera.engine.step.Lane;
+import tessera.engine.step.Placement;
+import tessera.engine.table.NumberTable;
+import tessera.engine.table.Parcels;
+import tessera.engine.table.primitive.Bytes;
+
+/**
+ * Sends entries to their owners by sorting them, so that its memory does not grow with the number
+ * of workers. A parcel holds runs: a partition, a count, and that many entries.
+ */
+final class Sorter {
+  private static final int RUN_HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int ROOM = Lane.MAX_PARCEL_BYTES - Parcels.HEADER_BYTES;
+
+  private final Outbox outbox;
+  private final Placement placement;
+
+  /** The partitions by owner. Each sender starts elsewhere, so they do not queue at one. */
+  private final int[] order;
+
+  // By partition: first a count, then where its entries still to be sent start and end.
+  private final int[] starts;
+  private final int[] ends;
+
+  private int[] partitions = {};
+  private byte[] sorted = {};
+
+  Sorter(Outbox outbox, int rotation) {
+    this.outbox = outbox;
+    placement = outbox.placement();
+    order =
+        IntStream.range(0, placement.partitions())
+            .boxed()
+            .sorted(
+                Comparator.comparingInt(
+                    p -> (placement.ownerOf(p) + rotation) % placement.workers()))
+            .mapToInt(Integer::intValue)
+            .toArray();
+    starts = new int[order.length];
+    ends = new int[order.length];
+  }
+
+  /** Sends entries that are each this many longs, the first of which is the key. */
+  void send(long[] entries, int count, int stride, NumberTable table, Parcels.Kind kind) {
+    outbox.lane().checkAborted();
+    int entryBytes = stride * Long.BYTES;
+    if (partitions.length < count) {
+      partitions = new int[2 * Integer.highestOneBit(count)];
+    }
+    if (sorted.length < count * entryBytes) {
+      sorted = new byte[2 * Integer.highestOneBit(count * entryBytes)];
+    }
+    sort(entries, count, stride, table);
+    for (int next = 0; next < order.length; ) {
+      next = sendParcel(next, entryBytes, table.index(), kind);
+    }
+  }
+
+  private void sort(long[] entries, int count, int stride, NumberTable table) {
+    Arrays.fill(ends, 0);
+    for (int i = 0; i < count; i++) {
+      int partition = table.partitionOf(entries[i * stride]);
+      partitions[i] = partition;
+      ends[partition]++;
+    }
+    int entryBytes = stride * Long.BYTES;
+    int offset = 0;
+    for (int partition : order) {
+      starts[partition] = offset;
+      offset += ends[partition] * entryBytes;
+      ends[partition] = starts[partition];
+    }
+    for (int i = 0; i < count; i++) {
+      int to = ends[partitions[i]];
+      ends[partitions[i]] = to + entryBytes;
+      for (int element = 0; element < stride; element++) {
+        Bytes.putLong(sorted, to + element * Long.BYTES, entries[i * stride + element]);
+      }
+    }
+  }
+
+  /** Sends one parcel from this place in the order, and returns where the next one starts. */
+  private int sendParcel(int first, int entryBytes, int table, Parcels.Kind kind) {
+    if (left(first) == 0) {
+      return first + 1;
+    }
+    int owner = placement.ownerOf(order[first]);
+    int wanted = 0;
+    for (int i = first; i < order.length && placement.ownerOf(order[i]) == owner; i++) {
+      wanted += left(i) == 0 ? 0 : RUN_HEADER_BYTES + left(i);
+    }
+    int room = Math.min(wanted, Math.max(ROOM, RUN_HEADER_BYTES + entryBytes));
+    ByteBuffer parcel = outbox.begin(owner, kind, table, room);
+    int next = first;
+    while (room >= RUN_HEADER_BYTES + entryBytes) {
+      int partition = order[next];
+      int count = Math.min(left(next), room - RUN_HEADER_BYTES) / entryBytes;
+      if (count > 0) {
+        parcel.putInt(partition).putInt(count).put(sorted, starts[partition], count * entryBytes);
+        starts[partition] += count * entryBytes;
+        room -= RUN_HEADER_BYTES + count * entryBytes;
+      }
+      next += left(next) == 0 ? 1 : 0;
+    }
+    outbox.send();
+    return next;
+  }
+
+  private int left(int place) {
+    return ends[order[place]] - starts[order[place]];
+  }
+}

@@ -1,0 +1,254 @@
+package tessera.engine.table.dense;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Lifetime;
+import tessera.engine.links.Pages;
+import tessera.engine.table.partition.NumberPartition;
+import tessera.engine.table.partition.Segment;
+import tessera.engine.table.primitive.Bytes;
+import tessera.engine.table.primitive.Fold;
+
+/**
+ * A partition with a value for each page, in arrays. The pending array holds only this round's
+ * updates, and bitmaps with a bit for each element let a quiet round pass over 64 at a time.
+ */
+public final class DensePartition implements NumberPartition {
+  private static final int BATCH = 256;
+
+  private final String table;
+  private final Pages pages;
+  private final Fold fold;
+  private final int width;
+  private final Lifetime lifetime;
+  private final DenseChain chain;
+  private final long[] wanted = new long[BATCH];
+  private final int[] found = new int[BATCH];
+  private long[] frozen;
+  private long[] pending;
+  private long[] touched;
+  private long @Nullable [] removed;
+  private boolean allTouched;
+
+  /** What the last commit changed; in a table of one round, all that may not be the identity. */
+  private long[] changed;
+
+  // A table of one round is saved straight from its frozen array, and the spare stands in for it.
+  private AtomicBoolean frozenPinned = new AtomicBoolean();
+  private long @Nullable [] spare;
+
+  public DensePartition(String table, Pages pages, Fold fold, int width, Lifetime lifetime) {
+    this.table = table;
+    this.pages = pages;
+    this.fold = fold;
+    this.width = width;
+    this.lifetime = lifetime;
+    int elements = Math.multiplyExact(pages.count(), width);
+    frozen = identities(new long[elements]);
+    pending = identities(new long[elements]);
+    touched = new long[Math.ceilDiv(elements, Long.SIZE)];
+    changed = new long[touched.length];
+    chain = new DenseChain(fold.identity(), touched.length);
+  }
+
+  public Pages pages() {
+    return pages;
+  }
+
+  /** The frozen values by page number. Read only, and only until this round's commit. */
+  public long[] frozen() {
+    return frozen;
+  }
+
+  /**
+   * The pending values by page number, for merging into most of them. Hold this partition's monitor
+   * from this call to the last write.
+   */
+  public long[] pendingForAll() {
+    allTouched = true;
+    return pending;
+  }
+
+  /** Merges one update to a page's element. Hold this partition's monitor. */
+  public void mergeAt(int element, long bits) {
+    pending[element] = fold.apply(pending[element], bits);
+    touched[element >>> 6] |= 1L << element;
+  }
+
+  @Override
+  public long size() {
+    return pages.count();
+  }
+
+  @Override
+  public long get(long key) {
+    int page = pages.indexOf(key);
+    return page < 0 ? fold.identity() : frozen[page * width];
+  }
+
+  @Override
+  public boolean read(long key, long[] into, int at) {
+    int page = pages.indexOf(key);
+    if (page < 0) {
+      Arrays.fill(into, at, at + width, fold.identity());
+    } else {
+      System.arraycopy(frozen, page * width, into, at, width);
+    }
+    return page >= 0;
+  }
+
+  @Override
+  public boolean contains(long key) {
+    return pages.indexOf(key) >= 0;
+  }
+
+  @Override
+  public void forEach(Visitor visitor) {
+    for (int page = 0; page < pages.count(); page++) {
+      visitor.visit(pages.id(page), frozen, page * width);
+    }
+  }
+
+  @Override
+  public void forEachChanged(Visitor visitor) {
+    for (int word = 0; word < changed.length; word++) {
+      for (long rest = changed[word]; rest != 0; rest &= rest - 1) {
+        int page = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
+        if (lifetime == Lifetime.JOB || frozen[page] != fold.identity()) {
+          visitor.visit(pages.id(page), frozen, page);
+        }
+      }
+    }
+  }
+
+  @Override
+  public synchronized void merge(byte[] entries, int at, int count) {
+    int stride = (1 + width) * Long.BYTES;
+    // Finding and merging are separate loops, so that each has many cache misses in flight.
+    for (int done = 0; done < count; done += BATCH) {
+      int batch = Math.min(BATCH, count - done);
+      int start = at + done * stride;
+      for (int i = 0; i < batch; i++) {
+        wanted[i] = Bytes.getLong(entries, start + i * stride);
+      }
+      pages.indexesOf(wanted, batch, found);
+      for (int element = 0; element < width; element++) {
+        int first = start + (1 + element) * Long.BYTES;
+        for (int i = 0; i < batch; i++) {
+          mergeAt(pageFound(i) * width + element, Bytes.getLong(entries, first + i * stride));
+        }
+      }
+    }
+  }
+
+  private int pageFound(int place) {
+    int page = found[place];
+    if (page < 0) {
+      throw new IllegalArgumentException(
+          "table \"%s\" holds only pages, and %s is not one"
+              .formatted(table, Long.toUnsignedString(wanted[place])));
+    }
+    return page;
+  }
+
+  @Override
+  public synchronized void remove(byte[] keys, int at, int count) {
+    if (removed == null) {
+      removed = new long[touched.length];
+    }
+    for (int i = 0; i < count; i++) {
+      int page = pages.indexOf(Bytes.getLong(keys, at + i * Long.BYTES));
+      for (int element = page * width; page >= 0 && element < (page + 1) * width; element++) {
+        removed[element >>> 6] |= 1L << element;
+      }
+    }
+  }
+
+  @Override
+  public synchronized boolean commit() {
+    if (allTouched && touched.length > 0) {
+      Arrays.fill(touched, -1);
+      touched[touched.length - 1] = -1L >>> -frozen.length;
+    }
+    allTouched = false;
+    if (lifetime == Lifetime.JOB) {
+      return foldPending();
+    }
+    swapVersions();
+    return true;
+  }
+
+  private boolean foldPending() {
+    long identity = fold.identity();
+    boolean withinBound = true;
+    for (int word = 0; word < touched.length; word++) {
+      long gone = removed == null ? 0 : removed[word];
+      long differing = 0;
+      for (long rest = touched[word] | gone; rest != 0; rest &= rest - 1) {
+        int element = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
+        long before = frozen[element];
+        long after = fold.apply((gone & 1L << element) == 0 ? before : identity, pending[element]);
+        frozen[element] = after;
+        pending[element] = identity;
+        differing |= (after == before ? 0L : 1L) << element;
+        withinBound &= !fold.exceeds(after);
+      }
+      changed[word] = differing;
+    }
+    Arrays.fill(touched, 0);
+    if (removed != null) {
+      Arrays.fill(removed, 0);
+    }
+    chain.noteChanges(changed);
+    return withinBound;
+  }
+
+  private void swapVersions() {
+    long[] stale = frozen;
+    long[] staleElements = changed;
+    frozen = pending;
+    changed = touched;
+    if (frozenPinned.getAndSet(false)) {
+      pending = identities(spare == null ? new long[stale.length] : spare);
+      spare = stale;
+    } else {
+      pending = stale;
+      for (int word = 0; word < staleElements.length; word++) {
+        if (staleElements[word] != 0) {
+          int from = word * Long.SIZE;
+          Arrays.fill(stale, from, Math.min(from + Long.SIZE, stale.length), fold.identity());
+        }
+      }
+    }
+    touched = staleElements;
+    Arrays.fill(touched, 0);
+  }
+
+  @Override
+  public synchronized Segment snapshot() {
+    if (lifetime == Lifetime.JOB) {
+      return chain.next(frozen, changed);
+    }
+    AtomicBoolean pin = new AtomicBoolean(true);
+    frozenPinned = pin;
+    return chain.replaceWith(frozen, changed, () -> pin.set(false));
+  }
+
+  @Override
+  public synchronized void restore(InputStream segment) throws IOException {
+    DenseChain.read(segment, frozen, changed, lifetime);
+  }
+
+  @Override
+  public long bytes() {
+    return (spare == null ? 2L : 3L) * Long.BYTES * frozen.length + chain.bytes();
+  }
+
+  private long[] identities(long[] values) {
+    Arrays.fill(values, fold.identity());
+    return values;
+  }
+}

@@ -1,0 +1,42 @@
+package tessera.engine.table.partition;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Optional;
+import tessera.engine.step.Snapshot;
+
+/** The next segment of a partition's chain; see {@link Snapshot}. */
+public record Segment(int dropsOldest, int dropsNewest, Content content, Runnable unpin) {
+  /** Leaves the chain as it is. */
+  public static final Segment NONE = new Segment(0, 0, _ -> {}, () -> {});
+
+  /** Writes the same bytes every time, whatever later rounds have done. */
+  @FunctionalInterface
+  public interface Content {
+    void writeTo(OutputStream out) throws IOException;
+  }
+
+  public Snapshot of(int table, int partition, boolean lasting, Optional<Integer> renews) {
+    return new Named(table, partition, lasting, renews, dropsOldest, dropsNewest, this);
+  }
+
+  private record Named(
+      int table,
+      int partition,
+      boolean lasting,
+      Optional<Integer> renews,
+      int dropsOldest,
+      int dropsNewest,
+      Segment segment)
+      implements Snapshot {
+    @Override
+    public void writeTo(OutputStream out) throws IOException {
+      segment.content.writeTo(out);
+    }
+
+    @Override
+    public void release() {
+      segment.unpin.run();
+    }
+  }
+}

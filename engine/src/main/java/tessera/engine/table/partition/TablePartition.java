@@ -1,0 +1,41 @@
+package tessera.engine.table.partition;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Optional;
+import tessera.engine.step.Snapshot;
+
+/**
+ * One partition of one table: a frozen version, which any thread may read between commits, and a
+ * pending one, which is guarded by the partition's monitor.
+ */
+public interface TablePartition {
+  /** How many entries the frozen version holds. */
+  long size();
+
+  /**
+   * Makes the pending version the frozen one.
+   *
+   * @return false if an exact sum now holds a value past its bound
+   */
+  boolean commit();
+
+  /** Pins the frozen version. The previous snapshot must have been written. */
+  Segment snapshot();
+
+  /** Applies a segment that a snapshot wrote, or throws if it is malformed. */
+  void restore(InputStream segment) throws IOException;
+
+  /** Roughly; callable from any thread. */
+  long bytes();
+
+  /** Names a segment as the snapshot of this partition of a table. */
+  default Snapshot snapshot(int table, int partition) {
+    return snapshot().of(table, partition, false, Optional.empty());
+  }
+
+  /** See {@link tessera.engine.step.Share#renew}. */
+  default Snapshot renew(int table, int partition, int position) {
+    throw new IllegalStateException("table " + table + " has no lasting chains");
+  }
+}
