@@ -27,10 +27,10 @@ import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import tessera.jobs.frontier.Answer;
-import tessera.jobs.frontier.Change;
-import tessera.jobs.frontier.Command;
-import tessera.jobs.frontier.QueueName;
+import tessera.jobs.frontier.protocol.Answer;
+import tessera.jobs.frontier.protocol.Change;
+import tessera.jobs.frontier.protocol.Command;
+import tessera.jobs.frontier.protocol.QueueName;
 
 /**
  * The calls of the URLFrontier API; those not here answer UNIMPLEMENTED. Every gateway speaks for
@@ -43,19 +43,20 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
 
   private final SecureRandom tokens = new SecureRandom();
   private final AtomicLong unacknowledgedBytes = new AtomicLong();
-  private final Shards shards;
+  private final Partitions partitions;
   private final Leasing leasing;
   private final Surveys surveys;
 
-  FrontierService(Shards shards) {
-    this.shards = shards;
-    leasing = new Leasing(shards, System::nanoTime);
-    surveys = new Surveys(shards);
+  FrontierService(Partitions partitions) {
+    this.partitions = partitions;
+    leasing = new Leasing(partitions, System::nanoTime);
+    surveys = new Surveys(partitions);
   }
 
   @Override
   public StreamObserver<URLItem> putURLs(StreamObserver<AckMessage> acks) {
-    return new PutStream(shards, (ServerCallStreamObserver<AckMessage>) acks, unacknowledgedBytes);
+    return new PutStream(
+        partitions, (ServerCallStreamObserver<AckMessage>) acks, unacknowledgedBytes);
   }
 
   @Override
@@ -144,7 +145,7 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
         out,
         () -> {
           QueueName queue = queue(asked.getCrawlID(), asked.getKey());
-          change(queue, new Change.Block(queue, Items.date(asked.getTime())));
+          change(queue, new Change.Block(queue, Dates.fromApi(asked.getTime())));
         });
   }
 
@@ -174,17 +175,17 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
         out,
         () ->
             Urlfrontier.Boolean.newBuilder()
-                .setState(shards.ask(0, new Command.IsActive(), Answer.Activity.class).active())
+                .setState(partitions.ask(0, new Command.IsActive(), Answer.Activity.class).active())
                 .build());
   }
 
   private long change(QueueName queue, Change change) {
     Command once = new Command.Once(tokens.nextLong(), change);
-    return shards.ask(shards.of(queue), once, Answer.Done.class).count();
+    return partitions.ask(partitions.of(queue), once, Answer.Done.class).count();
   }
 
   private void changeAll(Change change) {
-    shards.askAll(new Command.Once(tokens.nextLong(), change), Answer.Done.class);
+    partitions.askAll(new Command.Once(tokens.nextLong(), change), Answer.Done.class);
   }
 
   private static QueueName queue(String crawl, String key) {
@@ -200,6 +201,7 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
     return text.isEmpty() ? Optional.empty() : Optional.of(text);
   }
 
+  /** One of the API's unsigned numbers, in which zero means that none was given. */
   private static int unsigned(int bits, int inPlaceOfZero) {
     return bits == 0 ? inPlaceOfZero : bits < 0 ? Integer.MAX_VALUE : bits;
   }

@@ -44,8 +44,9 @@ final class Gateway implements AutoCloseable {
     // A client of its own keeps the crawlers' traffic off the controller's loop.
     Client client = Client.connect(cluster);
     try {
-      Shards shards = new Shards(new JobCalls(client, job));
-      return new Gateway(builder.addService(new FrontierService(shards)).build().start(), client);
+      Partitions partitions = new Partitions(FrontierJob.named(job, client));
+      return new Gateway(
+          builder.addService(new FrontierService(partitions)).build().start(), client);
     } catch (IOException | RuntimeException e) {
       client.close();
       throw e;

@@ -5,16 +5,15 @@ import crawlercommons.urlfrontier.CrawlID;
 import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
 import java.io.UncheckedIOException;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import tessera.api.Partitioner;
-import tessera.jobs.frontier.Command.Completion;
-import tessera.jobs.frontier.Command.Item;
-import tessera.jobs.frontier.QueueName;
-import tessera.jobs.frontier.Url;
+import tessera.jobs.frontier.protocol.Command.Completion;
+import tessera.jobs.frontier.protocol.Command.Item;
+import tessera.jobs.frontier.protocol.QueueName;
+import tessera.jobs.frontier.protocol.Url;
 
 /** Translates between the API's URLs and the job's, and decides which are bad. */
 final class Items {
@@ -24,15 +23,6 @@ final class Items {
   private static final byte[] NO_METADATA = {};
 
   private Items() {}
-
-  static long today() {
-    return Instant.now().getEpochSecond();
-  }
-
-  /** The API's dates are unsigned. */
-  static long date(long unsigned) {
-    return unsigned < 0 ? Long.MAX_VALUE : unsigned;
-  }
 
   /** What an item's acknowledgement names it by. */
   static String id(URLItem item) {
@@ -86,10 +76,11 @@ final class Items {
    * words.
    */
   private static Completion completion(URLItem item, Url url) {
-    long date = date(item.getKnown().getRefetchableFromDate());
+    long date = Dates.fromApi(item.getKnown().getRefetchableFromDate());
     long words = (long) id(item).hashCode() << 32 ^ Arrays.hashCode(url.metadata());
     int content = (int) Partitioner.mix(Partitioner.mix(date) + words);
-    boolean distinct = date == Completion.NEVER || date > today() || !id(item).equals(url.text());
+    boolean distinct =
+        date == Completion.NEVER || date > Dates.today() || !id(item).equals(url.text());
     return new Completion(
         date, distinct ? content : ThreadLocalRandom.current().nextInt(), content);
   }

@@ -12,11 +12,11 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import tessera.jobs.frontier.Answer.Leased;
-import tessera.jobs.frontier.Command.Lease;
-import tessera.jobs.frontier.Command.Wanted;
-import tessera.jobs.frontier.QueueName;
-import tessera.jobs.frontier.Url;
+import tessera.jobs.frontier.protocol.Answer.Leased;
+import tessera.jobs.frontier.protocol.Command.Lease;
+import tessera.jobs.frontier.protocol.Command.Wanted;
+import tessera.jobs.frontier.protocol.QueueName;
+import tessera.jobs.frontier.protocol.Url;
 
 /**
  * Gets leases for crawlers.
@@ -31,11 +31,11 @@ final class Leasing {
 
   private final SecureRandom tokens = new SecureRandom();
   private final AtomicInteger turn = new AtomicInteger();
-  private final Shards shards;
+  private final Partitions partitions;
   private final LongSupplier nanoTime;
 
-  Leasing(Shards shards, LongSupplier nanoTime) {
-    this.shards = shards;
+  Leasing(Partitions partitions, LongSupplier nanoTime) {
+    this.partitions = partitions;
     this.nanoTime = nanoTime;
   }
 
@@ -57,16 +57,17 @@ final class Leasing {
         answer.urls().forEach(crawler);
         left -= answer.queues();
       }
-      candidates.removeIf(shard -> !answers.containsKey(shard) || !answers.get(shard).more());
+      candidates.removeIf(
+          partition -> !answers.containsKey(partition) || !answers.get(partition).more());
     }
   }
 
   private List<Integer> candidates(Wanted wanted) {
     if (wanted.key().isPresent()) {
       QueueName queue = new QueueName(wanted.crawl().orElseThrow(), wanted.key().get());
-      return new ArrayList<>(List.of(shards.of(queue)));
+      return new ArrayList<>(List.of(partitions.of(queue)));
     }
-    List<Integer> all = new ArrayList<>(IntStream.range(0, shards.count()).boxed().toList());
+    List<Integer> all = new ArrayList<>(IntStream.range(0, partitions.count()).boxed().toList());
     Collections.rotate(all, turn.getAndIncrement());
     return all;
   }
@@ -81,11 +82,11 @@ final class Leasing {
         Leased late = answers.get(share.getKey());
         if (late == null || !late.urls().isEmpty()) {
           leases.put(
-              share.getKey(), new Lease(token, wanted, share.getValue(), grace, Items.today()));
+              share.getKey(), new Lease(token, wanted, share.getValue(), grace, Dates.today()));
         }
       }
       long start = nanoTime.getAsLong();
-      answers.putAll(shards.ask(leases, Leased.class));
+      answers.putAll(partitions.ask(leases, Leased.class));
       if (nanoTime.getAsLong() - start <= TimeUnit.MILLISECONDS.toNanos(grace)) {
         return answers;
       }

@@ -17,9 +17,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
-import tessera.jobs.frontier.Answer;
-import tessera.jobs.frontier.Command;
-import tessera.jobs.frontier.QueueName;
+import tessera.jobs.frontier.protocol.Answer;
+import tessera.jobs.frontier.protocol.Command;
+import tessera.jobs.frontier.protocol.QueueName;
 
 /**
  * One crawler's stream of URLs. Items are sent on in batches, several at a time, and acknowledged
@@ -27,7 +27,9 @@ import tessera.jobs.frontier.QueueName;
  * acknowledgements, so HTTP/2 holds back a crawler that is faster than the cluster.
  */
 final class PutStream implements StreamObserver<URLItem> {
+  /** How many messages are asked of gRPC at a time. */
   private static final int CREDIT = 256;
+
   private static final int OVERHEAD_BYTES = 256;
   private static final long MOST_BATCH_BYTES = 2 << 20;
   private static final long MOST_STREAM_BYTES = 16 << 20;
@@ -41,7 +43,7 @@ final class PutStream implements StreamObserver<URLItem> {
 
   private record Completing(QueueName queue, String url) {}
 
-  private final Shards shards;
+  private final Partitions partitions;
   private final ServerCallStreamObserver<AckMessage> acks;
   private final AtomicLong gatewayBytes;
   private final Deque<Pending> unsent = new ArrayDeque<>();
@@ -51,13 +53,17 @@ final class PutStream implements StreamObserver<URLItem> {
 
   private long bytes;
   private int credit;
+
+  /** Threads that each gather one batch and then wait for it. At most one is still gathering. */
   private int senders;
+
   private boolean gathering;
   private boolean allRead;
   private boolean closed;
 
-  PutStream(Shards shards, ServerCallStreamObserver<AckMessage> acks, AtomicLong gatewayBytes) {
-    this.shards = shards;
+  PutStream(
+      Partitions partitions, ServerCallStreamObserver<AckMessage> acks, AtomicLong gatewayBytes) {
+    this.partitions = partitions;
     this.acks = acks;
     this.gatewayBytes = gatewayBytes;
     acks.disableAutoRequest();
@@ -133,15 +139,15 @@ final class PutStream implements StreamObserver<URLItem> {
     List<Pending> batch = takeBatch();
     AckMessage.Status status = AckMessage.Status.FAIL;
     try {
-      long today = Items.today();
+      long today = Dates.today();
       Map<Integer, Command.Put> puts = new LinkedHashMap<>();
       for (Pending pending : batch) {
-        int shard = shards.of(pending.item.url().queue());
-        puts.computeIfAbsent(shard, _ -> new Command.Put(new ArrayList<>(), today))
+        int partition = partitions.of(pending.item.url().queue());
+        puts.computeIfAbsent(partition, _ -> new Command.Put(new ArrayList<>(), today))
             .items()
             .add(pending.item);
       }
-      shards.ask(puts, Answer.Done.class);
+      partitions.ask(puts, Answer.Done.class);
       status = AckMessage.Status.OK;
     } catch (RuntimeException e) {
       LoggerFactory.getLogger(PutStream.class)

@@ -5,28 +5,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import tessera.jobs.frontier.Answer.Keys;
-import tessera.jobs.frontier.Answer.Matches;
-import tessera.jobs.frontier.Answer.Totals;
-import tessera.jobs.frontier.Command;
-import tessera.jobs.frontier.Command.ListQueues;
-import tessera.jobs.frontier.Command.Search;
-import tessera.jobs.frontier.QueueName;
+import tessera.jobs.frontier.protocol.Answer.Keys;
+import tessera.jobs.frontier.protocol.Answer.Matches;
+import tessera.jobs.frontier.protocol.Answer.Totals;
+import tessera.jobs.frontier.protocol.Command;
+import tessera.jobs.frontier.protocol.Command.ListQueues;
+import tessera.jobs.frontier.protocol.Command.Search;
+import tessera.jobs.frontier.protocol.QueueName;
 
 /** The questions whose answers are put together from many partitions. */
-record Surveys(Shards shards) {
+record Surveys(Partitions partitions) {
   Totals totals(String crawl, Optional<String> key) {
-    return shards.ask(to(crawl, key, new Command.Total(crawl, key)), Totals.class).values().stream()
+    return partitions
+        .ask(to(crawl, key, new Command.Total(crawl, key)), Totals.class)
+        .values()
+        .stream()
         .reduce(Totals.NONE, Totals::plus);
   }
 
   /** Counts each partition's queues, and then fetches only those of the page. */
   Keys page(String crawl, boolean inactiveToo, long start, int size) {
-    long today = Items.today();
+    long today = Dates.today();
     Map<Integer, ListQueues> stretches = new LinkedHashMap<>();
     long before = 0;
     for (Map.Entry<Integer, Keys> counted :
-        shards.askAll(new ListQueues(crawl, inactiveToo, 0, 0, today), Keys.class).entrySet()) {
+        partitions.askAll(new ListQueues(crawl, inactiveToo, 0, 0, today), Keys.class).entrySet()) {
       long from = Math.max(start - before, 0);
       long to = Math.min(start + size - before, counted.getValue().total());
       if (from < to) {
@@ -36,7 +39,7 @@ record Surveys(Shards shards) {
       before += counted.getValue().total();
     }
     List<String> keys =
-        shards.ask(stretches, Keys.class).values().stream()
+        partitions.ask(stretches, Keys.class).values().stream()
             .flatMap(stretch -> stretch.keys().stream())
             .toList();
     return new Keys(keys, before);
@@ -46,7 +49,7 @@ record Surveys(Shards shards) {
     long count = 0;
     Map<Integer, Search> unfinished = to(search.crawl(), search.key(), search);
     while (!unfinished.isEmpty() && !cancelled.getAsBoolean()) {
-      Map<Integer, Matches> answers = shards.ask(unfinished, Matches.class);
+      Map<Integer, Matches> answers = partitions.ask(unfinished, Matches.class);
       unfinished = new LinkedHashMap<>();
       for (Map.Entry<Integer, Matches> answer : answers.entrySet()) {
         Matches found = answer.getValue();
@@ -64,7 +67,7 @@ record Surveys(Shards shards) {
 
   private <C extends Command> Map<Integer, C> to(String crawl, Optional<String> key, C command) {
     return key.isPresent()
-        ? Map.of(shards.of(new QueueName(crawl, key.get())), command)
-        : shards.toAll(command);
+        ? Map.of(partitions.of(new QueueName(crawl, key.get())), command)
+        : partitions.toAll(command);
   }
 }

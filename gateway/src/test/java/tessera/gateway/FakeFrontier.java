@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import tessera.api.Derived;
 import tessera.api.ObjectTable;
@@ -18,12 +17,12 @@ import tessera.api.Partitioner;
 import tessera.api.Service;
 import tessera.engine.job.Arguments;
 import tessera.engine.job.Declarations;
-import tessera.jobs.frontier.Answer;
-import tessera.jobs.frontier.Envelope;
 import tessera.jobs.frontier.Frontier;
+import tessera.jobs.frontier.protocol.Answer;
+import tessera.jobs.frontier.protocol.Envelope;
 
 /** The real job on tables in maps, with a clock that only tests move. Each call is one round. */
-final class FakeFrontier implements Function<List<Envelope>, List<Answer>> {
+final class FakeFrontier implements FrontierJob {
   private final Service<Envelope, Answer> service;
   private final int partitions;
   private final Map<String, FakeTable<?, ?>> tables = new HashMap<>();
@@ -58,17 +57,16 @@ final class FakeFrontier implements Function<List<Envelope>, List<Answer>> {
   }
 
   @Override
-  public synchronized List<Answer> apply(List<Envelope> envelopes) {
+  public synchronized List<Answer> call(List<Envelope> envelopes) {
     Answer[] answers = new Answer[envelopes.size()];
-    for (int index = 0; index < partitions; index++) {
-      int shard = index;
+    for (int index : IntStream.range(0, partitions).toArray()) {
       int[] mine =
           IntStream.range(0, answers.length)
-              .filter(at -> envelopes.get(at).partition() == shard)
+              .filter(at -> envelopes.get(at).partition() == index)
               .toArray();
       List<Envelope> requests = IntStream.of(mine).mapToObj(envelopes::get).toList();
       List<Answer> replies =
-          mine.length == 0 ? List.of() : service.handler().handle(partition(shard), requests);
+          mine.length == 0 ? List.of() : service.handler().handle(partition(index), requests);
       for (int at = 0; at < mine.length; at++) {
         answers[mine[at]] =
             service.replyCodec().decode(service.replyCodec().encode(replies.get(at)));

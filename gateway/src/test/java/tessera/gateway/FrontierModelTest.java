@@ -13,13 +13,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.jobs.frontier.Answer;
-import tessera.jobs.frontier.Change;
-import tessera.jobs.frontier.Command;
-import tessera.jobs.frontier.Command.Completion;
-import tessera.jobs.frontier.Envelope;
-import tessera.jobs.frontier.QueueName;
-import tessera.jobs.frontier.Url;
+import tessera.jobs.frontier.protocol.Answer;
+import tessera.jobs.frontier.protocol.Change;
+import tessera.jobs.frontier.protocol.Command;
+import tessera.jobs.frontier.protocol.Command.Completion;
+import tessera.jobs.frontier.protocol.Envelope;
+import tessera.jobs.frontier.protocol.QueueName;
+import tessera.jobs.frontier.protocol.Url;
 
 /** The job against a plain model, under repeated commands, recoveries and a jumping wall clock. */
 class FrontierModelTest {
@@ -169,7 +169,7 @@ class FrontierModelTest {
     round.add(last);
     List<Envelope> envelopes = round.stream().map(command -> Envelope.of(0, 1, command)).toList();
     round.clear();
-    return frontier.apply(envelopes).getLast();
+    return frontier.call(envelopes).getLast();
   }
 
   private static Url url(String text) {

@@ -113,7 +113,7 @@ class FrontierServiceTest {
     assertThat(stubs.get()).isEmpty();
     stubs.api.setActive(Active.newBuilder().setState(true).build());
     BlockQueueParams.Builder block = BlockQueueParams.newBuilder().setKey("a.example");
-    stubs.api.blockQueueUntil(block.setTime(Items.today() + 3600).build());
+    stubs.api.blockQueueUntil(block.setTime(Dates.today() + 3600).build());
     assertThat(stubs.get()).isEmpty();
     assertThat(stubs.api.listQueues(Pagination.getDefaultInstance()).getValuesList()).isEmpty();
     stubs.api.blockQueueUntil(block.setTime(0).build());
@@ -125,7 +125,7 @@ class FrontierServiceTest {
     URLItem again = known(PAGE, 1).toBuilder().setID("first fetch").build();
     stubs.put(again);
     assertThat(stubs.get()).containsExactly(PAGE);
-    stubs.put(known(PAGE, Items.today() + 3600), again);
+    stubs.put(known(PAGE, Dates.today() + 3600), again);
     frontier.advance(Duration.ofMinutes(5));
     assertThat(stubs.get()).isEmpty();
   }

@@ -11,13 +11,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.jobs.frontier.Answer;
-import tessera.jobs.frontier.Change;
-import tessera.jobs.frontier.Command;
-import tessera.jobs.frontier.Command.Completion;
-import tessera.jobs.frontier.Envelope;
-import tessera.jobs.frontier.QueueName;
-import tessera.jobs.frontier.Url;
+import tessera.jobs.frontier.protocol.Answer;
+import tessera.jobs.frontier.protocol.Change;
+import tessera.jobs.frontier.protocol.Command;
+import tessera.jobs.frontier.protocol.Command.Completion;
+import tessera.jobs.frontier.protocol.Envelope;
+import tessera.jobs.frontier.protocol.QueueName;
+import tessera.jobs.frontier.protocol.Url;
 
 /** One URL, whose completions arrive any number of times and however late. */
 class RepeatedCompletionTest {
@@ -135,6 +135,6 @@ class RepeatedCompletionTest {
   }
 
   private Answer run(Command command) {
-    return frontier.apply(List.of(Envelope.of(0, 1, command))).getFirst();
+    return frontier.call(List.of(Envelope.of(0, 1, command))).getFirst();
   }
 }

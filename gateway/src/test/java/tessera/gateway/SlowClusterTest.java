@@ -20,12 +20,12 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.engine.wire.Frames;
-import tessera.jobs.frontier.Answer;
-import tessera.jobs.frontier.Change;
-import tessera.jobs.frontier.Command;
-import tessera.jobs.frontier.Envelope;
-import tessera.jobs.frontier.QueueName;
-import tessera.jobs.frontier.Url;
+import tessera.jobs.frontier.protocol.Answer;
+import tessera.jobs.frontier.protocol.Change;
+import tessera.jobs.frontier.protocol.Command;
+import tessera.jobs.frontier.protocol.Envelope;
+import tessera.jobs.frontier.protocol.QueueName;
+import tessera.jobs.frontier.protocol.Url;
 
 class SlowClusterTest {
   private final FakeFrontier frontier = new FakeFrontier(1);
@@ -35,18 +35,18 @@ class SlowClusterTest {
     try (Stubs stubs = new Stubs(frontier)) {
       stubs.put(discovered("http://a.example/"));
       Deque<Duration> delays = new ArrayDeque<>();
-      Shards shards =
-          new Shards(
+      Partitions partitions =
+          new Partitions(
               envelopes -> {
-                List<Answer> answers = frontier.apply(envelopes);
+                List<Answer> answers = frontier.call(envelopes);
                 frontier.advance(delays.isEmpty() ? Duration.ZERO : delays.remove());
                 return answers;
               });
-      shards.count();
+      partitions.count();
       delays.add(Duration.ofSeconds(8));
       List<Url> leased = new ArrayList<>();
       Command.Wanted wanted = new Command.Wanted(Optional.empty(), Optional.empty(), 9, 10_000);
-      new Leasing(shards, frontier::nanoTime).lease(wanted, 1, () -> false, leased::add);
+      new Leasing(partitions, frontier::nanoTime).lease(wanted, 1, () -> false, leased::add);
 
       assertThat(leased).hasSize(1);
       frontier.advance(Duration.ofSeconds(10));
@@ -66,29 +66,29 @@ class SlowClusterTest {
                     new Command.Item(new Url(queue, "x:" + i, new byte[200_000]), Optional.empty()))
             .toList();
     Command noDelay = new Command.Once(0, new Change.DefaultDelay(0));
-    frontier.apply(
+    frontier.call(
         List.of(Envelope.of(0, 1, new Command.Put(items, 0)), Envelope.of(0, 1, noDelay)));
     Command.Wanted all = new Command.Wanted(Optional.empty(), Optional.empty(), 999, 10_000);
     List<Envelope> crowd =
         IntStream.range(0, 9)
             .mapToObj(token -> Envelope.of(0, 1, new Command.Lease(token, all, 1, 0, 0)))
             .toList();
-    List<Answer> answers = frontier.apply(crowd);
+    List<Answer> answers = frontier.call(crowd);
     assertThat(answers.stream().mapToLong(answer -> Answer.CODEC.encode(answer).length).sum())
         .isBetween(1L << 20, Frames.MAX_VALUE_BYTES / 2L);
     assertThat(answers.getLast()).isEqualTo(new Answer.Later());
 
     // Another crawler gets in first, so this one's lease is put off and asked for again.
     Deque<Envelope> ahead = new ArrayDeque<>();
-    Shards shards =
-        new Shards(
+    Partitions partitions =
+        new Partitions(
             asked ->
                 ahead.isEmpty()
-                    ? frontier.apply(asked)
-                    : frontier.apply(List.of(ahead.remove(), asked.getFirst())).subList(1, 2));
-    shards.count();
+                    ? frontier.call(asked)
+                    : frontier.call(List.of(ahead.remove(), asked.getFirst())).subList(1, 2));
+    partitions.count();
     ahead.add(crowd.getLast());
-    assertThat(shards.ask(0, new Command.Lease(9, all, 1, 0, 0), Answer.Leased.class).urls())
+    assertThat(partitions.ask(0, new Command.Lease(9, all, 1, 0, 0), Answer.Leased.class).urls())
         .isNotEmpty();
   }
 
@@ -107,7 +107,7 @@ class SlowClusterTest {
   @Test
   void aStalledClusterHoldsTheCrawlerBackAndThenAcknowledgesEverything() throws Exception {
     CompletableFuture<Void> recovered = new CompletableFuture<>();
-    try (Stubs stubs = new Stubs(all -> recovered.thenApply(_ -> frontier.apply(all)).join())) {
+    try (Stubs stubs = new Stubs(all -> recovered.thenApply(_ -> frontier.call(all)).join())) {
       BlockingClientCall<URLItem, AckMessage> call =
           URLFrontierGrpc.newBlockingV2Stub(stubs.channel).putURLs();
       String site = "http://a.example/" + "x".repeat(10_000);

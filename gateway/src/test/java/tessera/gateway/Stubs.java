@@ -18,9 +18,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
-import tessera.jobs.frontier.Answer;
-import tessera.jobs.frontier.Envelope;
 
 /** The API's own stubs, connected to a gateway's service on a loopback port. */
 final class Stubs implements AutoCloseable {
@@ -29,10 +26,10 @@ final class Stubs implements AutoCloseable {
   final String address;
   private final Server server;
 
-  Stubs(Function<List<Envelope>, List<Answer>> job) throws IOException {
+  Stubs(FrontierJob job) throws IOException {
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
-            .addService(new FrontierService(new Shards(job)))
+            .addService(new FrontierService(new Partitions(job)))
             .build()
             .start();
     address = "localhost:" + server.getPort();

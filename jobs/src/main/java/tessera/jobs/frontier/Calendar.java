@@ -10,7 +10,7 @@ import java.util.OptionalInt;
  */
 final class Calendar {
   /** Early in 2106. Later dates are held as this one, so that a date fits in half of an entry. */
-  static final long LAST_DATE = 0xffff_ffffL;
+  private static final long LAST_DATE = 0xffff_ffffL;
 
   private static final long[] EMPTY = {};
 
@@ -23,6 +23,11 @@ final class Calendar {
     this.queue = queue;
   }
 
+  /** The nearest date that fits in 32 bits. */
+  static long held(long date) {
+    return Math.clamp(date, 0, LAST_DATE);
+  }
+
   /** No later than the first date; {@link Long#MAX_VALUE} if no URL waits. */
   long earliest() {
     return size == 0 ? Long.MAX_VALUE : dateOf(heap[0]);
@@ -30,9 +35,8 @@ final class Calendar {
 
   /** Adds a URL that is not waiting. */
   void add(Round round, int slot, long date) {
-    long held = Math.clamp(date, 0, LAST_DATE);
-    round.dates().add(FrontierTables.key(queue, slot), held);
-    index(slot, held);
+    round.dates().add(FrontierTables.key(queue, slot), held(date));
+    index(slot, held(date));
   }
 
   /** Adds to the heap what the table already holds. */
@@ -40,7 +44,7 @@ final class Calendar {
     if (size == heap.length) {
       heap = Arrays.copyOf(heap, size + size / 2 + 2);
     }
-    long entry = FrontierTables.key((int) date + Integer.MIN_VALUE, slot);
+    long entry = entry(date, slot);
     int at = size++;
     for (; at > 0 && heap[(at - 1) / 2] > entry; at = (at - 1) / 2) {
       heap[at] = heap[(at - 1) / 2];
@@ -100,6 +104,11 @@ final class Calendar {
       heap = Arrays.copyOf(heap, 2 * size);
     }
     return first;
+  }
+
+  /** The date is shifted, so that the signed order of entries is the order of their dates. */
+  private static long entry(long date, int slot) {
+    return FrontierTables.key((int) date + Integer.MIN_VALUE, slot);
   }
 
   private static long dateOf(long entry) {

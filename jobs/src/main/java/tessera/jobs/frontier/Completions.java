@@ -2,7 +2,7 @@ package tessera.jobs.frontier;
 
 import java.util.Arrays;
 import java.util.stream.LongStream;
-import tessera.jobs.frontier.Command.Completion;
+import tessera.jobs.frontier.protocol.Command.Completion;
 
 /**
  * What a URL remembers of its completions, in bounded space. Every one that it ever had is either
@@ -29,7 +29,8 @@ record Completions(long[] marks, long forgottenUpTo) {
   }
 
   boolean mayHaveForgotten(Completion completion) {
-    return completion.date() != Completion.NEVER && held(completion.date()) <= forgottenUpTo;
+    return completion.date() != Completion.NEVER
+        && Calendar.held(completion.date()) <= forgottenUpTo;
   }
 
   /** However often one completion arrives, it takes one place and so pushes no others out. */
@@ -53,10 +54,6 @@ record Completions(long[] marks, long forgottenUpTo) {
   }
 
   private static long mark(long date, int stamp) {
-    return FrontierTables.key((int) held(date), stamp);
-  }
-
-  private static long held(long date) {
-    return Math.clamp(date, 0, Calendar.LAST_DATE);
+    return FrontierTables.key((int) Calendar.held(date), stamp);
   }
 }

@@ -6,6 +6,9 @@ import tessera.api.Job;
 import tessera.api.Options;
 import tessera.api.Program;
 import tessera.api.Tables;
+import tessera.jobs.frontier.protocol.Answer;
+import tessera.jobs.frontier.protocol.Command;
+import tessera.jobs.frontier.protocol.Envelope;
 
 /** The frontier job. It answers {@link Command}s until it is cancelled. */
 public final class Frontier implements Job {
@@ -17,16 +20,18 @@ public final class Frontier implements Job {
 
   @Override
   public Program declare(Tables tables, Options options) {
+    // Only the gateways use these options, but reading them here refuses bad ones at submit.
     Endpoint.from(options);
     FrontierTables saved = FrontierTables.declare(tables);
-    Derived<Shard> shard = tables.derived("shard", partition -> new Shard(saved, partition));
+    Derived<FrontierPartition> held =
+        tables.derived("partition", partition -> new FrontierPartition(saved, partition));
     tables.service(
         SERVICE,
         Envelope.CODEC,
         Answer.CODEC,
         Envelope::partition,
         Math::floorMod,
-        (partition, envelopes) -> partition.get(shard).handle(partition, envelopes));
+        (partition, envelopes) -> partition.get(held).handle(partition, envelopes));
     return Controller::serveForever;
   }
 }

@@ -6,8 +6,10 @@ import java.util.OptionalInt;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import tessera.api.Codec;
-import tessera.jobs.frontier.Command.Lease;
-import tessera.jobs.frontier.Command.Wanted;
+import tessera.jobs.frontier.protocol.Answer;
+import tessera.jobs.frontier.protocol.Command.Lease;
+import tessera.jobs.frontier.protocol.Command.Wanted;
+import tessera.jobs.frontier.protocol.Url;
 
 /** Gathers the answer to one {@link Lease}. */
 final class Grant {

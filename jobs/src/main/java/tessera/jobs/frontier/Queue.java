@@ -2,6 +2,9 @@ package tessera.jobs.frontier;
 
 import java.util.Optional;
 import java.util.OptionalInt;
+import tessera.jobs.frontier.protocol.Answer;
+import tessera.jobs.frontier.protocol.QueueName;
+import tessera.jobs.frontier.protocol.Url;
 
 /**
  * One queue. Each of its URLs is in one of four states:
@@ -42,19 +45,27 @@ final class Queue {
   final Calendar calendar;
   long delaySeconds;
   long blockedUntil;
+
+  /** Until then it owes its host no politeness delay, not even after a recovery. */
   boolean everLeased;
+
   boolean deleted;
+
+  /** The position among the members before which no URL is fresh. */
   private int cursor;
+
   private int fresh;
   private int finished;
 
   // Not saved: a recovery counts leases again and starts politeness delays again.
   int leased;
   long restingSinceNanos;
+  private boolean freshGoesFirst;
+
+  // Kept here for the Rota and for Queues, which would otherwise need a map entry for each queue.
   Rota.Place place = Rota.Place.NONE;
   long wake;
   boolean unsaved;
-  private boolean freshGoesFirst;
 
   Queue(int number, Saved saved, long nanos) {
     this.number = number;

@@ -10,10 +10,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.jobs.frontier.protocol.QueueName;
 
 /**
  * One partition's queues, by name and by number. Deleting a queue only marks it; its URLs are swept
  * out over the following rounds, and then its number is used again.
+ *
+ * <p>A number is {@code index * partitions + partition}, so that it places the queue's keys here.
  */
 final class Queues {
   private static final int SWEPT_EACH_ROUND = 4096;

@@ -1,7 +1,9 @@
 package tessera.jobs.frontier;
 
 import java.util.List;
-import tessera.jobs.frontier.Command.Completion;
+import tessera.jobs.frontier.protocol.Command.Completion;
+import tessera.jobs.frontier.protocol.QueueName;
+import tessera.jobs.frontier.protocol.Url;
 
 /**
  * A URL as its table holds it.

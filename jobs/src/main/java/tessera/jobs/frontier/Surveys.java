@@ -4,6 +4,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import tessera.jobs.frontier.protocol.Answer;
+import tessera.jobs.frontier.protocol.Command;
+import tessera.jobs.frontier.protocol.Url;
 
 /** The commands that only read a partition's queues. */
 final class Surveys {

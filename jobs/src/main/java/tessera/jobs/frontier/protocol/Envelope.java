@@ -1,5 +1,7 @@
-package tessera.jobs.frontier;
+package tessera.jobs.frontier.protocol;
 
+import java.io.UncheckedIOException;
+import java.util.Optional;
 import tessera.api.Codec;
 
 /**
@@ -10,9 +12,18 @@ import tessera.api.Codec;
  */
 public record Envelope(int partition, int partitions, byte[] command) {
   public static final Codec<Envelope> CODEC = Codec.ofRecord(Envelope.class);
-  static final Codec<Command> COMMAND = Codec.ofRecord(Command.class);
+  private static final Codec<Command> COMMAND = Codec.ofRecord(Command.class);
 
   public static Envelope of(int partition, int partitions, Command command) {
     return new Envelope(partition, partitions, COMMAND.encode(command));
+  }
+
+  /** The command, or empty if these bytes are not one. */
+  public Optional<Command> open() {
+    try {
+      return Optional.of(COMMAND.decode(command));
+    } catch (UncheckedIOException _) {
+      return Optional.empty();
+    }
   }
 }

@@ -1,4 +1,4 @@
-package tessera.jobs.frontier;
+package tessera.jobs.frontier.protocol;
 
 /** What a {@link Command.Once} does. A queue may be delayed or blocked before it has any URLs. */
 public sealed interface Change {

@@ -7,24 +7,24 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
-import tessera.jobs.frontier.Answer;
-import tessera.jobs.frontier.Command;
-import tessera.jobs.frontier.Envelope;
-import tessera.jobs.frontier.QueueName;
+import tessera.jobs.frontier.protocol.Answer;
+import tessera.jobs.frontier.protocol.Command;
+import tessera.jobs.frontier.protocol.Envelope;
+import tessera.jobs.frontier.protocol.QueueName;
 
 /** A frontier's partitions. Every method waits for saved answers, or throws gRPC's UNAVAILABLE. */
-final class Shards {
-  private final Function<List<Envelope>, List<Answer>> job;
+final class Partitions {
+  private final FrontierJob job;
   private volatile int count;
 
-  Shards(Function<List<Envelope>, List<Answer>> job) {
+  Partitions(FrontierJob job) {
     this.job = job;
   }
 
+  /** Learnt from the job's answer to a count that cannot be right. It never changes. */
   int count() {
     if (count == 0) {
-      Answer answer = job.apply(List.of(Envelope.of(0, 0, new Command.IsActive()))).getFirst();
+      Answer answer = job.call(List.of(Envelope.of(0, 0, new Command.IsActive()))).getFirst();
       count = ((Answer.Resized) answer).partitions();
     }
     return count;
@@ -36,16 +36,16 @@ final class Shards {
 
   /** Gives each partition its command, and returns the answers in the order of the partitions. */
   <A extends Answer> Map<Integer, A> ask(Map<Integer, ? extends Command> commands, Class<A> kind) {
-    int partitions = count();
     List<Envelope> unanswered = new ArrayList<>();
-    commands.forEach((shard, command) -> unanswered.add(Envelope.of(shard, partitions, command)));
+    commands.forEach(
+        (partition, command) -> unanswered.add(Envelope.of(partition, count(), command)));
     Map<Integer, A> answers = new TreeMap<>();
     while (!unanswered.isEmpty()) {
       Iterator<Envelope> asked = unanswered.iterator();
-      for (Answer answer : job.apply(List.copyOf(unanswered))) {
-        int shard = asked.next().partition();
+      for (Answer answer : job.call(List.copyOf(unanswered))) {
+        int partition = asked.next().partition();
         if (kind.isInstance(answer)) {
-          answers.put(shard, kind.cast(answer));
+          answers.put(partition, kind.cast(answer));
         } else if (!(answer instanceof Answer.Later)) {
           throw Status.UNAVAILABLE
               .withDescription("another job has taken this frontier's name: " + answer)
@@ -57,8 +57,8 @@ final class Shards {
     return answers;
   }
 
-  <A extends Answer> A ask(int shard, Command command, Class<A> kind) {
-    return ask(Map.of(shard, command), kind).values().iterator().next();
+  <A extends Answer> A ask(int partition, Command command, Class<A> kind) {
+    return ask(Map.of(partition, command), kind).values().iterator().next();
   }
 
   <A extends Answer> Map<Integer, A> askAll(Command command, Class<A> kind) {
@@ -67,8 +67,8 @@ final class Shards {
 
   <C extends Command> Map<Integer, C> toAll(C command) {
     Map<Integer, C> commands = new LinkedHashMap<>();
-    for (int shard = 0; shard < count(); shard++) {
-      commands.put(shard, command);
+    for (int partition = 0; partition < count(); partition++) {
+      commands.put(partition, command);
     }
     return commands;
   }

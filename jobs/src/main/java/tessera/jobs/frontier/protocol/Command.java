@@ -1,4 +1,4 @@
-package tessera.jobs.frontier;
+package tessera.jobs.frontier.protocol;
 
 import java.util.List;
 import java.util.Optional;

@@ -1,18 +1,22 @@
 package tessera.jobs.frontier;
 
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import tessera.api.Partition;
-import tessera.jobs.frontier.Command.Completion;
 import tessera.jobs.frontier.FrontierTables.Settings;
+import tessera.jobs.frontier.protocol.Answer;
+import tessera.jobs.frontier.protocol.Change;
+import tessera.jobs.frontier.protocol.Command;
+import tessera.jobs.frontier.protocol.Command.Completion;
+import tessera.jobs.frontier.protocol.Envelope;
+import tessera.jobs.frontier.protocol.QueueName;
 
 /**
  * One partition of a frontier. It is built from the tables after each recovery, which reads the
  * queues, the leases and the dates, but not the URLs.
  */
-final class Shard {
+final class FrontierPartition {
   /**
    * Crawlers may ask for everything, and many at once, but all of a round's answers travel in one
    * message. A partition fills its share of this, and goes over by at most one answer.
@@ -29,7 +33,7 @@ final class Shard {
   private Settings settings;
   private long answeredBytes;
 
-  Shard(FrontierTables tables, Partition partition) {
+  FrontierPartition(FrontierTables tables, Partition partition) {
     this.tables = tables;
     shareBytes = ROUND_ANSWER_BYTES / partition.count();
     Round round = Round.of(tables, partition);
@@ -55,7 +59,10 @@ final class Shard {
     for (Envelope envelope : envelopes) {
       answers.add(
           envelope.partitions() == partition.count()
-              ? open(round, envelope)
+              ? envelope
+                  .open()
+                  .map(command -> run(round, command))
+                  .orElseGet(Answer.Unreadable::new)
               : new Answer.Resized(partition.count()));
     }
     queues.save(round);
@@ -63,13 +70,7 @@ final class Shard {
     return answers;
   }
 
-  private Answer open(Round round, Envelope envelope) {
-    Command command;
-    try {
-      command = Envelope.COMMAND.decode(envelope.command());
-    } catch (UncheckedIOException _) {
-      return new Answer.Unreadable();
-    }
+  private Answer run(Round round, Command command) {
     return switch (command) {
       case Command.Put(var items, long today) -> {
         items.forEach(item -> put(round, item, today));
@@ -101,23 +102,28 @@ final class Shard {
     Queue queue = queues.findOrAdd(round, item.url().queue());
     int known = queue.members.count();
     int slot = queue.discover(round, item.url());
-    if (item.completion().isPresent()) {
-      Completion completion = item.completion().get();
-      StoredUrl before = queue.stored(round, slot);
-      if (!before.endangeredBy(completion, today)) {
-        StoredUrl after = before.completed(completion, item.url().metadata(), today);
-        if (before.isRepeat(completion) && leases.holds(queue, slot)) {
-          // The lease may be from a controller whose clock is ahead, so no date shows it is over.
-          round.urls().replace(queue.key(slot), after);
-          leases.postpone(round, queue, slot, after.date());
-        } else {
-          queue.complete(round, slot, before, after, leases.end(round, queue, slot));
-          changed(queue);
-        }
-      }
-    } else if (queue.members.count() > known) {
+    boolean moved = item.completion().isPresent() && complete(round, queue, slot, item, today);
+    if (moved || queue.members.count() > known) {
       changed(queue);
     }
+  }
+
+  /** Applies an item's completion unless that is unsafe, and says whether its queue changed. */
+  private boolean complete(Round round, Queue queue, int slot, Command.Item item, long today) {
+    Completion completion = item.completion().orElseThrow();
+    StoredUrl before = queue.stored(round, slot);
+    if (before.endangeredBy(completion, today)) {
+      return false;
+    }
+    StoredUrl after = before.completed(completion, item.url().metadata(), today);
+    if (before.isRepeat(completion) && leases.holds(queue, slot)) {
+      // The lease may be from a controller whose clock is ahead, so no date shows it is over.
+      round.urls().replace(queue.key(slot), after);
+      leases.postpone(round, queue, slot, after.date());
+      return false;
+    }
+    queue.complete(round, slot, before, after, leases.end(round, queue, slot));
+    return true;
   }
 
   private long make(Round round, Change change) {

@@ -1,4 +1,4 @@
-package tessera.jobs.frontier;
+package tessera.jobs.frontier.protocol;
 
 /** A URL in its queue, with whatever bytes the crawler keeps beside it. */
 public record Url(QueueName queue, String text, byte[] metadata) {}

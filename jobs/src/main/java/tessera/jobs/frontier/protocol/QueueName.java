@@ -1,4 +1,4 @@
-package tessera.jobs.frontier;
+package tessera.jobs.frontier.protocol;
 
 import tessera.api.Partitioner;
 
@@ -9,7 +9,7 @@ public record QueueName(String crawl, String key) {
   }
 
   /** FNV-1a over the characters, from a seed. Saved keys depend on it, so it must never change. */
-  static long hash(long seed, String text) {
+  public static long hash(long seed, String text) {
     long hash = Partitioner.mix(seed) ^ 0xcbf29ce484222325L;
     for (int i = 0; i < text.length(); i++) {
       hash = (hash ^ text.charAt(i)) * 0x100000001b3L;
