@@ -14,7 +14,7 @@ import tessera.api.Values;
 import tessera.engine.job.Declarations;
 import tessera.engine.kernel.pages.LoadedLinks;
 import tessera.engine.links.LinkTable;
-import tessera.engine.links.Pages;
+import tessera.engine.links.bundle.Pages;
 import tessera.engine.step.InputTable;
 import tessera.engine.step.Placement;
 import tessera.engine.table.HeldTables;

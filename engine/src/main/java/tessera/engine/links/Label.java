@@ -2,6 +2,8 @@ package tessera.engine.links;
 
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import tessera.engine.links.bundle.Confluence;
+import tessera.engine.links.route.KeyBlock;
 import tessera.engine.step.Lane;
 
 /**
@@ -14,14 +16,12 @@ import tessera.engine.step.Lane;
  * @param firstKey the place of the first value's key among those keys
  */
 record Label(int partition, long[] bundles, int channel, int firstKey, int count) {
-  /** So that a label and its values fit a parcel. */
-  static final int MAX_BUNDLES = 1024;
 
   private static final int FIXED_BYTES = 3 * Integer.BYTES + 2 * Character.BYTES;
 
   static Label read(ByteBuffer parcel) {
     int partition = parcel.getInt();
-    long[] bundles = new long[Objects.checkIndex(parcel.getChar(), MAX_BUNDLES + 1)];
+    long[] bundles = new long[Objects.checkIndex(parcel.getChar(), Confluence.MAX_BUNDLES + 1)];
     for (int i = 0; i < bundles.length; i++) {
       bundles[i] = parcel.getLong();
     }

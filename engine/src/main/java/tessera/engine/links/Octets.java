@@ -3,6 +3,7 @@ package tessera.engine.links;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import tessera.engine.links.ids.Bits;
 
 /**
  * Packs values eight at a time: a byte for the width of the widest, then that many bits of each,

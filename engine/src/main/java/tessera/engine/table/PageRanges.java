@@ -1,6 +1,6 @@
 package tessera.engine.table;
 
-import tessera.engine.links.Pages;
+import tessera.engine.links.bundle.Pages;
 
 /** Where a table of links put its pages. */
 public interface PageRanges {

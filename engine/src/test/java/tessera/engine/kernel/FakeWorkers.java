@@ -23,7 +23,7 @@ import tessera.engine.job.RoundOrder;
 import tessera.engine.job.RoundReport;
 import tessera.engine.kernel.part.Parts;
 import tessera.engine.kernel.part.WrittenParts;
-import tessera.engine.links.Pages;
+import tessera.engine.links.bundle.Pages;
 import tessera.engine.step.Lane;
 import tessera.engine.step.Lanes;
 import tessera.engine.step.Placement;

@@ -22,6 +22,9 @@ import tessera.api.LinkInput;
 import tessera.api.LinkInput.Use;
 import tessera.api.Links;
 import tessera.engine.links.ListedLinks.Link;
+import tessera.engine.links.bundle.Confluence;
+import tessera.engine.links.ids.Bits;
+import tessera.engine.links.route.Fan;
 import tessera.engine.step.Aborted;
 import tessera.engine.step.InputTable.Loaded;
 

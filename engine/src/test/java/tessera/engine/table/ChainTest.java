@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tessera.api.Lifetime;
 import tessera.api.Merge;
-import tessera.engine.links.Pages;
+import tessera.engine.links.bundle.Pages;
 import tessera.engine.step.Snapshot;
 import tessera.engine.table.dense.DensePartition;
 import tessera.engine.table.log.HashedPartition;

@@ -12,7 +12,7 @@ import tessera.api.Merge;
 import tessera.api.Partitioner;
 import tessera.engine.job.Arguments;
 import tessera.engine.job.Declarations;
-import tessera.engine.links.Pages;
+import tessera.engine.links.bundle.Pages;
 import tessera.engine.step.Placement;
 import tessera.engine.step.Snapshot;
 import tessera.engine.table.HeldTable;

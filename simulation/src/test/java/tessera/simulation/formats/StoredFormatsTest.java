@@ -40,7 +40,7 @@ class StoredFormatsTest {
           "record.EventLog$Page",
           "recovery.Leftovers$Listed",
           "program.History$Entries",
-          "links.Loader$Layout",
+          "links.load.Layout",
           "vectors.PointTable$Layout",
           "membership.HighWaterMark$Stored");
 

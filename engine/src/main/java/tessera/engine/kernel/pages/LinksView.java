@@ -9,8 +9,8 @@ import tessera.api.Links;
 import tessera.api.LongTable;
 import tessera.api.Table;
 import tessera.engine.kernel.view.KernelRun;
-import tessera.engine.links.LinkPartition;
-import tessera.engine.links.Pages;
+import tessera.engine.links.bundle.LinkPartition;
+import tessera.engine.links.bundle.Pages;
 import tessera.engine.table.primitive.Fold;
 
 /** One partition's pages and links, as one run of a kernel sees them. */

@@ -7,8 +7,8 @@ import tessera.api.Links;
 import tessera.api.LongTable;
 import tessera.api.Table;
 import tessera.engine.kernel.view.KernelRun;
-import tessera.engine.links.LinkPartition;
-import tessera.engine.links.Pages;
+import tessera.engine.links.bundle.LinkPartition;
+import tessera.engine.links.bundle.Pages;
 
 /** The page that a visit of one partition has reached. Closing it merges the visit's updates. */
 final class PageCursor implements Links.Page, AutoCloseable {

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Lifetime;
-import tessera.engine.links.Pages;
+import tessera.engine.links.bundle.Pages;
 import tessera.engine.table.partition.NumberPartition;
 import tessera.engine.table.partition.Segment;
 import tessera.engine.table.primitive.Bytes;

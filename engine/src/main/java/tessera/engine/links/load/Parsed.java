@@ -1,0 +1,13 @@
+package tessera.engine.links.load;
+
+import java.util.ArrayList;
+import java.util.List;
+import tessera.engine.links.packed.Blocks;
+import tessera.engine.links.packed.Pile;
+
+/** What a worker has read and not yet sent to its owners, and the memory that holds it. */
+record Parsed(Blocks blocks, List<Pile> links, List<Pile> lonePages) {
+  Parsed(Blocks blocks) {
+    this(blocks, new ArrayList<>(), new ArrayList<>());
+  }
+}
