@@ -4,6 +4,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import tessera.engine.exchange.Tuning;
 import tessera.engine.wire.Event;
 import tessera.engine.wire.Frames;
@@ -41,12 +43,13 @@ public record Rehearsal(
 
   public static Rehearsal run(int workers) {
     LedgerWorkload.Size size = new LedgerWorkload.Size(ROUNDS, workers, 20, 10 * workers);
-    Counter counter = new Counter();
+    AtomicReference<Counter> counting = new AtomicReference<>();
     SoleJob.Ending ending =
         new SoleJob(Ledger::new, size.options(), Map.of())
-            .run(workers, workers, 1, counter::watch)
+            .run(workers, workers, 1, stage -> counting.set(Counter.onceSettled(stage)))
             .requireDone();
-    Cluster cluster = counter.clusters.getFirst();
+    Counter counter = Objects.requireNonNull(counting.get());
+    Cluster cluster = counter.cluster;
     // The go-betweens, and a few: the client, the root, a dead worker's port.
     long allowed =
         Math.max(Tuning.DEFAULT.mostHeardDirectly(), 2 * Math.round(Math.sqrt(workers))) + 8;
@@ -64,18 +67,24 @@ public record Rehearsal(
         counter.heartbeats * Timeline.SECOND / (cluster.world().timeline().now() - SETTLING));
   }
 
+  /** Counts the controller's traffic, and kills a worker when its round has come. */
   private static final class Counter implements Observer {
-    final List<Cluster> clusters = new ArrayList<>();
+    final Cluster cluster;
     final List<Long> byRound = new ArrayList<>();
     long heartbeats;
     long envelopes;
     int connections;
 
-    void watch(SoleJob.Stage stage) {
-      clusters.add(stage.cluster());
+    private Counter(Cluster cluster) {
+      this.cluster = cluster;
+    }
+
+    static Counter onceSettled(SoleJob.Stage stage) {
+      Counter counter = new Counter(stage.cluster());
       stage.cluster().world().timeline().runFor(SETTLING);
-      stage.cluster().world().addObserver(this);
-      stage.submission().onEvent(this::noteRound);
+      stage.cluster().world().addObserver(counter);
+      stage.submission().onEvent(counter::noteRound);
+      return counter;
     }
 
     private void noteRound(Event event) {
@@ -83,7 +92,7 @@ public record Rehearsal(
         byRound.add(envelopes);
         envelopes = 0;
         if (byRound.size() == FATAL_ROUND) {
-          List<Machine> workers = clusters.getFirst().workers();
+          List<Machine> workers = cluster.workers();
           workers.get(workers.size() / 2).cutPower();
         }
       }
@@ -91,7 +100,7 @@ public record Rehearsal(
 
     @Override
     public void sent(Machine from, Machine to, ByteBuffer frame) {
-      List<Machine> controllers = clusters.getFirst().controllers();
+      List<Machine> controllers = cluster.controllers();
       if (controllers.contains(from) || controllers.contains(to)) {
         Message message = Frames.decode(frame).message();
         heartbeats +=

@@ -44,24 +44,14 @@ class GoBetweensTest {
     CRASH((_, victim) -> victim.kill()),
     POWER_LOSS((_, victim) -> victim.cutPower()),
     PAUSE((_, victim) -> victim.life().orElseThrow().pause()),
-    CUT_FROM_CONTROLLERS((cluster, victim) -> cut(cluster, victim, cluster.controllers())),
-    CUT_FROM_WORKERS((cluster, victim) -> cut(cluster, victim, cluster.workers()));
+    CUT_FROM_CONTROLLERS((cluster, victim) -> cluster.world().sever(victim, cluster.controllers())),
+    CUT_FROM_WORKERS((cluster, victim) -> cluster.world().sever(victim, cluster.workers()));
 
     @SuppressWarnings("ImmutableEnumChecker")
     final BiConsumer<Cluster, Machine> befall;
 
     Fate(BiConsumer<Cluster, Machine> befall) {
       this.befall = befall;
-    }
-
-    private static void cut(Cluster cluster, Machine victim, List<Machine> others) {
-      var _ =
-          cluster
-              .world()
-              .cut(
-                  (from, to) ->
-                      (from.equals(victim) && others.contains(to))
-                          || (to.equals(victim) && others.contains(from)));
     }
   }
 
@@ -190,10 +180,10 @@ class GoBetweensTest {
     assertThat(onlooker.goBetweens()).contains(machine);
     stage
         .submission()
-        .onEvent(
-            event -> {
-              boolean due = event.kind().equals("round") && event.get("round").get().equals("4");
-              if (due && machine.life().isPresent()) {
+        .onRound(
+            4,
+            () -> {
+              if (machine.life().isPresent()) {
                 onlooker.forbidNewPaths();
                 machine.cutPower();
               }

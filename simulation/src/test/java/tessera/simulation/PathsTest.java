@@ -11,7 +11,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.engine.wire.Event;
 import tessera.engine.wire.JobSpec;
 import tessera.engine.wire.JobState;
 import tessera.jobs.ledger.Ledger;
@@ -65,7 +64,7 @@ class PathsTest {
               new JobSpec("job", 1, "job", new byte[0], options, World.SHARED, 4, 1, "", WORKERS));
       submission.submit();
       world.timeline().runUntil(() -> submission.state().stopped(), 600 * Timeline.SECOND);
-      world.timeline().runUntil(() -> false, 100 * Timeline.SECOND);
+      world.timeline().runFor(100 * Timeline.SECOND);
 
       assertThat(submission.state()).isEqualTo(JobState.DONE);
       assertThat(paths.lastUsed.values())
@@ -77,23 +76,17 @@ class PathsTest {
   private static void freezePathsAndKill(SoleJob.Stage stage, int victim) {
     Cluster cluster = stage.cluster();
     UsedPaths paths = new UsedPaths(cluster);
+    Machine machine = cluster.workers().get(victim);
     stage
         .submission()
-        .onEvent(
-            event -> {
-              if (isRound(event, "4") && cluster.workers().get(victim).life().isPresent()) {
-                Set<Set<Machine>> used = Set.copyOf(paths.lastUsed.keySet());
-                var _ =
-                    cluster
-                        .world()
-                        .cut((a, b) -> paths.counts(a, b) && !used.contains(Set.of(a, b)));
-                cluster.workers().get(victim).cutPower();
+        .onRound(
+            4,
+            () -> {
+              if (machine.life().isPresent()) {
+                paths.forbidAllOthers();
+                machine.cutPower();
               }
             });
-  }
-
-  private static boolean isRound(Event event, String round) {
-    return event.kind().equals("round") && event.get("round").orElseThrow().equals(round);
   }
 
   /** When each pair of workers last spoke. */
@@ -106,7 +99,12 @@ class PathsTest {
       cluster.world().addObserver(this);
     }
 
-    boolean counts(Machine a, Machine b) {
+    void forbidAllOthers() {
+      Set<Set<Machine>> used = Set.copyOf(lastUsed.keySet());
+      var _ = cluster.world().cut((a, b) -> counts(a, b) && !used.contains(Set.of(a, b)));
+    }
+
+    private boolean counts(Machine a, Machine b) {
       return !a.equals(b) && cluster.isWorker(a) && cluster.isWorker(b);
     }
 

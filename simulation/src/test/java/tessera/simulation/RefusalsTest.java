@@ -92,15 +92,7 @@ class RefusalsTest {
   }
 
   private static void atRound(SoleJob.Stage stage, int round, Consumer<Cluster> action) {
-    stage
-        .submission()
-        .onEvent(
-            event -> {
-              if (event.kind().equals("round")
-                  && event.get("round").orElseThrow().equals("" + round)) {
-                action.accept(stage.cluster());
-              }
-            });
+    stage.submission().onRound(round, () -> action.accept(stage.cluster()));
   }
 
   private static byte[] ring(int step) {

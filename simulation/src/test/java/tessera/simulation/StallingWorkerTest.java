@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.simulation.world.Timeline.MILLISECOND;
 
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tessera.jobs.ledger.Ledger;
 import tessera.simulation.cluster.SoleJob;
 import tessera.simulation.invariant.Lines;
 import tessera.simulation.workload.LedgerWorkload;
 import tessera.simulation.world.Life;
+import tessera.simulation.world.Machine;
 import tessera.simulation.world.Timeline;
 
 class StallingWorkerTest {
@@ -34,14 +34,8 @@ class StallingWorkerTest {
 
   private static void stallFromRoundThree(SoleJob.Stage stage) {
     Timeline timeline = stage.cluster().world().timeline();
-    stage
-        .submission()
-        .onEvent(
-            event -> {
-              if (event.kind().equals("round") && event.get("round").equals(Optional.of("3"))) {
-                stall(timeline, stage.cluster().workers().get(2).life().orElseThrow());
-              }
-            });
+    Machine worker = stage.cluster().workers().get(2);
+    stage.submission().onRound(3, () -> stall(timeline, worker.life().orElseThrow()));
   }
 
   private static void stall(Timeline timeline, Life life) {

@@ -40,12 +40,11 @@ public final class Cluster {
   private final Map<String, Supplier<Job>> jobs = new HashMap<>();
   private final List<Submission> submissions = new ArrayList<>();
   private int names;
+  private long controllersStarted;
 
   private record Identity(String name, String rack, int lanes) {}
 
   /** Starts every node. */
-  private long controllersStarted;
-
   public Cluster(World world, Shape shape) {
     this.world = world;
     this.shape = shape;

@@ -95,7 +95,7 @@ public record SoleJob(Supplier<Job> job, List<String> options, Map<String, byte[
           submission.state(),
           submission.failure(),
           submission.events(),
-          Submission.filesIn(world.shared(), OUTPUT));
+          world.shared().filesIn(OUTPUT));
     }
   }
 }

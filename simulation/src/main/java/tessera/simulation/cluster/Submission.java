@@ -3,17 +3,13 @@ package tessera.simulation.cluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import tessera.engine.port.FileStore;
 import tessera.engine.wire.Event;
 import tessera.engine.wire.Failure;
 import tessera.engine.wire.JobSpec;
 import tessera.engine.wire.JobState;
 import tessera.engine.wire.Reply;
 import tessera.engine.wire.Request;
-import tessera.simulation.world.Disk;
 import tessera.simulation.world.Timeline;
 import tessera.simulation.world.World;
 
@@ -34,17 +30,6 @@ public final class Submission {
     world = cluster.world();
     client = new Client(cluster, "client-of-" + spec.name(), 2 * Timeline.SECOND);
     cluster.expect(this);
-  }
-
-  /** The files directly in a directory, by name. */
-  public static SortedMap<String, byte[]> filesIn(Disk disk, String directory) {
-    SortedMap<String, byte[]> files = new TreeMap<>();
-    for (FileStore.Entry entry : disk.list(directory)) {
-      if (!entry.directory()) {
-        files.put(entry.name(), disk.read(entry.location()).orElseThrow());
-      }
-    }
-    return files;
   }
 
   public JobSpec spec() {
@@ -69,6 +54,17 @@ public final class Submission {
 
   public void onEvent(Consumer<Event> listener) {
     listeners.add(listener);
+  }
+
+  /** Runs the action whenever the client hears that this round has ended, so also in a replay. */
+  public void onRound(int round, Runnable action) {
+    Optional<String> number = Optional.of(Integer.toString(round));
+    onEvent(
+        event -> {
+          if (event.kind().equals("round") && event.get("round").equals(number)) {
+            action.run();
+          }
+        });
   }
 
   public void onStop(Runnable action) {

@@ -4,15 +4,17 @@ import java.util.List;
 import java.util.function.Function;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.world.Disk;
+import tessera.simulation.world.DiskHealth;
 import tessera.simulation.world.Machine;
 
 /** Disks that are full, slow, corrupt, empty or out of date, and a store that is some of those. */
 final class DiskFaults {
   static final List<Fault> ALL =
       List.of(
-          new Fault("full disk", strike -> strike.afterwards(strike.worker().disk().fill())),
-          new Fault("full store", strike -> failStore(strike, Disk::fill)),
-          new Fault("store down", strike -> failStore(strike, Disk::takeDown)),
+          new Fault(
+              "full disk", strike -> strike.afterwards(strike.worker().disk().health().fill())),
+          new Fault("full store", strike -> failStore(strike, DiskHealth::fill)),
+          new Fault("store down", strike -> failStore(strike, DiskHealth::takeDown)),
           new Fault("slow disk", DiskFaults::slowDown),
           new Fault("hung disk", strike -> anyDisk(strike).stall(strike.nanos())),
           new Fault("corrupt disk", DiskFaults::corrupt),
@@ -22,19 +24,21 @@ final class DiskFaults {
 
   private DiskFaults() {}
 
-  private static Disk anyDisk(Strike strike) {
+  private static DiskHealth anyDisk(Strike strike) {
     strike.damage().answersDelayed = true;
+    // A stall ends by itself, but the faults are not over until it has.
     strike.afterwards(() -> {});
-    return strike.chance().oneIn(3) ? strike.world().shared() : strike.worker().disk();
+    Disk disk = strike.chance().oneIn(3) ? strike.world().shared() : strike.worker().disk();
+    return disk.health();
   }
 
-  private static void failStore(Strike strike, Function<Disk, Runnable> failure) {
+  private static void failStore(Strike strike, Function<DiskHealth, Runnable> failure) {
     strike.damage().storeFailed = true;
-    strike.afterwards(failure.apply(strike.world().shared()));
+    strike.afterwards(failure.apply(strike.world().shared().health()));
   }
 
   private static void slowDown(Strike strike) {
-    Disk disk = anyDisk(strike);
+    DiskHealth disk = anyDisk(strike);
     disk.setSlowness(strike.chance().between(10, 200));
     strike.afterwards(() -> disk.setSlowness(1));
   }

@@ -95,13 +95,7 @@ final class NetworkFaults {
     if (!strike.damage().pathBrokenForGood && strike.canSpare(one) && strike.canSpare(other)) {
       strike.damage().pathBrokenForGood = true;
       strike.world().log("  " + one + " <-> " + other);
-      var _ =
-          strike
-              .world()
-              .cut(
-                  (from, to) ->
-                      (from.equals(one) && to.equals(other))
-                          || (from.equals(other) && to.equals(one)));
+      strike.world().sever(one, List.of(other));
     }
   }
 

@@ -3,7 +3,6 @@ package tessera.simulation.invariant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import tessera.simulation.cluster.Submission;
 import tessera.simulation.world.Disk;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
@@ -31,7 +30,7 @@ public final class OutputIsWholeAndFinal extends Invariant implements Observer {
     if (!location.equals(directory + "/" + SUCCESS)) {
       return;
     }
-    for (String name : Submission.filesIn(disk, directory).keySet()) {
+    for (String name : disk.filesIn(directory).keySet()) {
       if (!name.equals(SUCCESS) && !disk.durable(directory + "/" + name)) {
         broken("%s appeared before %s was durable", location, name);
       }
@@ -75,7 +74,7 @@ public final class OutputIsWholeAndFinal extends Invariant implements Observer {
   }
 
   private List<String> describe() {
-    Map<String, byte[]> files = Submission.filesIn(world.shared(), directory);
+    Map<String, byte[]> files = world.shared().filesIn(directory);
     files.put(SUCCESS, new byte[0]);
     return files.entrySet().stream()
         .map(file -> file.getKey() + " with hash " + Arrays.hashCode(file.getValue()))

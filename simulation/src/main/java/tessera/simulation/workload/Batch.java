@@ -75,6 +75,6 @@ abstract class Batch implements Workload {
   @Override
   public final void checkResult() {
     outputIsFinal.checkDone();
-    check(submission.spec().name(), Submission.filesIn(world.shared(), output));
+    check(submission.spec().name(), world.shared().filesIn(output));
   }
 }

@@ -9,7 +9,6 @@ import tessera.simulation.world.World;
 
 /** One job of a run, with whatever clients it has. */
 public interface Workload {
-
   Submission submission();
 
   /** Whether it holds acknowledged updates, which no recomputing could bring back. */

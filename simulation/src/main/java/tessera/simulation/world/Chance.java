@@ -28,9 +28,9 @@ public final class Chance {
     return random.nextLong();
   }
 
-  /** A span for which each order of magnitude between the bounds is as likely as any other. */
-  public long span(long leastNanos, long mostNanos) {
-    return (long) (leastNanos * Math.pow((double) mostNanos / leastNanos, random.nextDouble()));
+  /** A time or a size, with each order of magnitude between the bounds as likely as any other. */
+  public long span(long least, long most) {
+    return (long) (least * Math.pow((double) most / least, random.nextDouble()));
   }
 
   /** A span near the usual one, but now and then many times longer. */

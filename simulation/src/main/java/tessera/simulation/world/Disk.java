@@ -3,7 +3,6 @@ package tessera.simulation.world;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,14 +10,14 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import tessera.engine.port.FileStore.Entry;
 
-/** What one disk or store holds, and what is wrong with it. Nothing here takes time. */
+/** What one disk or store holds, and what damage does to that. Nothing here takes time. */
 public final class Disk {
   private static final long DELETES_SETTLE = 5 * Timeline.SECOND;
 
   private final World world;
+  private final DiskHealth health;
   private final NavigableMap<String, Content> entries = new TreeMap<>();
 
   /** Files whose removal a loss of power could still undo. */
@@ -26,41 +25,14 @@ public final class Disk {
 
   private long lastDelete;
   private long versions;
-  private int fullFor;
-  private int downFor;
-  private long stalledUntil;
-  private int slowness = 1;
-
-  /** A file's bytes, which outlive its name while it is open; or a directory. */
-  static final class Content {
-    final boolean directory;
-    byte[] bytes = new byte[0];
-    int length;
-    boolean durable;
-    boolean corrupted;
-    long version;
-
-    /** What its writer wrote, if it was corrupted before it was committed. */
-    byte @Nullable [] unspoiled;
-
-    Content(boolean directory) {
-      this.directory = directory;
-      durable = directory;
-    }
-
-    Content copy() {
-      Content copy = new Content(directory);
-      copy.bytes = Arrays.copyOf(bytes, length);
-      copy.length = length;
-      copy.durable = durable;
-      copy.corrupted = corrupted;
-      copy.version = version;
-      return copy;
-    }
-  }
 
   Disk(World world) {
     this.world = world;
+    health = new DiskHealth(world);
+  }
+
+  public DiskHealth health() {
+    return health;
   }
 
   Optional<Entry> describe(String location) {
@@ -69,7 +41,7 @@ public final class Disk {
   }
 
   /** A directory's children in name order. */
-  public List<Entry> list(String directory) {
+  List<Entry> list(String directory) {
     List<Entry> children = new ArrayList<>();
     for (String location : under(directory).keySet()) {
       if (location.indexOf('/', directory.length() + 1) < 0) {
@@ -77,6 +49,17 @@ public final class Disk {
       }
     }
     return children;
+  }
+
+  /** The files directly in a directory, by name. */
+  public SortedMap<String, byte[]> filesIn(String directory) {
+    SortedMap<String, byte[]> files = new TreeMap<>();
+    for (Entry entry : list(directory)) {
+      if (!entry.directory()) {
+        files.put(entry.name(), read(entry.location()).orElseThrow());
+      }
+    }
+    return files;
   }
 
   /** The locations of all files at any depth in a directory; of the whole disk for "". */
@@ -115,24 +98,16 @@ public final class Disk {
   /** Truncates in place, as a real disk does: whoever else has the file open sees it. */
   Content create(String location) throws IOException {
     requireDirectoryOf(location);
-    requireRoom(location);
+    health.requireRoom(location);
     entries.computeIfAbsent(location, _ -> new Content(false));
     Content file = open(location);
-    file.length = 0;
-    file.corrupted = false;
-    file.durable = false;
+    file.truncate();
     file.version = ++versions;
     return file;
   }
 
   void write(Content file, int position, byte[] bytes, int offset, int length) {
-    if (position + length > file.bytes.length) {
-      file.bytes = Arrays.copyOf(file.bytes, Math.max(position + length, 2 * file.bytes.length));
-    }
-    Arrays.fill(file.bytes, Math.min(file.length, position), position, (byte) 0);
-    System.arraycopy(bytes, offset, file.bytes, position, length);
-    file.length = Math.max(file.length, position + length);
-    file.durable = false;
+    file.write(position, bytes, offset, length);
     file.version = ++versions;
   }
 
@@ -182,13 +157,13 @@ public final class Disk {
   }
 
   public Optional<byte[]> read(String location) {
-    return Optional.ofNullable(entries.get(location)).map(f -> Arrays.copyOf(f.bytes, f.length));
+    return Optional.ofNullable(entries.get(location)).map(Content::toByteArray);
   }
 
   /** A file that has just been committed, less any corruption that struck while it was written. */
   public Optional<byte[]> readUnspoiled(String location) {
     return Optional.ofNullable(entries.get(location))
-        .map(f -> f.unspoiled)
+        .map(file -> file.unspoiled)
         .or(() -> read(location));
   }
 
@@ -214,11 +189,8 @@ public final class Disk {
       Content file = entries.get(location);
       if (file != null && !file.durable) {
         world.reach("a write that was not durable was lost");
-        int kept = chance.below(file.length + 1);
-        switch (chance.below(3)) {
-          case 0 -> entries.remove(location);
-          case 1 -> file.length = kept;
-          default -> Arrays.fill(file.bytes, kept, file.length, (byte) 0);
+        if (!file.tear(chance)) {
+          entries.remove(location);
         }
       }
     }
@@ -227,14 +199,8 @@ public final class Disk {
   /** Flips one bit of a file, or cuts it short. */
   public void corrupt(String location) {
     Content file = entries.get(location);
-    if (file != null && file.length > 0) {
-      file.corrupted = true;
-      int at = world.chance().below(file.length);
-      if (world.chance().oneIn(4)) {
-        file.length = at;
-      } else {
-        file.bytes[at] ^= (byte) (1 << world.chance().below(Byte.SIZE));
-      }
+    if (file != null) {
+      file.corrupt(world.chance());
     }
   }
 
@@ -257,45 +223,5 @@ public final class Disk {
       backup.forEach((location, content) -> entries.put(location, content.copy()));
       losePower();
     };
-  }
-
-  /** Fails every write, and returns what makes room again. */
-  public Runnable fill() {
-    fullFor++;
-    return () -> fullFor--;
-  }
-
-  /** Fails every operation, and returns what ends that. */
-  public Runnable takeDown() {
-    downFor++;
-    return () -> downFor--;
-  }
-
-  void requireUp(String location) throws IOException {
-    if (downFor > 0) {
-      world.reach("an operation met a store that was down");
-      throw new IOException(location + ": Connection refused");
-    }
-  }
-
-  void requireRoom(String location) throws IOException {
-    if (fullFor > 0) {
-      world.reach("a write met a full disk");
-      throw new IOException(location + ": No space left on device");
-    }
-  }
-
-  public void setSlowness(int slowness) {
-    this.slowness = slowness;
-  }
-
-  /** Makes every operation that starts from now on hang until this much time has passed. */
-  public void stall(long nanos) {
-    stalledUntil = Math.max(stalledUntil, world.timeline().now() + nanos);
-  }
-
-  long operationNanos() {
-    return Math.max(0, stalledUntil - world.timeline().now())
-        + slowness * world.chance().around(world.pace().disk());
   }
 }

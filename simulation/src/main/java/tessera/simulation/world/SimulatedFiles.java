@@ -22,10 +22,10 @@ final class SimulatedFiles implements FileStore {
   }
 
   /** Waits for the disk that holds the location. */
-  private Disk reach(String location) throws IOException {
+  private Disk awaitDisk(String location) throws IOException {
     Disk disk = location.startsWith(World.SHARED) ? world.shared() : machine.disk();
-    world.running().block(disk.operationNanos());
-    disk.requireUp(location);
+    world.running().block(disk.health().operationNanos());
+    disk.health().requireUp(location);
     return disk;
   }
 
@@ -36,42 +36,40 @@ final class SimulatedFiles implements FileStore {
 
   @Override
   public Optional<Entry> describe(String location) throws IOException {
-    return reach(location).describe(location);
+    return awaitDisk(location).describe(location);
   }
 
   @Override
   public List<Entry> list(String directory) throws IOException {
-    List<Entry> children = reach(directory).list(directory);
+    List<Entry> children = awaitDisk(directory).list(directory);
     returnSlowly();
     return children;
   }
 
   @Override
   public void makeDirectory(String directory) throws IOException {
-    reach(directory).makeDirectory(directory);
+    awaitDisk(directory).makeDirectory(directory);
   }
 
   @Override
   public Writer create(String location) throws IOException {
-    Disk disk = reach(location);
+    Disk disk = awaitDisk(location);
     if (location.startsWith(World.SHARED) && !machine.writesShared()) {
       throw new IOException(location + ": No route to host");
     }
-    Disk.Content file = disk.create(location);
+    Content file = disk.create(location);
     world.observers().forEach(observer -> observer.created(machine, disk, location));
     return new FileWriter(disk, location, file);
   }
 
   @Override
   public Reader open(String location) throws IOException {
-    Disk.Content file = reach(location).open(location);
+    Content file = awaitDisk(location).open(location);
     return new Reader() {
       @Override
       public int read(long position, byte[] into, int offset, int length) throws IOException {
-        reach(location);
-        int count = Math.clamp(file.length - position, 0, length);
-        System.arraycopy(file.bytes, count == 0 ? 0 : (int) position, into, offset, count);
-        return count;
+        awaitDisk(location);
+        return file.read(position, into, offset, length);
       }
 
       @Override
@@ -82,7 +80,7 @@ final class SimulatedFiles implements FileStore {
   @Override
   public void move(Map<String, String> targets) throws IOException {
     for (Map.Entry<String, String> move : new TreeMap<>(targets).entrySet()) {
-      Disk disk = reach(move.getKey());
+      Disk disk = awaitDisk(move.getKey());
       if (disk.move(move.getKey(), move.getValue())) {
         world.observers().forEach(observer -> observer.created(machine, disk, move.getValue()));
       }
@@ -92,7 +90,7 @@ final class SimulatedFiles implements FileStore {
 
   @Override
   public void delete(String location) throws IOException {
-    Disk disk = reach(location);
+    Disk disk = awaitDisk(location);
     world.observers().forEach(observer -> observer.deleting(machine, disk, location));
     disk.delete(location);
   }
@@ -100,11 +98,11 @@ final class SimulatedFiles implements FileStore {
   private final class FileWriter extends Writer {
     private final Disk disk;
     private final String location;
-    private final Disk.Content file;
+    private final Content file;
     private final ByteArrayOutputStream written = new ByteArrayOutputStream();
     private boolean closed;
 
-    FileWriter(Disk disk, String location, Disk.Content file) {
+    FileWriter(Disk disk, String location, Content file) {
       this.disk = disk;
       this.location = location;
       this.file = file;
@@ -129,7 +127,7 @@ final class SimulatedFiles implements FileStore {
     }
 
     private void prepare() throws IOException {
-      reach(location).requireRoom(location);
+      awaitDisk(location).health().requireRoom(location);
       if (closed) {
         throw new IOException(location + " is closed");
       }

@@ -72,6 +72,13 @@ public final class World implements AutoCloseable {
     return () -> cuts.remove(paths);
   }
 
+  /** Blocks the paths between one machine and some others, both ways and for good. */
+  public void sever(Machine one, List<Machine> others) {
+    cuts.add(
+        (from, to) ->
+            (from.equals(one) && others.contains(to)) || (to.equals(one) && others.contains(from)));
+  }
+
   boolean carries(Machine from, Machine to) {
     for (BiPredicate<Machine, Machine> cut : cuts) {
       if (from != to && cut.test(from, to)) {
