@@ -12,6 +12,8 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +31,7 @@ import tessera.simulation.world.Pace;
 import tessera.simulation.world.World;
 
 /** A cluster that has settled on go-betweens. All times are simulated. */
+@Execution(ExecutionMode.CONCURRENT)
 class GoBetweensTest {
   private static final int WORKERS = 100;
 

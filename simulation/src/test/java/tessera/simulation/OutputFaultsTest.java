@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Codec;
@@ -28,6 +30,7 @@ import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
 
 /** Faults while the output is written cost only the parts of the workers that they strike. */
+@Execution(ExecutionMode.CONCURRENT)
 class OutputFaultsTest {
   private static final int WORKERS = 40;
   private static final int PARTS_EACH = 3;

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.engine.wire.JobSpec;
@@ -28,6 +30,7 @@ import tessera.simulation.world.Timeline;
 import tessera.simulation.world.World;
 
 /** What large networks do: they forget idle paths, and some machines can open no new ones. */
+@Execution(ExecutionMode.CONCURRENT)
 class PathsTest {
   private static final int WORKERS = 100;
 

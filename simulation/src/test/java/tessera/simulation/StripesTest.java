@@ -11,6 +11,8 @@ import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import tessera.engine.checkpoint.Manifest;
 import tessera.engine.exchange.Tuning;
 import tessera.engine.wire.Event;
@@ -25,6 +27,7 @@ import tessera.simulation.world.Observer;
 import tessera.simulation.world.Timeline;
 
 /** Every way of losing two disks, under a checkpoint all of whose pieces are striped. */
+@Execution(ExecutionMode.CONCURRENT)
 class StripesTest {
   private static final String LINKS = "/shared/links";
   private static final int PARTITIONS = 36;

@@ -12,6 +12,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import tessera.simulation.Simulation;
@@ -19,6 +21,7 @@ import tessera.simulation.Simulation;
 /** A check that cannot fail proves nothing: each invariant must catch a bug that breaks it. */
 // Simulated time cannot end a loop that never waits.
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Execution(ExecutionMode.CONCURRENT)
 class PlantedBugsTest {
   /** No more than the ordinary test runs. */
   private static final int MOST_SEEDS = 2000;
@@ -115,19 +118,8 @@ class PlantedBugsTest {
               "broken = false;",
               "broken = false; unacknowledged.clear();",
               "JobsFinish"),
-          new PlantedBug(
-              "timeouts that count a node's own pause",
-              "engine/task/Ticks",
-              "scheduler.schedule(LENGTH, () -> { every(scheduler, action); action.run(); });",
-"""
-long from = scheduler.nowNanos();
-scheduler.schedule(LENGTH, () -> {
-  every(scheduler, action);
-  for (long n = (scheduler.nowNanos() - from) / LENGTH.toNanos(); n > 0; n--) {
-    action.run();
-  }
-});""",
-              "NobodyIsEvicted"),
+          pauseCountsAsTime("NobodyIsEvicted"),
+          pauseCountsAsTime("NobodyIsGivenUp"),
           new PlantedBug(
               "a finished job's pieces kept",
               "engine/checkpoint/PieceStore",
@@ -141,7 +133,24 @@ scheduler.schedule(LENGTH, () -> {
               "false",
               "LostCopiesAreMadeAgain"));
 
-  @ParameterizedTest(name = "{0}")
+  /** Runs with steady workers must catch it by one invariant, and the rest by another. */
+  private static PlantedBug pauseCountsAsTime(String caughtBy) {
+    return new PlantedBug(
+        "timeouts that count a node's own pause",
+        "engine/task/Ticks",
+        "scheduler.schedule(LENGTH, () -> { every(scheduler, action); action.run(); });",
+"""
+long from = scheduler.nowNanos();
+scheduler.schedule(LENGTH, () -> {
+  every(scheduler, action);
+  for (long n = (scheduler.nowNanos() - from) / LENGTH.toNanos(); n > 0; n--) {
+    action.run();
+  }
+});""",
+        caughtBy);
+  }
+
+  @ParameterizedTest(name = "{index}: {0}")
   @FieldSource("BUGS")
   void isCaught(PlantedBug bug, @TempDir Path classes) throws Exception {
     try (URLClassLoader sabotaged = bug.plant(classes)) {
