@@ -13,31 +13,47 @@ public final class Simulate {
              simulation/simulate --messages SEED    the same, with every message and file
              simulation/simulate --rehearse WORKERS the ledger on that many, one of which dies""";
 
+  private static final String NUMBER = "\\d{1,18}";
+  private static final int MOST_WORKERS = 10_000;
   private static final int MOST_FAILURES = 200;
   private static final int FAILURES_SHOWN = 5;
 
   private Simulate() {}
 
   public static void main(String[] arguments) {
-    if (arguments.length != 2 || !(arguments[0] + " " + arguments[1]).matches("\\S+ \\d{1,18}")) {
-      exitWithUsage();
+    System.exit(run(arguments));
+  }
+
+  /** Returns the exit status. */
+  static int run(String... arguments) {
+    if (arguments.length != 2 || !arguments[1].matches(NUMBER)) {
+      return refuse(USAGE);
     }
     long number = Long.parseLong(arguments[1]);
-    switch (arguments[0]) {
+    return switch (arguments[0]) {
       case "--trace" -> replay(number, false);
       case "--messages" -> replay(number, true);
-      case "--rehearse" -> System.out.println(Rehearsal.run((int) number));
-      case String first when first.matches("\\d{1,18}") -> runAll(Long.parseLong(first), number);
-      default -> exitWithUsage();
+      case "--rehearse" -> rehearse(number);
+      case String first when first.matches(NUMBER) -> runAll(Long.parseLong(first), number);
+      default -> refuse(USAGE);
+    };
+  }
+
+  private static int refuse(String why) {
+    System.err.println(why);
+    return 2;
+  }
+
+  private static int rehearse(long workers) {
+    if (workers < 2 || workers > MOST_WORKERS) {
+      return refuse("a rehearsal takes 2 to " + MOST_WORKERS + " workers, not " + workers);
     }
+    Rehearsal rehearsal = Rehearsal.run((int) workers);
+    System.out.println(rehearsal);
+    return rehearsal.exact() ? 0 : 1;
   }
 
-  private static void exitWithUsage() {
-    System.err.println(USAGE);
-    System.exit(2);
-  }
-
-  private static void replay(long seed, boolean messages) {
+  private static int replay(long seed, boolean messages) {
     Simulation.Result result =
         Simulation.run(
             seed,
@@ -49,10 +65,14 @@ public final class Simulate {
             });
     result.failure().ifPresent(thrown -> thrown.printStackTrace(System.out));
     System.out.println("seed " + seed + ": " + result.verdict());
-    System.exit(result.failure().isPresent() ? 1 : 0);
+    return result.failure().isPresent() ? 1 : 0;
   }
 
-  private static void runAll(long first, long last) {
+  private static int runAll(long first, long last) {
+    if (last < first) {
+      return refuse(
+          "there are no seeds from " + first + " to " + last + "; give the last, not a count");
+    }
     long start = System.nanoTime();
     Seeds seeds = Seeds.run(first, last, MOST_FAILURES);
     seeds
@@ -72,6 +92,6 @@ public final class Simulate {
     System.out.printf(
         "%n%,d seeds in %.0f s, %d failed%n",
         seeds.finished(), (System.nanoTime() - start) / 1e9, failures.size());
-    System.exit(failures.isEmpty() ? 0 : 1);
+    return failures.isEmpty() ? 0 : 1;
   }
 }
