@@ -22,6 +22,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Crawls one site of your own through a frontier, printing each page's status. Run as many copies
@@ -34,6 +36,9 @@ public final class Crawler {
   private static final Pattern LINK = Pattern.compile("href=\"([^\"#]+)");
   private static final GetParams WANTED =
       GetParams.newBuilder().setCrawlID("").setMaxQueues(1).setMaxUrlsPerQueue(5).build();
+
+  /** A frontier stops reading a stream whose acknowledgements pile up, and we read them last. */
+  private static final int MOST_PUT = 500;
 
   private final HttpClient web = HttpClient.newHttpClient();
   private final ManagedChannel channel;
@@ -70,7 +75,10 @@ public final class Crawler {
       frontier.getURLs(WANTED).forEachRemaining(leased::add);
       for (URLInfo page : leased) {
         // Links first: a crash between the two then repeats the page, and loses none of its links.
-        put(links(URI.create(page.getUrl())).stream().map(Crawler::discovered).toList());
+        Stream<URLItem> found = links(URI.create(page.getUrl())).stream().map(Crawler::discovered);
+        for (List<URLItem> some : found.gather(Gatherers.windowFixed(MOST_PUT)).toList()) {
+          put(some);
+        }
         put(
             List.of(
                 URLItem.newBuilder().setKnown(KnownURLItem.newBuilder().setInfo(page)).build()));

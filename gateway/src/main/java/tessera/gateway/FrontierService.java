@@ -61,55 +61,59 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
 
   @Override
   public void getURLs(GetParams asked, StreamObserver<URLInfo> out) {
-    boolean oneCrawl = asked.hasCrawlID() || !asked.getKey().isEmpty();
-    Command.Wanted wanted =
-        new Command.Wanted(
-            oneCrawl ? Optional.of(normaliseCrawlID(asked.getCrawlID())) : Optional.empty(),
-            unlessEmpty(asked.getKey()),
-            unsigned(asked.getMaxUrlsPerQueue(), Integer.MAX_VALUE),
-            unsigned(asked.getDelayRequestable(), USUAL_TERM_SECONDS) * 1000L);
     int queues = unsigned(asked.getMaxQueues(), Integer.MAX_VALUE);
     Context call = Context.current();
     respond(
         out,
-        () -> leasing.lease(wanted, queues, call::isCancelled, url -> out.onNext(Items.info(url))));
+        () ->
+            leasing.lease(
+                wanted(asked), queues, call::isCancelled, url -> out.onNext(Items.info(url))));
+  }
+
+  private static Command.Wanted wanted(GetParams asked) {
+    boolean oneCrawl = asked.hasCrawlID() || !asked.getKey().isEmpty();
+    return new Command.Wanted(
+        oneCrawl ? Optional.of(crawl(asked.getCrawlID())) : Optional.empty(),
+        optionalKey(asked.getKey()),
+        unsigned(asked.getMaxUrlsPerQueue(), Integer.MAX_VALUE),
+        unsigned(asked.getDelayRequestable(), USUAL_TERM_SECONDS) * 1000L);
   }
 
   @Override
   public void listQueues(Pagination asked, StreamObserver<QueueList> out) {
-    String crawl = normaliseCrawlID(asked.getCrawlID());
+    answer(out, () -> page(asked));
+  }
+
+  private QueueList page(Pagination asked) {
+    String crawl = crawl(asked.getCrawlID());
     int size = Math.min(unsigned(asked.getSize(), USUAL_PAGE), LARGEST_PAGE);
-    answer(
-        out,
-        () -> {
-          Answer.Keys page =
-              surveys.page(crawl, asked.getIncludeInactive(), unsigned(asked.getStart(), 0), size);
-          return QueueList.newBuilder()
-              .addAllValues(page.keys())
-              .setTotal(page.total())
-              .setStart(asked.getStart())
-              .setSize(page.keys().size())
-              .setCrawlID(crawl)
-              .build();
-        });
+    Answer.Keys page =
+        surveys.page(crawl, asked.getIncludeInactive(), unsigned(asked.getStart(), 0), size);
+    return QueueList.newBuilder()
+        .addAllValues(page.keys())
+        .setTotal(page.total())
+        .setStart(asked.getStart())
+        .setSize(page.keys().size())
+        .setCrawlID(crawl)
+        .build();
   }
 
   @Override
   public void getStats(QueueWithinCrawlParams asked, StreamObserver<Stats> out) {
-    String crawl = normaliseCrawlID(asked.getCrawlID());
-    answer(
-        out,
-        () -> {
-          Answer.Totals totals = surveys.totals(crawl, unlessEmpty(asked.getKey()));
-          return Stats.newBuilder()
-              .setSize(totals.open())
-              .setInProcess((int) totals.leased())
-              .setNumberOfQueues(totals.queues())
-              .putCounts("completed", totals.completed())
-              .putCounts("active_queues", totals.activeQueues())
-              .setCrawlID(crawl)
-              .build();
-        });
+    answer(out, () -> stats(asked));
+  }
+
+  private Stats stats(QueueWithinCrawlParams asked) {
+    String crawl = crawl(asked.getCrawlID());
+    Answer.Totals totals = surveys.totals(crawl, optionalKey(asked.getKey()));
+    return Stats.newBuilder()
+        .setSize(totals.open())
+        .setInProcess((int) totals.leased())
+        .setNumberOfQueues(totals.queues())
+        .putCounts("completed", totals.completed())
+        .putCounts("active_queues", totals.activeQueues())
+        .setCrawlID(crawl)
+        .build();
   }
 
   @Override
@@ -118,14 +122,15 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
   }
 
   private long count(CountUrlParams asked) {
-    String crawl = normaliseCrawlID(asked.getCrawlID());
-    Optional<String> key = unlessEmpty(asked.getKey());
+    String crawl = crawl(asked.getCrawlID());
+    Optional<String> key = optionalKey(asked.getKey());
     if (asked.getFilter().isEmpty()) {
       Answer.Totals totals = surveys.totals(crawl, key);
       return totals.open() + totals.completed();
     }
     return surveys.matches(
-        new Command.Search(crawl, key, asked.getFilter(), asked.getIgnoreCase(), 0),
+        new Command.Search(
+            crawl, key, bounded("filter", asked.getFilter()), asked.getIgnoreCase(), 0),
         Context.current()::isCancelled);
   }
 
@@ -197,8 +202,22 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
     return new QueueName(normaliseCrawlID(crawl), key);
   }
 
-  private static Optional<String> unlessEmpty(String text) {
-    return text.isEmpty() ? Optional.empty() : Optional.of(text);
+  private static String crawl(String id) {
+    return normaliseCrawlID(bounded("crawl id", id));
+  }
+
+  private static Optional<String> optionalKey(String key) {
+    return key.isEmpty() ? Optional.empty() : Optional.of(bounded("key", key));
+  }
+
+  /** A question may be copied for every partition, so it must not be as long as a message may. */
+  private static String bounded(String what, String text) {
+    if (text.length() > Items.MOST_URL_CHARACTERS) {
+      throw Status.INVALID_ARGUMENT
+          .withDescription("the " + what + " is longer than any URL, so nothing can match it")
+          .asRuntimeException();
+    }
+    return text;
   }
 
   /** One of the API's unsigned numbers, in which zero means that none was given. */

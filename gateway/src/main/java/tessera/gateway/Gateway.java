@@ -20,7 +20,7 @@ import tessera.node.cluster.ClusterDirectory;
 /** One frontier's gRPC server. Calls run on virtual threads, so they simply wait for the job. */
 final class Gateway implements AutoCloseable {
   /** Far above what is stored, so that an oversized URL is skipped and does not end its stream. */
-  private static final int MOST_MESSAGE_BYTES = 16 << 20;
+  static final int MOST_MESSAGE_BYTES = 16 << 20;
 
   private final Server server;
   private final Client client;

@@ -31,7 +31,7 @@ public final class Gateways {
   private final ClusterDirectory cluster;
   private final String ownAddress;
   private final Client client;
-  private final Map<Long, List<Wanted>> byJobId = new HashMap<>();
+  private final Map<Long, List<WantedGateway>> byJobId = new HashMap<>();
 
   private Gateways(ClusterDirectory cluster, int controller, Client client) {
     ownAddress = cluster.controllers().get(controller);
@@ -55,16 +55,18 @@ public final class Gateways {
           follow(client.jobs());
         } catch (RequestException e) {
           LOG.debug("The gateways stay as they are until a controller leads: {}", e.getMessage());
+        } catch (RuntimeException e) {
+          LOG.error("Cannot tell which frontiers to serve; trying again", e);
         }
-        byJobId.values().stream().flatMap(List::stream).forEach(Wanted::open);
+        byJobId.values().stream().flatMap(List::stream).forEach(WantedGateway::open);
       }
     } catch (InterruptedException _) {
-      byJobId.values().stream().flatMap(List::stream).forEach(Wanted::close);
+      byJobId.values().stream().flatMap(List::stream).forEach(WantedGateway::close);
     }
   }
 
   private void follow(List<Status.Job> jobs) {
-    Map<Long, List<Wanted>> stopped = new HashMap<>(byJobId);
+    Map<Long, List<WantedGateway>> stopped = new HashMap<>(byJobId);
     for (Status.Job job : jobs) {
       if (job.code().equals(Frontier.CODE)
           && !job.state().stopped()
@@ -73,25 +75,38 @@ public final class Gateways {
       }
     }
     byJobId.keySet().removeAll(stopped.keySet());
-    stopped.values().stream().flatMap(List::stream).forEach(Wanted::close);
+    stopped.values().stream().flatMap(List::stream).forEach(WantedGateway::close);
   }
 
-  private List<Wanted> wanted(JobSpec spec) {
-    Endpoint endpoint = Endpoint.from(new Arguments(spec.arguments(), spec.directory()));
+  private List<WantedGateway> wanted(JobSpec spec) {
+    Endpoint endpoint = endpointOf(spec).orElse(null);
+    if (endpoint == null) {
+      return List.of();
+    }
     return FrontierPort.addresses(endpoint, ownAddress).stream()
-        .map(address -> new Wanted(spec.name(), address, endpoint.tls()))
+        .map(address -> new WantedGateway(spec.name(), address, endpoint.tls()))
         .toList();
   }
 
+  /**
+   * Empty for a job that only looked like a frontier in the list: a user's class of that name, or
+   * another job that has taken the name since.
+   */
+  static Optional<Endpoint> endpointOf(JobSpec spec) {
+    return spec.jar().length == 0 && spec.code().equals(Frontier.CODE)
+        ? Optional.of(Endpoint.from(new Arguments(spec.arguments(), spec.directory())))
+        : Optional.empty();
+  }
+
   /** A gateway that should be open, and may be. */
-  private final class Wanted {
+  private final class WantedGateway {
     private final String job;
     private final InetSocketAddress address;
     private final Optional<Endpoint.Tls> tls;
     private @Nullable Gateway gateway;
     private String complaint = "";
 
-    Wanted(String job, InetSocketAddress address, Optional<Endpoint.Tls> tls) {
+    WantedGateway(String job, InetSocketAddress address, Optional<Endpoint.Tls> tls) {
       this.job = job;
       this.address = address;
       this.tls = tls;

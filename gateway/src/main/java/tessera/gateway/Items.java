@@ -18,15 +18,19 @@ import tessera.jobs.frontier.protocol.Url;
 /** Translates between the API's URLs and the job's, and decides which are bad. */
 final class Items {
   static final int MOST_KEY_CHARACTERS = 255;
-  private static final int MOST_URL_CHARACTERS = 16 << 10;
+  static final int MOST_URL_CHARACTERS = 16 << 10;
   private static final int MOST_METADATA_BYTES = 256 << 10;
   private static final byte[] NO_METADATA = {};
 
+  /** At three bytes each, within the 4 MiB that a gRPC client takes unless told otherwise. */
+  private static final int MOST_ID_CHARACTERS = 1 << 20;
+
   private Items() {}
 
-  /** What an item's acknowledgement names it by. */
+  /** What an item's acknowledgement names it by; cut short if that could end the stream. */
   static String id(URLItem item) {
-    return item.getID().isEmpty() ? info(item).getUrl() : item.getID();
+    String id = item.getID().isEmpty() ? info(item).getUrl() : item.getID();
+    return id.substring(0, Math.min(id.length(), MOST_ID_CHARACTERS));
   }
 
   /** Empty if the item is bad, and so should not be sent again. */

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +56,26 @@ class FrontierServiceTest {
     assertThat(acks.stream().filter(ack -> ack.getStatus() != AckMessage.Status.SKIPPED))
         .containsExactly(AckMessage.newBuilder().setID("good").build());
     assertThat(stubs.get()).containsExactly(PAGE);
+  }
+
+  @Test
+  void aUrlTooLongToAcknowledgeInFullFailsAloneToo() throws Exception {
+    assertThat(stubs.put(discovered(PAGE + "x".repeat(5 << 20)), discovered(PAGE)))
+        .extracting(AckMessage::getStatus)
+        .containsExactly(AckMessage.Status.SKIPPED, AckMessage.Status.OK);
+  }
+
+  @Test
+  void aQuestionLongerThanAnyUrlIsRefusedBeforeItIsCopiedForEachPartition() {
+    String text = "x".repeat(20_000);
+    List<ThrowingCallable> questions =
+        List.of(
+            () -> stubs.get(GetParams.newBuilder().setCrawlID(text)),
+            () -> stubs.api.listQueues(Pagination.newBuilder().setCrawlID(text).build()),
+            () -> stubs.api.getStats(QueueWithinCrawlParams.newBuilder().setKey(text).build()),
+            () -> stubs.api.countURLs(CountUrlParams.newBuilder().setFilter(text).build()));
+    questions.forEach(
+        question -> assertThatThrownBy(question).hasMessageStartingWith("INVALID_ARGUMENT"));
   }
 
   @Test

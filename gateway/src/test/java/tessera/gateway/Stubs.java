@@ -29,6 +29,7 @@ final class Stubs implements AutoCloseable {
   Stubs(FrontierJob job) throws IOException {
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+            .maxInboundMessageSize(Gateway.MOST_MESSAGE_BYTES)
             .addService(new FrontierService(new Partitions(job)))
             .build()
             .start();
