@@ -46,6 +46,8 @@ class BadInputIT {
           run pagerank --input good --output out --iteration 3       | did you mean --iterations?
           run pagerank --input good --output out --damping -1        | --damping
           run pagerank --input good --output out --workers 0         | --workers
+          run pagerank --input good --output out --workers 2B        | 1 to 1000 workers
+          run pagerank --input good --output out --threads 2B        | --threads
           run pagerank --input good --output out --detach            | --cluster
           run pagerank --input good --output out --cluster hollow    | not a cluster directory
           run pagerank --output out                                  | --input

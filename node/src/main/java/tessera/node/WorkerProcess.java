@@ -23,6 +23,7 @@ import tessera.node.net.Gauge;
 /** A worker on real threads, sockets and disks. */
 public final class WorkerProcess extends NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerProcess.class);
+  private static final int MOST_THREADS = 4096;
   private static final int MOST_NETWORK_THREADS = 8;
 
   /**
@@ -86,13 +87,21 @@ public final class WorkerProcess extends NodeProcess {
     return process;
   }
 
-  private static void check(Options options) {
-    if (options.threads() < 1) {
-      throw new BadInputException("a worker needs at least 1 thread, not " + options.threads());
+  /** Every job makes a lane for each thread, so an absurd number would fail them all. */
+  public static void checkThreads(int threads) {
+    if (threads < 1 || threads > MOST_THREADS) {
+      throw new BadInputException(
+          "--threads: a worker has 1 to " + MOST_THREADS + " threads, not " + threads);
     }
+  }
+
+  private static void check(Options options) {
+    checkThreads(options.threads());
     if (!options.name().matches("[A-Za-z0-9._-]{0,100}")) {
       throw new BadInputException(
-          "a worker's name is letters, digits, dots and dashes, not \"" + options.name() + "\"");
+          "a worker's name is letters, digits, dots, dashes and underscores, not \""
+              + options.name()
+              + "\"");
     }
   }
 

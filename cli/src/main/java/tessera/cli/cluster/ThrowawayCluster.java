@@ -46,11 +46,12 @@ public final class ThrowawayCluster implements AutoCloseable {
   public ThrowawayCluster(int workers, int threads, int fewestWorkers, Predicate<String> vectorApi)
       throws IOException {
     this.vectorApi = vectorApi;
+    ClusterSize size = ClusterSize.fitting(workers, threads, fewestWorkers);
     String temporary = System.getenv().getOrDefault("TMPDIR", "");
     Path parent = Path.of(temporary.isEmpty() ? System.getProperty("java.io.tmpdir") : temporary);
     home = Files.createTempDirectory(parent, "tessera-").toRealPath();
     directory = ClusterDirectory.createLocal(home, 1, "");
-    local = new LocalCluster(home, 1, ClusterSize.fitting(workers, threads, fewestWorkers), true);
+    local = new LocalCluster(home, 1, size, true);
   }
 
   public ClusterDirectory directory() {
