@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tessera.node.cluster.ClusterDirectory;
 
 /** Each mistake gets exit status 2 and one line that names it, and leaves nothing behind. */
 class BadInputIT {
@@ -22,6 +23,7 @@ class BadInputIT {
     Files.writeString(work.resolve("blank"), "");
     Files.writeString(work.resolve("comments"), "# nothing\n\n");
     Files.createDirectory(work.resolve("hollow"));
+    ClusterDirectory.createLocal(work.resolve("one"), 1, "");
     Files.writeString(Files.createDirectory(work.resolve("occupied")).resolve("mine"), "keep");
   }
 
@@ -29,6 +31,15 @@ class BadInputIT {
   void helpBeforeACommandIsNoMistake() throws IOException {
     assertThat(Command.start(work, "help", "logs").exitsWith(0).out())
         .startsWith("Usage: tessera logs");
+  }
+
+  /** A worker's JVM says a few things of its own first. */
+  @Test
+  void aWorkerDoesNotJoinWithAnAddressThatNobodyCanDial() {
+    Command worker =
+        Command.start(work, "worker", "--cluster", "one", "--state", "out", "--advertise", "a:1");
+
+    assertThat(worker.exitsWith(2).err()).contains("--advertise", "no port");
   }
 
   @ParameterizedTest(name = "{0}")
@@ -61,6 +72,9 @@ class BadInputIT {
           statsu                                                     | did you mean status?
           status                                                     | --cluster
           cluster down hollow                                        | not a cluster directory
+          cluster init out --controllers a:1 --zookeeper z:1/root/   | z:1/root/
+          controller --cluster one --state out --id 60000            | ids 0 to 0
+          controller --cluster one --state out --id 0 --listen a:1   | --listen
           """)
   void isRefused(String line, String named) throws IOException {
     Command command = Command.start(work, (Object[]) line.split(" ")).exitsWith(2);

@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.api.BadInputException;
 import tessera.engine.exchange.Tuning;
 import tessera.engine.node.controller.ControllerNode;
 import tessera.engine.node.controller.ControllerSettings;
@@ -43,7 +42,7 @@ public final class ControllerProcess extends NodeProcess {
   public static ControllerProcess start(Options options, JobLoader jobs) throws IOException {
     Warmup.begin();
     ClusterDirectory cluster = options.cluster();
-    Address address = addressOf(options);
+    Address address = cluster.portsOf(options.id()).engine();
     String host =
         !options.listen().isEmpty()
             ? options.listen()
@@ -76,15 +75,6 @@ public final class ControllerProcess extends NodeProcess {
     new Leadership(ensemble, process.scheduler(), candidate).start(NodeProcess::halt);
     LOG.info("{} listens at {}", name, process.address());
     return process;
-  }
-
-  private static Address addressOf(Options options) {
-    int count = options.cluster().ports().size();
-    if (options.id() < 0 || options.id() >= count) {
-      throw new BadInputException(
-          "this cluster's controllers have ids 0 to " + (count - 1) + ", not " + options.id());
-    }
-    return options.cluster().ports().get(options.id()).engine();
   }
 
   /** The node, which is made on the loop before anything else runs there. */

@@ -36,12 +36,14 @@ public final class ControllerCommand implements Action {
   @Option(
       names = "--listen",
       paramLabel = "HOST",
+      converter = Addresses.Host.class,
       description = "The address to bind, if not the one in that list.")
   String listen = "";
 
   @Option(
       names = "--dashboard",
       paramLabel = "HOST:PORT",
+      converter = Addresses.HostAndPort.class,
       description =
           "For the dashboard, /metrics and /health. Beyond loopback it needs the token that \"status --token\" prints. Default: 127.0.0.1, port 7300 + N if that is free.")
   String dashboardAddress = "";

@@ -34,12 +34,14 @@ public final class WorkerCommand implements Action {
   @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
+      converter = Addresses.HostAndPort.class,
       description = "By default, a free port on the address that reaches the controllers.")
   String listen = "";
 
   @Option(
       names = "--advertise",
       paramLabel = "HOST",
+      converter = Addresses.Host.class,
       description = "Where others reach this worker, if not where it listens.")
   String advertise = "";
 

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
@@ -37,6 +36,7 @@ public final class Dashboard {
 
   /** Listens at {@code HOST:PORT}; if that is empty, on loopback at the usual port or any other. */
   public static Dashboard bind(ClusterDirectory cluster, int id, String wanted) throws IOException {
+    String ownHost = cluster.portsOf(id).engine().host();
     if (wanted.isEmpty()) {
       HttpServer server = listenNear(cluster, FIRST_PORT + id);
       return on(server, Address.LOOPBACK, Optional.empty());
@@ -50,10 +50,7 @@ public final class Dashboard {
           "--dashboard: cannot listen at " + wanted + ": " + e.getMessage());
     }
     InetAddress bound = server.getAddress().getAddress();
-    String host =
-        bound.isAnyLocalAddress() && id < cluster.ports().size()
-            ? cluster.ports().get(id).engine().host()
-            : address.host();
+    String host = bound.isAnyLocalAddress() ? ownHost : address.host();
     return on(
         server,
         host,
@@ -102,8 +99,7 @@ public final class Dashboard {
   private static HttpServer listenNear(ClusterDirectory cluster, int port) throws IOException {
     boolean reserved =
         cluster.ports().stream()
-            .flatMap(
-                each -> Stream.of(each.engine(), each.quorum(), each.election(), each.witness()))
+            .flatMap(controller -> controller.all().stream())
             .anyMatch(address -> address.port() == port);
     try {
       return listen(new Address(Address.LOOPBACK, reserved ? 0 : port));

@@ -21,9 +21,19 @@ public record Address(String host, int port) {
     return new Address(bare, port);
   }
 
-  private static boolean fitsHost(int character, boolean bracketed) {
-    return Character.isLetterOrDigit(character)
-        || (bracketed ? ".:%" : ".-_").indexOf(character) >= 0;
+  /** Reads a host that has no port. An IPv6 literal may have brackets, which are dropped. */
+  public static String parseHost(String text) {
+    boolean bracketed = text.startsWith("[") && text.endsWith("]");
+    String bare = bracketed ? text.substring(1, text.length() - 1) : text;
+    boolean ipv6 = bare.indexOf(':') != bare.lastIndexOf(':');
+    if (bare.isEmpty() || !bare.chars().allMatch(c -> fitsHost(c, ipv6))) {
+      throw new BadInputException("expected a HOST with no port, found \"" + text + "\"");
+    }
+    return bare;
+  }
+
+  private static boolean fitsHost(int character, boolean ipv6) {
+    return Character.isLetterOrDigit(character) || (ipv6 ? ".:%" : ".-_").indexOf(character) >= 0;
   }
 
   private static int parsePort(String text) {

@@ -16,11 +16,10 @@ import tessera.api.BadInputException;
  * All that a process needs to find and join a cluster. Every machine has a copy of the directory.
  *
  * @param id tells this cluster from any other, at the same addresses or not
- * @param local whether every process runs on this machine and listens on loopback only
  * @param zooKeeper the connect string of an existing ensemble, or empty if it is embedded
  */
 public record ClusterDirectory(
-    Path path, String id, boolean local, List<ControllerPorts> ports, String zooKeeper) {
+    Path path, String id, List<ControllerPorts> ports, String zooKeeper) {
   private static final String SETTINGS = "cluster.properties";
   private static final String ZOOKEEPER_SETTINGS = "zookeeper.properties";
   private static final String ZOOKEEPER_SECURE = "zookeeper.client.secure";
@@ -31,7 +30,7 @@ public record ClusterDirectory(
   public static ClusterDirectory create(Path directory, List<String> controllers, String zooKeeper)
       throws IOException {
     List<Address> engines = controllers.stream().map(String::strip).map(Address::parse).toList();
-    return write(directory, false, ControllerPorts.derive(engines), zooKeeper);
+    return write(directory, ControllerPorts.derive(engines), zooKeeper);
   }
 
   /** Makes a cluster on this machine's loopback interface, on ports that are free now. */
@@ -47,7 +46,7 @@ public record ClusterDirectory(
       ports.add(
           new ControllerPorts(free.get(i), free.get(i + 1), free.get(i + 2), free.get(i + 3)));
     }
-    return write(directory, true, ports, zooKeeper);
+    return write(directory, ports, zooKeeper);
   }
 
   public static boolean exists(Path directory) {
@@ -73,11 +72,16 @@ public record ClusterDirectory(
 
   /** Each controller's {@code host:port}, in the order of their ids. */
   public List<String> controllers() {
-    List<String> addresses = new ArrayList<>();
-    for (ControllerPorts controller : ports) {
-      addresses.add(controller.engine().toString());
+    return ports.stream().map(controller -> controller.engine().toString()).toList();
+  }
+
+  /** Where the controller with this id listens. An id that the cluster lacks is bad input. */
+  public ControllerPorts portsOf(int controller) {
+    if (controller < 0 || controller >= ports.size()) {
+      throw new BadInputException(
+          "this cluster's controllers have ids 0 to " + (ports.size() - 1) + ", not " + controller);
     }
-    return addresses;
+    return ports.get(controller);
   }
 
   /** Whether every controller is reached on loopback, so that all processes share one machine. */
@@ -114,7 +118,8 @@ public record ClusterDirectory(
           "format " + format + " is not " + FORMAT + "; use the version of Tessera that made it");
     }
     String id = take(settings, "id");
-    boolean local = Boolean.parseBoolean(take(settings, "local"));
+    // Earlier builds wrote this setting, which the addresses make needless.
+    settings.remove("local");
     String zooKeeper = take(settings, "zookeeper");
     List<ControllerPorts> ports = new ArrayList<>();
     while (settings.containsKey("controller." + ports.size())) {
@@ -125,7 +130,7 @@ public record ClusterDirectory(
           "unknown settings " + new TreeSet<>(settings.stringPropertyNames()));
     }
     checkCount(ports.size(), zooKeeper);
-    return new ClusterDirectory(directory, id, local, List.copyOf(ports), zooKeeper);
+    return new ClusterDirectory(directory, id, List.copyOf(ports), zooKeeper);
   }
 
   private static String take(Properties settings, String name) {
@@ -145,15 +150,18 @@ public record ClusterDirectory(
     }
   }
 
+  /** The servers of a connect string, which may end in a path that is their root. */
   private static List<Address> servers(String zooKeeper) {
     int root = zooKeeper.indexOf('/');
+    if (root >= 0 && !zooKeeper.substring(root).matches("/|(/[^/\\\\]+)+")) {
+      throw new BadInputException("expected HOST:PORT,...[/PATH], found \"" + zooKeeper + "\"");
+    }
     String list = root < 0 ? zooKeeper : zooKeeper.substring(0, root);
     return Stream.of(list.split(",", -1)).map(Address::parse).toList();
   }
 
   private static ClusterDirectory write(
-      Path directory, boolean local, List<ControllerPorts> ports, String zooKeeper)
-      throws IOException {
+      Path directory, List<ControllerPorts> ports, String zooKeeper) throws IOException {
     checkCount(ports.size(), zooKeeper);
     if (!zooKeeper.isEmpty()) {
       var _ = servers(zooKeeper);
@@ -169,14 +177,13 @@ public record ClusterDirectory(
     Credentials.create(directory.resolve(CREDENTIALS), "tessera-" + id);
     StringBuilder text = new StringBuilder("# Keep this file the same on every machine.\n");
     text.append("format=").append(FORMAT).append("\nid=").append(id);
-    text.append("\nlocal=").append(local).append("\nzookeeper=").append(zooKeeper);
+    text.append("\nzookeeper=").append(zooKeeper);
     text.append("\n# For workers and clients; then replication, election and witness.\n");
     for (int i = 0; i < ports.size(); i++) {
       text.append("controller.").append(i).append('=').append(ports.get(i)).append('\n');
     }
     // Last, so that a directory with settings always has its credentials.
     DurableFiles.write(directory.resolve(SETTINGS), text.toString());
-    return new ClusterDirectory(
-        directory.toAbsolutePath(), id, local, List.copyOf(ports), zooKeeper);
+    return new ClusterDirectory(directory.toAbsolutePath(), id, List.copyOf(ports), zooKeeper);
   }
 }

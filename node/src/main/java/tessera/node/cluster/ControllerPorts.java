@@ -55,6 +55,10 @@ public record ControllerPorts(Address engine, Address quorum, Address election, 
     }
   }
 
+  public List<Address> all() {
+    return List.of(engine, quorum, election, witness);
+  }
+
   static ControllerPorts parse(String text) {
     String[] parts = text.trim().split(" +", -1);
     if (parts.length != 4) {

@@ -2,6 +2,7 @@ package tessera.node.cluster;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -70,7 +71,7 @@ public record Credentials(PrivateKey key, X509Certificate certificate) {
       throw new BadInputException(e.getFile() + " is missing; copy the whole cluster directory");
     } catch (AccessDeniedException e) {
       throw new BadInputException(e.getFile() + " is not readable; run as the cluster's owner");
-    } catch (GeneralSecurityException | IllegalArgumentException e) {
+    } catch (GeneralSecurityException | IllegalArgumentException | CharacterCodingException e) {
       throw new BadInputException(
           "the credentials in " + directory + " are damaged; copy the cluster directory again");
     }

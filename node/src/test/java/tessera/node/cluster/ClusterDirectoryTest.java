@@ -42,7 +42,7 @@ class ClusterDirectoryTest {
     ClusterDirectory cluster = ClusterDirectory.create(directory, split(controllers), "");
     assertThat(
             cluster.ports().stream()
-                .flatMap(p -> Stream.of(p.engine(), p.quorum(), p.election(), p.witness()))
+                .flatMap(controller -> controller.all().stream())
                 .map(Address::port))
         .doesNotHaveDuplicates()
         .allMatch(port -> port > 1024 && port < 16_384);
@@ -68,7 +68,7 @@ class ClusterDirectoryTest {
   @ParameterizedTest
   @CsvSource({
     "format=1, format=2, format 2 is not 1",
-    "local=true, 'local=true\ncolour=red', unknown settings [colour]",
+    "format=1, 'format=1\ncolour=red', unknown settings [colour]",
     "id=, name=, the setting id is missing"
   })
   void settingsThatAreNotUnderstoodAreRefused(String from, String to, String message)
@@ -79,6 +79,25 @@ class ClusterDirectoryTest {
     assertThatThrownBy(() -> ClusterDirectory.open(directory))
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining(message);
+  }
+
+  @Test
+  void aDirectoryWithTheRetiredSettingLocalStillOpens() throws IOException {
+    ClusterDirectory made = ClusterDirectory.createLocal(directory, 1, "");
+    Path file = directory.resolve("cluster.properties");
+    Files.writeString(file, Files.readString(file) + "local=true\n");
+
+    assertThat(ClusterDirectory.open(directory)).isEqualTo(made);
+  }
+
+  @Test
+  void aKeyThatIsNotEvenTextIsCalledDamaged() throws IOException {
+    ClusterDirectory cluster = ClusterDirectory.createLocal(directory, 1, "");
+    Files.write(directory.resolve("credentials/key.pem"), new byte[] {(byte) 0xff});
+
+    assertThatThrownBy(cluster::credentials)
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("damaged");
   }
 
   @Test
