@@ -97,6 +97,15 @@ public final class JobRecord {
     return job().spec();
   }
 
+  /** The latest round that the job's events tell of, or 0. */
+  public long lastRound() {
+    return events
+        .last(event -> event.kind().equals("round"))
+        .flatMap(event -> event.get("round"))
+        .map(Long::parseLong)
+        .orElse(0L);
+  }
+
   /** Drops what only running the job again would need. */
   public void strip(Term.Changes changes) {
     Stream.of(owners, inputs, checkpoint, publication).forEach(slot -> slot.clear(changes));

@@ -89,6 +89,11 @@ public final class Term {
         });
   }
 
+  /** The same, for a write that nothing waits for. */
+  public void write(Changes changes) {
+    write(changes, () -> {});
+  }
+
   /** Runs the action if the record still takes this term's writes. It changes nothing there. */
   public void confirm(Runnable done) {
     Head head = new Head(inherited.format, issued);

@@ -28,13 +28,18 @@ final class Downtime {
     return interruption != null && !interruption.fault;
   }
 
-  /** An epoch has ended early. The first cause stands, unless a fault follows a move. */
-  void interrupted(String cause, boolean fault) {
-    if (fault) {
-      record.events.add("fault", Field.of("cause", cause));
+  /** A fault has ended an epoch. The first fault's cause stands. */
+  void faulted(String cause) {
+    record.events.add("fault", Field.of("cause", cause));
+    if (interruption == null || isMove()) {
+      interruption = new Interruption(cause, true, scheduler.nowNanos());
     }
-    if (interruption == null || (fault && !interruption.fault)) {
-      interruption = new Interruption(cause, fault, scheduler.nowNanos());
+  }
+
+  /** An epoch has ended by choice, with everything saved. */
+  void moving(String cause) {
+    if (interruption == null) {
+      interruption = new Interruption(cause, false, scheduler.nowNanos());
     }
   }
 

@@ -1,14 +1,9 @@
 package tessera.engine.recovery;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import tessera.engine.assignment.Assignment;
@@ -19,7 +14,7 @@ import tessera.engine.checkpoint.Restoration;
 import tessera.engine.exchange.Grid;
 import tessera.engine.exchange.Hops;
 import tessera.engine.membership.BrokenPaths;
-import tessera.engine.membership.Stragglers;
+import tessera.engine.membership.Paces;
 import tessera.engine.output.Publication;
 import tessera.engine.port.Network.Connection;
 import tessera.engine.program.Calls;
@@ -33,7 +28,6 @@ import tessera.engine.wire.Failure;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Plan;
-import tessera.engine.wire.Reply;
 import tessera.engine.wire.Status;
 
 /**
@@ -41,11 +35,12 @@ import tessera.engine.wire.Status;
  * at once if a member is dead or out of reach, and at a saved barrier if the members could merely
  * be better chosen ({@link Moves}). Lives on the loop.
  */
-final class Epoch implements Script.Progress {
+final class Epoch {
   /** How an epoch ends, or gets under way. */
   interface Outcome {
     void restored(Restoration.Result result);
 
+    /** A member is dead or out of reach. Whatever was not saved is lost. */
     void broken(String cause);
 
     /** All is saved, so the next epoch loses nothing. */
@@ -63,46 +58,30 @@ final class Epoch implements Script.Progress {
   private final JobRecord record;
   private final Saving saving;
   private final Calls calls;
-  private final Stragglers stragglers;
+  private final Paces paces;
   private final Outcome outcome;
   private final Scope scope;
   private final Barrier barrier;
   private final BrokenPaths paths;
   private final Moves moves;
-  private final Set<Member> members;
+
+  /** Has every member, also one that owns nothing. */
   private final Map<Member, Integer> partitionCounts = new HashMap<>();
+
   private final long begunNanos;
   private long round;
 
   Epoch(
-      Cluster cluster,
-      JobRecord record,
-      Saving saving,
-      Calls calls,
-      Stragglers stragglers,
-      Outcome outcome) {
+      Cluster cluster, JobRecord record, Saving saving, Calls calls, Paces paces, Outcome outcome) {
     this.cluster = cluster;
     this.record = record;
     this.saving = saving;
     this.calls = calls;
-    this.stragglers = stragglers;
+    this.paces = paces;
     this.outcome = outcome;
     stamp = cluster.term().nextStamp();
-    JobRecord.Owners owners = record.owners.get().orElseThrow();
-    int workers = owners.members().size();
-    plan =
-        new Plan(
-            record.id,
-            record.spec(),
-            record.job().staging(),
-            cluster.ports().network().address(),
-            owners.members(),
-            owners.owners(),
-            record.inputs.get().map(JobRecord.Inputs::epoch).orElse(stamp),
-            cluster.tuning().fanOut(),
-            cluster.tuning().columns(workers, owners.mostWorkers()),
-            cluster.tuning().windowBytes(workers));
-    members = new HashSet<>(plan.members());
+    plan = planOf(cluster, record, stamp);
+    plan.members().forEach(member -> partitionCounts.put(member, 0));
     for (int owner : plan.owners()) {
       partitionCounts.merge(plan.members().get(owner), 1, Integer::sum);
     }
@@ -110,7 +89,7 @@ final class Epoch implements Script.Progress {
     Hops hops = new Hops(Grid.of(plan), cluster.tuning().costs());
     barrier = new Barrier(scope, cluster.peers(), plan, hops, stamp, saving::saved);
     paths = new BrokenPaths(cluster.roster(), cluster.exclusions(), plan.members(), stamp);
-    moves = new Moves(cluster, record, saving, stragglers, this, outcome::outgrown);
+    moves = new Moves(cluster, record, saving, paces, this, outcome::outgrown);
     begunNanos = scope.nowNanos();
     round = record.checkpoint.get().map(Manifest::round).orElse(0L);
   }
@@ -119,8 +98,27 @@ final class Epoch implements Script.Progress {
     Map<String, String> addresses = new HashMap<>();
     cluster.roster().workers().forEach(each -> addresses.put(each.name(), each.address()));
     Script.Start start = new Script.Start(record.inputs.get(), record.checkpoint.get(), addresses);
-    scope.start(
-        "program", () -> new Script(cluster.ports(), scope, barrier, plan, stamp, this).run(start));
+    Script.Handles handles = new Script.Handles(stamp, plan, scope, barrier);
+    scope.start("program", () -> new Script(cluster.ports(), handles, new Progress()).run(start));
+  }
+
+  void tick() {
+    barrier.tick();
+    deaths().or(this::brokenPaths).ifPresentOrElse(outcome::broken, moves::tick);
+  }
+
+  private Optional<String> deaths() {
+    List<Member> gone =
+        plan.members().stream().filter(member -> !cluster.roster().isAlive(member)).toList();
+    return gone.isEmpty() ? Optional.empty() : Optional.of(names(gone) + " stopped answering");
+  }
+
+  /** Those to blame are alive, so they must be suspended, or the next epoch would have them too. */
+  private Optional<String> brokenPaths() {
+    List<Member> culprits = paths.tick(barrier.unreachable());
+    String reason = "could not be reached by all its peers";
+    culprits.forEach(culprit -> cluster.exclusions().suspend(culprit, reason));
+    return culprits.isEmpty() ? Optional.empty() : Optional.of(names(culprits) + " " + reason);
   }
 
   void close() {
@@ -128,7 +126,7 @@ final class Epoch implements Script.Progress {
   }
 
   boolean has(Member worker) {
-    return members.contains(worker);
+    return partitionCounts.containsKey(worker);
   }
 
   int partitionsOf(Member worker) {
@@ -162,100 +160,89 @@ final class Epoch implements Script.Progress {
         .orElse("");
   }
 
-  void tick() {
-    barrier.tick();
-    if (!checkMembers()) {
-      return;
-    }
-    List<Member> culprits = paths.tick(barrier.unreachable());
-    if (!culprits.isEmpty()) {
-      String reason = "could not be reached by all its peers";
-      culprits.forEach(culprit -> cluster.exclusions().suspend(culprit, reason));
-      outcome.broken(names(culprits) + " " + reason);
-    } else {
-      moves.tick();
-    }
-  }
-
-  /** Ends the epoch if a member has gone, and returns whether it goes on. */
-  private boolean checkMembers() {
-    List<Member> gone =
-        plan.members().stream().filter(member -> !cluster.roster().isAlive(member)).toList();
-    if (!gone.isEmpty()) {
-      outcome.broken(names(gone) + " stopped answering");
-    }
-    return gone.isEmpty();
-  }
-
   /** Makes the move that was waiting for a checkpoint, if it has that now. */
   void moveIfSaved() {
     moves.moveIfSaved();
   }
 
-  @Override
-  public void loaded(List<InputTable.Loaded> inputs) {
-    if (record.inputs.get().isPresent()) {
-      return;
-    }
-    if (!inputs.isEmpty()) {
-      Map<String, Long> counts = new TreeMap<>(Comparator.reverseOrder());
-      // The first input of each kind is the main one; a later one may be, say, some centroids.
-      inputs.forEach(input -> input.counts().forEach(counts::putIfAbsent));
-      List<Field> fields =
-          new ArrayList<>(List.of(Field.seconds("seconds", scope.nowNanos() - begunNanos)));
-      counts.forEach((name, count) -> fields.add(Field.of(name, count)));
-      record.events.add("loaded", fields);
-    }
-    Term.Changes changes = new Term.Changes();
-    record.inputs.set(new JobRecord.Inputs(stamp, inputs), changes);
-    cluster.term().write(record.events.flush(changes), () -> {});
-  }
-
-  @Override
-  public void restored(Restoration.Result result) {
-    if (result.isWhole()) {
-      moves.restored(scope.nowNanos() - begunNanos, barrier.step() + 1);
-      saving.restored(barrier, new Renewals(plan, stamp, record.job().serves()));
-    }
-    outcome.restored(result);
-  }
-
-  @Override
-  public void takeCalls(CompletableFuture<List<Calls.Call>> next) {
-    calls.take(next);
-  }
-
-  @Override
-  public void aboutToPass() {
-    double[] sizes = Assignment.sizes(record.inputs.get().orElseThrow(), plan.owners().length);
-    barrier.tell(Burdening.of(plan, sizes, stragglers::pace));
-  }
-
-  @Override
-  public void leavingBarrier(CompletableFuture<Boolean> allowed) {
-    moves.leavingBarrier(allowed);
-  }
-
-  @Override
-  public void reached(Script.Cut cut, boolean numbered, List<Field> details, List<Reply> replies) {
-    round = cut.round();
-    record.events.add(numbered ? "round" : "pass", details);
-    calls.handled(replies);
-    saving.reached(cut, numbered, barrier);
-  }
-
-  @Override
-  public void note(String message) {
-    record.events.add("note", Field.of("message", message));
-  }
-
-  @Override
-  public void finished(Optional<Publication> publication) {
-    outcome.finished(publication);
-  }
-
+  /** Up to three workers by name, for a cause. */
   static String names(List<Member> workers) {
     String first = workers.stream().limit(3).map(Member::name).collect(Collectors.joining(", "));
     return workers.size() <= 3 ? first : first + " and " + (workers.size() - 3) + " more";
+  }
+
+  private static Plan planOf(Cluster cluster, JobRecord record, long stamp) {
+    JobRecord.Owners owners = record.owners.get().orElseThrow();
+    int workers = owners.members().size();
+    return new Plan(
+        record.id,
+        record.spec(),
+        record.job().staging(),
+        cluster.ports().network().address(),
+        owners.members(),
+        owners.owners(),
+        record.inputs.get().map(JobRecord.Inputs::epoch).orElse(stamp),
+        cluster.tuning().fanOut(),
+        cluster.tuning().columns(workers, owners.mostWorkers()),
+        cluster.tuning().windowBytes(workers));
+  }
+
+  /** The loop's side of the script, in the order in which it is called. */
+  private final class Progress implements Script.Progress {
+    @Override
+    public void loaded(List<InputTable.Loaded> inputs) {
+      if (record.inputs.get().isPresent()) {
+        return;
+      }
+      if (!inputs.isEmpty()) {
+        record.events.add("loaded", EventFields.ofLoading(scope.nowNanos() - begunNanos, inputs));
+      }
+      Term.Changes changes = new Term.Changes();
+      record.inputs.set(new JobRecord.Inputs(stamp, inputs), changes);
+      cluster.term().write(record.events.flush(changes));
+    }
+
+    @Override
+    public void restored(Restoration.Result result) {
+      if (result.isWhole()) {
+        moves.restored(scope.nowNanos() - begunNanos, barrier.step());
+        saving.restored(barrier, new Renewals(plan, stamp, record.job().serves()));
+      }
+      outcome.restored(result);
+    }
+
+    @Override
+    public void takeCalls(CompletableFuture<List<Calls.Call>> next) {
+      calls.take(next);
+    }
+
+    @Override
+    public void leavingBarrier(CompletableFuture<Boolean> allowed) {
+      moves.leavingBarrier(allowed);
+    }
+
+    @Override
+    public void aboutToPass() {
+      double[] sizes = Assignment.sizes(record.inputs.get().orElseThrow(), plan.owners().length);
+      barrier.tell(Burdening.of(plan, sizes, paces::of));
+    }
+
+    @Override
+    public void reached(Cut cut, boolean numbered, LiveRounds.Results results) {
+      round = cut.round();
+      record.events.add(numbered ? "round" : "pass", results.details());
+      calls.handled(results.replies());
+      saving.reached(cut, numbered);
+    }
+
+    @Override
+    public void note(String message) {
+      record.events.add("note", Field.of("message", message));
+    }
+
+    @Override
+    public void finished(Optional<Publication> publication) {
+      outcome.finished(publication);
+    }
   }
 }

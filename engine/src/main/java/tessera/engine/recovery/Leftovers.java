@@ -66,7 +66,7 @@ public final class Leftovers {
             for (String directory : directories) {
               ports.files().delete(directory);
             }
-            scope.post(() -> term.write(new Term.Changes().delete(key), () -> {}));
+            scope.post(() -> term.write(new Term.Changes().delete(key)));
           } catch (IOException | RuntimeException e) {
             LOG.warn("cannot remove {}: {}", directories, e.toString());
             ports.scheduler().schedule(RETRY_DELAY, () -> remove(key, directories, () -> {}));

@@ -11,6 +11,7 @@ import tessera.engine.record.JobRecord;
 import tessera.engine.record.Term;
 import tessera.engine.task.Ticks;
 import tessera.engine.wire.Event.Field;
+import tessera.engine.wire.Failure;
 
 /**
  * What a job does when part of its checkpoint is out of reach: one that has acknowledged outside
@@ -33,6 +34,25 @@ final class MissingPieces {
     this.record = record;
     this.checkpoints = checkpoints;
     this.downtime = downtime;
+  }
+
+  /** How a job that serves stops when a piece is lost for good. */
+  static Failure irreplaceable(String why) {
+    String message =
+        "the checkpoint cannot be restored, because "
+            + why
+            + ". It holds acknowledged updates, so the job stops; put a copy back and resume it, or cancel it";
+    return new Failure(Failure.Kind.ERROR, message, "");
+  }
+
+  /** Tells the job's watchers of the copies that were passed over. */
+  void noteBadCopies(Restoration.Result result) {
+    for (Restoration.BadCopy copy : result.bad()) {
+      record.events.add(
+          "bad_copy",
+          Field.of("piece", copy.piece().fileName()),
+          Field.of("holder", copy.holder()));
+    }
   }
 
   /** Whom the next epoch must wait for, if anyone. */

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.engine.checkpoint.Holders;
 import tessera.engine.membership.Exclusions;
+import tessera.engine.membership.Paces;
 import tessera.engine.membership.Stragglers;
 import tessera.engine.record.JobRecord;
 import tessera.engine.task.Ticks;
@@ -17,10 +18,22 @@ import tessera.engine.wire.Member;
  * Ends a healthy epoch when its members could be better chosen: one is slow or drained, or others
  * have joined. Rounds are held at a barrier until it is saved, so no work is lost. Lives on the
  * loop.
+ *
+ * <pre>
+ * setting up --restored--> watching --a reason--> moving --all is saved--> the epoch ends
+ *                             ^----the checkpoint is stuck---'
+ * </pre>
  */
 final class Moves {
   /** A move that cannot get its checkpoint gives up, so that a full disk does not stop rounds. */
   private static final int MOVE_PATIENCE_TICKS = 20 * Ticks.PER_SECOND;
+
+  private static final int TICKS_BETWEEN_ATTEMPTS = 3 * MOVE_PATIENCE_TICKS;
+
+  /**
+   * Shedding a straggler reloads only its partitions, and is taken to cost a quarter of a set-up.
+   */
+  private static final int SHEDDINGS_PER_SET_UP = 4;
 
   /** Newcomers are worth a move if they add one worker to this many. */
   private static final int WORKERS_PER_NEWCOMER = 20;
@@ -33,11 +46,12 @@ final class Moves {
   private final Cluster cluster;
   private final JobRecord record;
   private final Saving saving;
-  private final Stragglers stragglers;
+  private final Paces paces;
   private final Epoch epoch;
   private final Consumer<String> outgrown;
+  private final boolean mayCheckpoint;
   private long setUpNanos;
-  private long firstRoundStep = Long.MAX_VALUE;
+  private @Nullable Stragglers stragglers;
   private @Nullable Move move;
   private @Nullable CompletableFuture<Boolean> heldRound;
   private long noMoveBeforeTick;
@@ -47,46 +61,49 @@ final class Moves {
       Cluster cluster,
       JobRecord record,
       Saving saving,
-      Stragglers stragglers,
+      Paces paces,
       Epoch epoch,
       Consumer<String> outgrown) {
     this.cluster = cluster;
     this.record = record;
     this.saving = saving;
-    this.stragglers = stragglers;
+    this.paces = paces;
     this.epoch = epoch;
     this.outgrown = outgrown;
+    mayCheckpoint = record.spec().checkpointEvery() != JobSpec.NEVER || record.job().serves();
     newcomersSinceTick = cluster.roster().now();
   }
 
   /** The tables are ready. What that took is the estimate of what a move would cost. */
-  void restored(long setUpNanos, long firstRoundStep) {
+  void restored(long setUpNanos, long lastStep) {
     this.setUpNanos = setUpNanos;
-    this.firstRoundStep = firstRoundStep;
+    Stragglers.SetUp setUp =
+        new Stragglers.SetUp(lastStep, setUpNanos / 1000 / SHEDDINGS_PER_SET_UP);
+    stragglers = new Stragglers(cluster.roster(), epoch.plan, epoch.stamp, paces, setUp);
   }
 
   void tick() {
-    if (firstRoundStep == Long.MAX_VALUE) {
+    if (stragglers == null) {
       return;
     }
     long now = cluster.roster().now();
     if (move == null && now >= noMoveBeforeTick) {
-      reasonToMove().ifPresent(cause -> move = new Move(cause, now));
+      // Those who are suspended below still count as eligible until the next tick.
+      List<Member> eligible = cluster.exclusions().eligible();
+      if (mayCheckpoint && eligible.size() > Holders.COPIES - (record.job().serves() ? 0 : 1)) {
+        stragglers.tick().forEach(slow -> cluster.exclusions().suspend(slow, "is slow"));
+      }
+      reasonToMove(eligible).ifPresent(cause -> move = new Move(cause, now));
     }
-    if (move != null
+    if (move == null) {
+      saving.renew();
+    } else if (heldRound != null
         && now - move.sinceTick > MOVE_PATIENCE_TICKS
-        && heldRound != null
         && !epoch.saveProblem().isEmpty()) {
-      CompletableFuture<Boolean> held = heldRound;
-      move = null;
-      heldRound = null;
-      noMoveBeforeTick = now + 3L * MOVE_PATIENCE_TICKS;
-      leavingBarrier(held);
-    } else if (move != null) {
+      giveUp(heldRound);
+    } else {
       saving.want();
       moveIfSaved();
-    } else {
-      saving.renew();
     }
   }
 
@@ -107,30 +124,34 @@ final class Moves {
     }
   }
 
-  private Optional<String> reasonToMove() {
+  private void giveUp(CompletableFuture<Boolean> held) {
+    move = null;
+    heldRound = null;
+    noMoveBeforeTick = cluster.roster().now() + TICKS_BETWEEN_ATTEMPTS;
+    leavingBarrier(held);
+  }
+
+  private Optional<String> reasonToMove(List<Member> eligible) {
+    return eligible.size() < Readiness.leastWorkers(record)
+        ? Optional.empty()
+        : leavers().or(() -> newcomers(eligible));
+  }
+
+  /** A drain is obeyed even by a job that otherwise takes no checkpoints. */
+  private Optional<String> leavers() {
     Exclusions exclusions = cluster.exclusions();
-    boolean mayCheckpoint =
-        record.spec().checkpointEvery() != JobSpec.NEVER || record.job().serves();
-    List<Member> eligible = exclusions.eligible();
-    if (mayCheckpoint && eligible.size() > Holders.COPIES - (record.job().serves() ? 0 : 1)) {
-      stragglers
-          .tick(cluster.roster(), epoch.plan, epoch.stamp, firstRoundStep, setUpNanos / 4000)
-          .forEach(straggler -> exclusions.suspend(straggler, "is slow"));
-    }
-    if (eligible.size() < Readiness.leastWorkers(record)) {
-      return Optional.empty();
-    }
     List<Member> leaving =
         epoch.plan.members().stream()
-            .filter(
-                member ->
-                    exclusions.reason(member).isPresent()
-                        && (mayCheckpoint || exclusions.isDrained(member)))
+            .filter(member -> exclusions.reason(member).isPresent())
+            .filter(member -> mayCheckpoint || exclusions.isDrained(member))
             .toList();
-    if (!leaving.isEmpty()) {
-      return Optional.of(
-          Epoch.names(leaving) + " " + exclusions.reason(leaving.getFirst()).orElseThrow());
-    }
+    return leaving.stream()
+        .findFirst()
+        .flatMap(exclusions::reason)
+        .map(reason -> Epoch.names(leaving) + " " + reason);
+  }
+
+  private Optional<String> newcomers(List<Member> eligible) {
     List<Member> newcomers = eligible.stream().filter(worker -> !epoch.has(worker)).toList();
     if (newcomers.size() * WORKERS_PER_NEWCOMER < epoch.plan.members().size()) {
       newcomersSinceTick = cluster.roster().now();
@@ -148,7 +169,7 @@ final class Moves {
   private boolean areWorthTakingIn(List<Member> newcomers) {
     int members = epoch.plan.members().size();
     double added =
-        newcomers.stream().mapToDouble(worker -> 1 / Math.max(1, stragglers.pace(worker))).sum();
+        newcomers.stream().mapToDouble(worker -> 1 / Math.max(1, paces.of(worker))).sum();
     boolean shortOfCopies = members < Holders.COPIES && record.job().serves();
     double setUps = shortOfCopies ? 0 : Math.max(SET_UPS_OF_PROOF, (members + added) / added);
     long ticks = Ticks.PER_SECOND + (long) (setUps * setUpNanos / Ticks.LENGTH.toNanos());

@@ -12,7 +12,6 @@ import tessera.engine.checkpoint.Manifest;
 import tessera.engine.checkpoint.PieceDirectory;
 import tessera.engine.checkpoint.Renewals;
 import tessera.engine.program.Calls;
-import tessera.engine.program.History;
 import tessera.engine.record.JobRecord;
 import tessera.engine.record.Term;
 import tessera.engine.round.Barrier;
@@ -35,13 +34,20 @@ final class Saving {
   private final Runnable onRecorded;
   private final Scope sweeps;
 
-  /** Where the tables stand, if no round is changing them, and whom to tell to save them. */
-  private record Rest(Script.Cut cut, Barrier barrier) {}
+  /** Whom the latest epoch to be restored tells to save, and what they are to write again. */
+  private record Savers(Barrier barrier, Renewals renewals) {}
 
-  private @Nullable Rest rest;
-  private Optional<Renewals> renewals = Optional.empty();
+  private Optional<Savers> savers = Optional.empty();
+
+  /** Where the tables stand, if no round is changing them. */
+  private @Nullable Cut rest;
+
+  /** Whether a checkpoint would add something to the last one that was begun. */
   private boolean unsaved;
+
+  /** Whether one is to be taken as soon as it can be, whatever the job's interval. */
   private boolean wanted;
+
   private boolean sweeping;
 
   Saving(Cluster cluster, JobRecord record, Calls calls, Runnable onRecorded) {
@@ -66,19 +72,19 @@ final class Saving {
   }
 
   /** The tables are as the recorded checkpoint has them, or empty. */
-  void restored(Barrier barrier, Renewals ofEpoch) {
-    renewals = Optional.of(ofEpoch);
+  void restored(Barrier barrier, Renewals renewals) {
+    savers = Optional.of(new Savers(barrier, renewals));
     Optional<Manifest> from = record.checkpoint.get();
     checkpoints.resumed(from, now());
-    rest = new Rest(from.map(Saving::cutOf).orElse(new Script.Cut(0, History.EMPTY)), barrier);
+    rest = from.map(Cut::of).orElse(Cut.START);
     // Holders may have gone with their disks, so it is saved again by those who are here now.
     unsaved = from.isPresent() && record.spec().checkpoints().isEmpty();
     wanted = unsaved;
     consider(false);
   }
 
-  void reached(Script.Cut cut, boolean numbered, Barrier barrier) {
-    rest = new Rest(cut, barrier);
+  void reached(Cut cut, boolean numbered) {
+    rest = cut;
     unsaved = true;
     consider(checkpoints.isDue(cut.round(), numbered, now()));
   }
@@ -97,7 +103,7 @@ final class Saving {
    * Goes on writing an earlier epoch's pieces again, even if nothing else calls for checkpoints.
    */
   void renew() {
-    if (checkpoints.isIdle() && renewals.orElseThrow().unfinished(checkpoints.base())) {
+    if (checkpoints.isIdle() && savers.orElseThrow().renewals.unfinished(checkpoints.base())) {
       unsaved = true;
       want();
     }
@@ -108,6 +114,7 @@ final class Saving {
     return rest != null && !unsaved && checkpoints.isIdle();
   }
 
+  /** Every piece is durable. The checkpoint is saved once the record points at them. */
   void saved(EpochMessage.Saved saved) {
     Manifest manifest = checkpoints.saved(saved);
     Runnable answerClients = calls.settle();
@@ -132,15 +139,17 @@ final class Saving {
     rest = null;
   }
 
+  /** Begins a checkpoint if there is a reason for one, and nothing stands in its way. */
   private void consider(boolean due) {
     if (rest != null
         && unsaved
         && checkpoints.isIdle()
         && (due || wanted || calls.needsCheckpoint())) {
       long id = cluster.term().nextStamp();
-      checkpoints.begin(id, rest.cut.round(), rest.cut.history().encode(), now());
+      checkpoints.begin(id, rest.round(), rest.history().encode(), now());
       calls.cut();
-      rest.barrier.save(id, renewals.orElseThrow().choose(checkpoints.base()));
+      Savers epoch = savers.orElseThrow();
+      epoch.barrier.save(id, epoch.renewals.choose(checkpoints.base()));
       unsaved = false;
       wanted = false;
     }
@@ -183,10 +192,6 @@ final class Saving {
             }
           });
     }
-  }
-
-  private static Script.Cut cutOf(Manifest manifest) {
-    return new Script.Cut(manifest.round(), History.decode(manifest.history()));
   }
 
   private long now() {

@@ -2,6 +2,7 @@ package tessera.engine.recovery;
 
 import java.util.HashSet;
 import java.util.Set;
+import tessera.engine.wire.Failure;
 
 /**
  * Workers that started afresh for lack of memory, with no chance to say why. Once may be another
@@ -20,7 +21,11 @@ final class Starvations {
     return !workers.add(worker);
   }
 
-  long furthestRound() {
-    return furthestRound;
+  /** How the job stops, once it is to blame. */
+  Failure failureOf(String worker) {
+    String message =
+        "round %d: %s ran out of memory twice, too completely to say where (OutOfMemoryError)"
+            .formatted(furthestRound + 1, worker);
+    return new Failure(Failure.Kind.MEMORY, message, "");
   }
 }

@@ -9,9 +9,12 @@ import tessera.engine.wire.Failure;
 import tessera.engine.wire.Member;
 
 /**
- * The workers that could not use the job's storage in one epoch. On a large cluster it may be their
- * paths that are broken, and not the store. So the epoch goes on for a moment after the first, to
- * hear of the others, and all are left out of the next. Lives on the loop.
+ * What a job does when it cannot use its storage: it tries again in another epoch, a few times and
+ * after ever longer pauses. Lives on the loop.
+ *
+ * <p>On a large cluster it may be some workers' paths that are broken, and not the store. So the
+ * epoch goes on for a moment after the first failure, to hear of the others, and all those workers
+ * are left out of the next.
  */
 final class StorageFailures {
   private static final int GATHERING_TICKS = 2 * Ticks.PER_SECOND;
@@ -19,9 +22,13 @@ final class StorageFailures {
   /** If more than one worker in this many fails, it is the store that is at fault. */
   private static final int WORKERS_PER_CULPRIT = 8;
 
+  private static final int MOST_ATTEMPTS = 6;
+
   private final Cluster cluster;
   private final Map<Member, Failure> failures = new LinkedHashMap<>();
   private long dueTick;
+  private int attempts;
+  private long furthestRound;
 
   StorageFailures(Cluster cluster) {
     this.cluster = cluster;
@@ -47,7 +54,19 @@ final class StorageFailures {
     return failures.values().stream().findFirst().filter(_ -> cluster.roster().now() >= dueTick);
   }
 
-  /** However the epoch has ended. */
+  /** Counts an epoch that failed. The count starts again when the job gets further than before. */
+  boolean mayRetry(long round) {
+    attempts = round > furthestRound ? 1 : attempts + 1;
+    furthestRound = Math.max(furthestRound, round);
+    return attempts < MOST_ATTEMPTS;
+  }
+
+  /** How long to wait before that retry. */
+  long pauseTicks() {
+    return 1L << (attempts + 1);
+  }
+
+  /** The epoch has ended, for this reason or another. */
   void leaveOutCulprits(int workers) {
     if (failures.size() <= Math.max(1, workers / WORKERS_PER_CULPRIT)) {
       failures

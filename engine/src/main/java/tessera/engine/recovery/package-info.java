@@ -1,5 +1,14 @@
 /**
  * A job's life on the leader: one epoch after another, each from the last recorded checkpoint,
- * until the job stops. Start at {@link tessera.engine.recovery.JobRun}.
+ * until the job stops. Four classes nest, each within the one before it:
+ *
+ * <ol>
+ *   <li>{@link tessera.engine.recovery.JobRun} is the job, and ends in a {@code Conclusion}.
+ *   <li>{@code Recovery} replaces an epoch that has ended. It asks {@code Readiness}, {@code
+ *       MissingPieces}, {@code StorageFailures} and {@code Starvations} whether to, and when.
+ *   <li>{@code Epoch} watches its members for faults, and for {@code Moves}.
+ *   <li>{@code Script} is its work: load, restore, and run {@code LiveRounds}. {@code Saving} takes
+ *       checkpoints between those.
+ * </ol>
  */
 package tessera.engine.recovery;

@@ -59,13 +59,14 @@ class StragglersTest {
     Plan plan =
         new Plan(1, spec, 1, "", members, IntStream.range(0, workers).toArray(), 1, 1, 1, 1);
     Roster roster = new Roster();
-    Stragglers stragglers = new Stragglers();
+    Stragglers stragglers =
+        new Stragglers(roster, plan, EPOCH, new Paces(), new Stragglers.SetUp(0, MOVE_MICROS));
     for (int round = 1; round <= rounds; round++) {
       for (int worker = 0; worker < workers; worker++) {
         roster.heard(heartbeat(members.get(worker), round, millis.applyAsInt(worker, round)));
       }
       roster.tick();
-      if (!stragglers.tick(roster, plan, EPOCH, 1, MOVE_MICROS).isEmpty()) {
+      if (!stragglers.tick().isEmpty()) {
         return round;
       }
     }

@@ -12,6 +12,6 @@ class StarvationsTest {
     assertThat(starvations.add("b", 2)).isFalse();
     assertThat(starvations.add("a", 3)).isFalse();
     assertThat(starvations.add("a", 0)).as("after a rollback").isTrue();
-    assertThat(starvations.furthestRound()).isEqualTo(3);
+    assertThat(starvations.failureOf("a").message()).startsWith("round 4: a ran out of memory");
   }
 }

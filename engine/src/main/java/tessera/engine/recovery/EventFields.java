@@ -1,20 +1,35 @@
 package tessera.engine.recovery;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import tessera.engine.job.Declarations;
 import tessera.engine.job.RoundReport;
 import tessera.engine.kernel.Outcomes;
+import tessera.engine.step.InputTable;
 import tessera.engine.wire.EpochMessage.Report;
 import tessera.engine.wire.Event.Field;
 
-/** What watchers are told of a round or a pass: its costs, and then its aggregates. */
-final class RoundEvent {
-  private RoundEvent() {}
+/** What watchers are told of an epoch's steps. */
+final class EventFields {
+  private EventFields() {}
 
-  static List<Field> fields(
+  /** How long loading took, and then the inputs' sizes. */
+  static List<Field> ofLoading(long nanos, List<InputTable.Loaded> inputs) {
+    Map<String, Long> counts = new TreeMap<>(Comparator.reverseOrder());
+    // The first input of each kind is the main one; a later one may be, say, some centroids.
+    inputs.forEach(input -> input.counts().forEach(counts::putIfAbsent));
+    List<Field> fields = new ArrayList<>(List.of(Field.seconds("seconds", nanos)));
+    counts.forEach((name, count) -> fields.add(Field.of(name, count)));
+    return fields;
+  }
+
+  /** The costs of a round or a pass, and then those of its aggregates whose names are free. */
+  static List<Field> ofRound(
       Declarations job, long round, long nanos, Report step, RoundReport.Outcome outcome) {
     Map<String, Field> fields = new LinkedHashMap<>();
     Consumer<Field> add = field -> fields.putIfAbsent(field.name(), field);
