@@ -80,7 +80,11 @@ public final class Checkpoints {
     begunNanos = nowNanos;
   }
 
-  /** Whether the job's interval calls for a checkpoint at a barrier that has just been reached. */
+  /**
+   * Whether the job's interval calls for a checkpoint at a barrier that has just been reached.
+   *
+   * @param numbered whether the barrier ended a round, rather than a pass that has no number
+   */
   public boolean isDue(long round, boolean numbered, long nowNanos) {
     if (every != JobSpec.AUTOMATIC) {
       return every != JobSpec.NEVER && numbered && round % every == 0;
@@ -126,7 +130,7 @@ public final class Checkpoints {
     return settled;
   }
 
-  /** The pieces that a worker must keep; "" gives those in shared storage. */
+  /** The pieces that a worker must keep. */
   public List<PieceName> neededFrom(String holder) {
     return needed.getOrDefault(holder, List.of());
   }
@@ -134,7 +138,7 @@ public final class Checkpoints {
   /** Work for a task that removes what is no longer needed from shared storage. */
   public Scope.Body sweepOf(PieceDirectory shared) {
     long before = settled;
-    List<PieceName> keep = neededFrom("");
+    List<PieceName> keep = neededFrom(Manifest.Piece.SHARED);
     return () -> shared.sweep(before, keep);
   }
 
@@ -145,7 +149,7 @@ public final class Checkpoints {
         .distinct()
         .forEach(
             piece -> {
-              for (String holder : piece.holders().isEmpty() ? List.of("") : piece.holders()) {
+              for (String holder : piece.places()) {
                 byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(piece.name());
               }
             });

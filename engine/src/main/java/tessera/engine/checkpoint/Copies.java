@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import tessera.engine.exchange.Seat;
 import tessera.engine.port.FileStore;
 import tessera.engine.task.Scope;
 import tessera.engine.task.TaskQueue;
@@ -29,12 +30,13 @@ final class Copies {
   private final Map<Long, CompletableFuture<String>> unanswered = new HashMap<>();
   private long nextId;
 
-  Copies(Scope scope, Streams streams, PieceDirectory directory, boolean ownDisk, int self) {
+  /** The scope is the {@link Saver}'s, and not the seat's. */
+  Copies(Scope scope, Seat seat, PieceDirectory directory) {
     this.scope = scope;
-    this.streams = streams;
     this.directory = directory;
-    this.ownDisk = ownDisk;
-    this.self = self;
+    streams = seat.streams();
+    self = seat.self();
+    ownDisk = seat.plan().spec().savesOnWorkers();
   }
 
   /** From a task: hands over the next bytes of a copy. The future gets a problem, or "". */
@@ -84,17 +86,11 @@ final class Copies {
     private String problem = "";
     private boolean directoryMade;
 
+    /** Returns a problem, or "". After one, appends are refused until the writer starts afresh. */
     String write(Append append, Payload bytes) {
       try {
         if (append.offset() == 0) {
-          discard();
-          if (ownDisk && !directoryMade) {
-            directory.files().makeDirectory(directory.location());
-            directoryMade = true;
-          }
-          location = directory.locationOf(append.piece());
-          file = directory.files().create(location);
-          problem = "";
+          start(append.piece());
         }
         if (file != null) {
           file.write(bytes.array(), 0, bytes.length());
@@ -109,6 +105,18 @@ final class Copies {
         discard();
       }
       return problem;
+    }
+
+    private void start(PieceName piece) throws IOException {
+      discard();
+      // Only the controller makes a shared one, or a stale worker could bring it back.
+      if (ownDisk && !directoryMade) {
+        directory.files().makeDirectory(directory.location());
+        directoryMade = true;
+      }
+      location = directory.locationOf(piece);
+      file = directory.files().create(location);
+      problem = "";
     }
 
     void discard() {

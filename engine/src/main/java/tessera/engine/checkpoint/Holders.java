@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import tessera.engine.exchange.Grid;
 import tessera.engine.wire.Member;
+import tessera.engine.wire.Plan;
 
 /**
  * The workers on whose disks one worker's pieces go, itself first. They come from small fixed
@@ -27,6 +28,13 @@ public record Holders(List<Integer> copies, List<Integer> striped) {
   /** The writer, four stripes and their parity. Six stripes would send only 7% less. */
   private static final int MOST_STRIPED = 6;
 
+  /** In shared storage, a piece is written once, by its own worker. */
+  static Holders of(Plan plan, int self) {
+    return plan.spec().savesOnWorkers()
+        ? of(plan.members(), Grid.of(plan), self)
+        : new Holders(List.of(self), List.of());
+  }
+
   static Holders of(List<Member> members, Grid grid, int self) {
     List<Integer> all = IntStream.range(0, members.size()).boxed().toList();
     List<Integer> near = neighbours(all, grid.columns(), self);
@@ -41,6 +49,10 @@ public record Holders(List<Integer> copies, List<Integer> striped) {
     }
     return new Holders(
         nearWillDo ? nearCopies : anyCopies, striped.size() > COPIES ? striped : List.of());
+  }
+
+  Holders unstriped() {
+    return new Holders(copies, List.of());
   }
 
   /** Everyone if exchange is direct. Otherwise the worker's row, or its column if that is short. */

@@ -29,12 +29,20 @@ public record Manifest(
    * @param cellBytes 0 if every holder has a whole copy; otherwise see {@link Stripes}
    */
   public record Piece(PieceName name, List<String> holders, int cellBytes, long bytes) {
+    /** Stands for shared storage where a holder's name is wanted. */
+    static final String SHARED = "";
+
+    /** The holders, or else {@link #SHARED}. */
+    List<String> places() {
+      return holders.isEmpty() ? List.of(SHARED) : holders;
+    }
+
     public boolean isStriped() {
       return cellBytes > 0;
     }
 
     /**
-     * What these workers hold is as safe as this many copies: so many lost disks can destroy it.
+     * The fewest of these workers' disks that must be lost to destroy it; 0 if it is lost already.
      */
     int copiesAmong(Set<String> workers) {
       int present = (int) holders.stream().filter(workers::contains).count();

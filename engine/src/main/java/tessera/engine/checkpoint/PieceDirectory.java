@@ -16,7 +16,7 @@ public record PieceDirectory(FileStore files, String location) {
   /** The job's directory under its {@code --checkpoints}, if it has that. */
   public static Optional<PieceDirectory> shared(FileStore files, JobSpec spec) {
     String name = spec.name() + "-" + Long.toHexString(spec.submission());
-    return spec.checkpoints().isEmpty()
+    return spec.savesOnWorkers()
         ? Optional.empty()
         : Optional.of(new PieceDirectory(files, spec.checkpoints() + "/" + name));
   }

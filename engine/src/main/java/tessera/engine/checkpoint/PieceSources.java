@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +15,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import tessera.engine.exchange.Grid;
+import tessera.engine.exchange.Seat;
 import tessera.engine.port.FileStore;
-import tessera.engine.task.Scope;
 import tessera.engine.wire.Payload;
 import tessera.engine.wire.Plan;
 
@@ -23,74 +25,87 @@ import tessera.engine.wire.Plan;
  * on another worker's. Safe to use from any task.
  */
 final class PieceSources {
-  /**
-   * How many ways there are to another worker: along the grid, whose paths are in use already;
-   * straight; and through either of two others, since one of them may be the holder itself.
-   */
-  static final int WAYS = 4;
-
   private static final int FETCHES_AHEAD = 16;
 
-  private final Scope scope;
-  private final PieceStore store;
+  /**
+   * The ways to another worker, in the order in which they are tried. Detours would not do instead:
+   * they begin only once a dial has gone unanswered, and no stream is there to notice a connection
+   * that is open but silent.
+   */
+  enum Way {
+    /** Its paths are in use already. It goes straight to a holder that has no seat. */
+    ALONG_THE_GRID,
+    STRAIGHT,
+    THROUGH_THE_NEXT_SEAT,
+    /** The next seat may be the holder's own. */
+    THROUGH_THE_SEAT_AFTER
+  }
+
+  private final Seat seat;
   private final Plan plan;
-  private final int self;
-  private final Optional<PieceDirectory> shared;
+  private final Fetches fetches;
+  private final PieceDirectory directory;
   private final Map<String, String> addresses;
-  private final Map<String, Integer> seats = new HashMap<>();
-  private final Set<List<String>> silent = ConcurrentHashMap.newKeySet();
+  private final Map<String, Integer> members = new HashMap<>();
+  private final Set<Fetches.Route> silent = ConcurrentHashMap.newKeySet();
 
   /** The addresses are those of the holders that are alive, by name. */
-  PieceSources(
-      Scope scope,
-      FileStore files,
-      PieceStore store,
-      Plan plan,
-      int self,
-      Map<String, String> addresses) {
-    this.scope = scope;
-    this.store = store;
-    this.plan = plan;
-    this.self = self;
+  PieceSources(Seat seat, PieceStore store, Map<String, String> addresses) {
+    this.seat = seat;
     this.addresses = addresses;
-    shared = PieceDirectory.shared(files, plan.spec());
-    for (int seat = 0; seat < plan.members().size(); seat++) {
-      seats.put(plan.nameOf(seat), seat);
+    plan = seat.plan();
+    fetches = store.fetches();
+    directory = store.directoryFor(plan);
+    for (int member = 0; member < plan.members().size(); member++) {
+      members.put(plan.nameOf(member), member);
     }
   }
 
-  boolean isMember(String holder) {
-    return seats.containsKey(holder);
+  /** A piece's places, in the order in which to ask them. */
+  List<String> bestFirst(Manifest.Piece piece) {
+    List<String> places = new ArrayList<>(piece.places());
+    if (!piece.isStriped()) {
+      // Readers spread over the copies, but one's own is best.
+      Collections.rotate(places, seat.self());
+      places.sort(Comparator.comparing(holder -> !isSelf(holder)));
+    }
+    // A holder that was left out of the epoch is likely to be slow, or hard to reach.
+    places.sort(Comparator.comparing(holder -> !members.containsKey(holder)));
+    return places;
   }
 
   /** As much of a stretch as a holder has, or nothing if it does not answer by that way. */
-  Optional<List<Payload>> read(String holder, int way, Stretch stretch) throws IOException {
-    if (holder.isEmpty() || holder.equals(plan.nameOf(self))) {
-      return Optional.of(read(stretch));
+  Optional<List<Payload>> read(String holder, Way way, Stretch stretch) throws IOException {
+    if (holder.equals(Manifest.Piece.SHARED) || isSelf(holder)) {
+      return Optional.of(readHere(stretch));
     }
     String address = addresses.get(holder);
     if (address == null) {
       return Optional.empty();
     }
-    String first = firstHop(holder, address, way);
-    List<String> route = first.equals(address) ? List.of(address) : List.of(first, address);
+    int first = firstHop(holder, way);
+    Fetches.Route route =
+        new Fetches.Route(first == seat.self() ? address : plan.addressOf(first), address);
     return silent.contains(route) ? Optional.empty() : fetch(route, stretch);
   }
 
-  private String firstHop(String holder, String address, int way) {
-    Integer seat = seats.get(holder);
-    int next =
-        switch (way) {
-          case 0 -> seat == null ? self : Grid.of(plan).next(self, seat);
-          case 1 -> self;
-          default -> (self + way - 1) % plan.members().size();
-        };
-    return next == self ? address : plan.addressOf(next);
+  private boolean isSelf(String holder) {
+    return holder.equals(seat.member().name());
   }
 
-  private List<Payload> read(Stretch stretch) throws IOException {
+  /** The member to send a request to; this worker itself stands for going straight. */
+  private int firstHop(String holder, Way way) {
+    int self = seat.self();
+    return switch (way) {
+      case ALONG_THE_GRID -> Grid.of(plan).next(self, members.getOrDefault(holder, self));
+      case STRAIGHT -> self;
+      case THROUGH_THE_NEXT_SEAT -> (self + 1) % plan.members().size();
+      case THROUGH_THE_SEAT_AFTER -> (self + 2) % plan.members().size();
+    };
+  }
+
+  private List<Payload> readHere(Stretch stretch) throws IOException {
     List<Payload> chunks = new ArrayList<>();
-    PieceDirectory directory = shared.orElse(store.directoryOf(plan.job()));
     try (FileStore.Reader reader = directory.files().open(directory.locationOf(stretch.piece()))) {
       for (long at = 0; at < stretch.bytes(); at += stretch.chunkBytes()) {
         PieceDirectory.read(reader, stretch.offset() + at, stretch.lengthAt(at))
@@ -98,28 +113,28 @@ final class PieceSources {
       }
     } catch (IOException e) {
       // A worker's failing disk is one bad copy of several, but shared storage may yet come back.
-      if (shared.isPresent() && !(e instanceof NoSuchFileException)) {
+      if (!plan.spec().savesOnWorkers() && !(e instanceof NoSuchFileException)) {
         throw e;
       }
     }
     return chunks;
   }
 
-  private Optional<List<Payload>> fetch(List<String> route, Stretch stretch) {
+  private Optional<List<Payload>> fetch(Fetches.Route route, Stretch stretch) {
     List<Payload> chunks = new ArrayList<>();
-    Queue<CompletableFuture<PieceStore.Fetched>> asked = new ArrayDeque<>();
+    Queue<CompletableFuture<Fetches.Outcome>> asked = new ArrayDeque<>();
     for (long at = 0; at < stretch.bytes() || !asked.isEmpty(); ) {
       for (; at < stretch.bytes() && asked.size() < FETCHES_AHEAD; at += stretch.chunkBytes()) {
         asked.add(
-            store.fetch(
+            fetches.ask(
                 route, plan.job(), stretch.piece(), stretch.offset() + at, stretch.lengthAt(at)));
       }
-      PieceStore.Fetched fetched = scope.await(asked.remove());
-      if (!fetched.answered()) {
+      Fetches.Outcome outcome = seat.scope().await(asked.remove());
+      if (!outcome.answered()) {
         silent.add(route);
         return Optional.empty();
       }
-      fetched.bytes().ifPresent(chunks::add);
+      outcome.bytes().ifPresent(chunks::add);
     }
     return Optional.of(chunks);
   }

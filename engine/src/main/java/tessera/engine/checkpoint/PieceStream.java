@@ -21,11 +21,13 @@ import tessera.engine.wire.Plan;
  * goes as {@link Stripes} if it may and is longer than one row of them, and otherwise as copies.
  */
 final class PieceStream extends OutputStream {
+  /** Appends that may be unanswered: 12 MiB, to all holders together. */
   private static final int CHUNKS_AHEAD = 96;
 
   /** Stripes may be up to 48 MiB ahead, so that one busy holder does not stop the others. */
   private static final int MOST_CHUNKS_AHEAD = 384;
 
+  /** But by no more than this fraction of the writer's heap. */
   private static final int HEAP_FRACTION = 32;
 
   /** No cell is larger than a neighbour's window, which tests shrink to have small pieces cut. */
@@ -84,7 +86,7 @@ final class PieceStream extends OutputStream {
   /** Returns once every copy is durable. An empty piece is never written. */
   void commit() throws IOException {
     if (length() > 0) {
-      send(true);
+      sendRow(true);
       awaitAllBut(0);
     }
   }
@@ -94,7 +96,7 @@ final class PieceStream extends OutputStream {
     List<Integer> used = striped ? holders.striped() : holders.copies();
     return new EpochMessage.PieceReport(
         piece,
-        plan.spec().checkpoints().isEmpty() ? used.stream().map(plan::nameOf).toList() : List.of(),
+        plan.spec().savesOnWorkers() ? used.stream().map(plan::nameOf).toList() : List.of(),
         striped ? stripes.cellBytes() : 0,
         changes);
   }
@@ -109,7 +111,7 @@ final class PieceStream extends OutputStream {
     crc.update(bytes, offset, length);
     for (int done = 0; done < length; ) {
       if (!row.hasRemaining()) {
-        send(false);
+        sendRow(false);
         awaitAllBut(striped ? stripedChunksAhead : CHUNKS_AHEAD);
       }
       int part = Math.min(row.remaining(), length - done);
@@ -122,12 +124,14 @@ final class PieceStream extends OutputStream {
     return sentBytes + row.position();
   }
 
-  private void send(boolean last) {
+  private void sendRow(boolean last) {
+    // The first row decides: a piece that ends within it goes as copies.
     striped |= !last && !holders.striped().isEmpty();
-    (striped ? holders.striped().subList(0, 1) : holders.copies())
-        .forEach(holder -> sendWhole(holder, last));
     if (striped) {
+      sendWhole(holders.striped().getFirst(), last);
       sendCells(last);
+    } else {
+      holders.copies().forEach(holder -> sendWhole(holder, last));
     }
     sentBytes += row.position();
     row.clear();

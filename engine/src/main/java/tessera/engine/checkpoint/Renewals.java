@@ -35,6 +35,8 @@ public final class Renewals {
   /** Dead bytes may be this fraction of the live ones, and a few checkpoints' worth besides. */
   private static final int WASTE_FRACTION = 8;
 
+  private static final int CHECKPOINTS_OF_SLACK = 4;
+
   private record Use(Renewal renewal, long bytes) {}
 
   private final long epoch;
@@ -47,7 +49,7 @@ public final class Renewals {
     this(
         plan.owners(),
         plan.members().stream().map(Member::name).collect(Collectors.toSet()),
-        plan.spec().checkpoints().isEmpty(),
+        plan.spec().savesOnWorkers(),
         epoch,
         serves ? PACE_BYTES : Long.MAX_VALUE);
   }
@@ -100,7 +102,7 @@ public final class Renewals {
   private Stream<Piece> wasteful(Manifest base, Map<PieceName, List<Use>> uses) {
     record Waste(Piece piece, long dead, double worth) {}
     List<Waste> wastes = new ArrayList<>();
-    long excess = -4 * PACE_BYTES * members.size();
+    long excess = -CHECKPOINTS_OF_SLACK * PACE_BYTES * members.size();
     for (Piece piece : base.pieces()) {
       long live = uses.getOrDefault(piece.name(), List.of()).stream().mapToLong(Use::bytes).sum();
       if (live > 0) {

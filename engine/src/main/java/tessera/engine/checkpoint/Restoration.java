@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tessera.engine.step.Placement;
 import tessera.engine.wire.PieceName;
 import tessera.engine.wire.Wire;
@@ -31,6 +32,15 @@ public final class Restoration {
   public record Result(List<BadCopy> bad, List<PieceName> lost, List<PieceName> unavailable) {
     public boolean isWhole() {
       return lost.isEmpty() && unavailable.isEmpty();
+    }
+
+    Result plus(Result other) {
+      return new Result(
+          union(bad, other.bad), union(lost, other.lost), union(unavailable, other.unavailable));
+    }
+
+    private static <T> List<T> union(List<T> some, List<T> others) {
+      return Stream.concat(some.stream(), others.stream()).distinct().toList();
     }
   }
 

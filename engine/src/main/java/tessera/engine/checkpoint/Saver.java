@@ -5,22 +5,17 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import tessera.engine.exchange.Grid;
-import tessera.engine.exchange.Tree;
-import tessera.engine.port.Ports;
+import tessera.engine.exchange.Seat;
 import tessera.engine.port.Scheduler;
 import tessera.engine.step.Snapshot;
 import tessera.engine.task.Scope;
-import tessera.engine.transport.Streams;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.EpochMessage.PieceReport;
 import tessera.engine.wire.Failure;
 import tessera.engine.wire.Payload;
 import tessera.engine.wire.PieceName;
-import tessera.engine.wire.Plan;
 
 /**
  * One worker's part in an epoch's checkpoints: it writes its piece in the background, and reports
@@ -33,46 +28,28 @@ public final class Saver {
   /** Its own scope, so that a recovery need not wait for a slow disk. */
   private final Scope scope;
 
+  private final Seat seat;
   private final Scheduler scheduler;
-  private final Streams streams;
-  private final Plan plan;
-  private final int self;
-  private final Tree tree;
   private final Copies copies;
   private final Holders holders;
   private final List<PieceReport> reports = new ArrayList<>();
   private int reporters;
   private volatile String problem = "";
 
-  public Saver(
-      Ports ports,
-      PieceStore store,
-      Streams streams,
-      Plan plan,
-      int self,
-      Consumer<Failure> onFailure) {
-    this.streams = streams;
-    this.plan = plan;
-    this.self = self;
-    scheduler = ports.scheduler();
+  public Saver(Seat seat, PieceStore store, Scheduler scheduler, Consumer<Failure> onFailure) {
+    this.seat = seat;
+    this.scheduler = scheduler;
     scope = new Scope(scheduler, onFailure);
-    tree = Tree.of(plan);
-    Optional<PieceDirectory> shared = PieceDirectory.shared(ports.files(), plan.spec());
-    copies =
-        new Copies(
-            scope, streams, shared.orElse(store.directoryOf(plan.job())), shared.isEmpty(), self);
-    holders =
-        shared.isEmpty()
-            ? Holders.of(plan.members(), Grid.of(plan), self)
-            : new Holders(List.of(self), List.of());
+    copies = new Copies(scope, seat, store.directoryFor(seat.plan()));
+    holders = Holders.of(seat.plan(), seat.self());
   }
 
   /** Connects to the holders ahead of the first checkpoint. */
   public void warm() {
     Stream.concat(holders.copies().stream(), holders.striped().stream())
         .distinct()
-        .filter(holder -> holder > self)
-        .forEach(streams::warm);
+        .filter(holder -> holder > seat.self())
+        .forEach(seat.streams()::warm);
   }
 
   /** Why the checkpoint in flight is delayed, or empty. */
@@ -87,22 +64,23 @@ public final class Saver {
    *     third lost disk is ten times as likely to destroy stripes as copies
    */
   public void save(long checkpoint, List<Snapshot> snapshots, boolean replaceable) {
-    Holders allowed = replaceable ? holders : new Holders(holders.copies(), List.of());
+    Holders allowed = replaceable ? holders : holders.unstriped();
     scope.start(
         "save",
         () -> {
           PieceReport report =
-              writeUntilDurable(new PieceName(checkpoint, self), allowed, snapshots);
+              writeUntilDurable(new PieceName(checkpoint, seat.self()), allowed, snapshots);
           snapshots.forEach(Snapshot::release);
           scope.post(() -> received(new EpochMessage.Saved(checkpoint, List.of(report))));
         });
   }
 
+  /** Takes the report of a child's subtree, or this worker's own. */
   public void received(EpochMessage.Saved saved) {
     reports.addAll(saved.pieces());
-    if (++reporters > tree.childrenOf(self).length) {
-      streams.send(
-          tree.parentOf(self), new EpochMessage.Saved(saved.checkpoint(), List.copyOf(reports)));
+    if (++reporters > seat.children().length) {
+      seat.streams()
+          .send(seat.parent(), new EpochMessage.Saved(saved.checkpoint(), List.copyOf(reports)));
       reports.clear();
       reporters = 0;
     }
@@ -126,7 +104,7 @@ public final class Saver {
       PieceName piece, Holders allowed, List<Snapshot> snapshots) {
     while (true) {
       try {
-        PieceStream stream = new PieceStream(scope, copies, plan, piece, allowed);
+        PieceStream stream = new PieceStream(scope, copies, seat.plan(), piece, allowed);
         List<EpochMessage.ChainChange> changes = new ArrayList<>();
         for (Snapshot snapshot : snapshots) {
           changes.add(stream.add(snapshot));

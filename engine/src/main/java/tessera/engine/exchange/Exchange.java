@@ -1,72 +1,59 @@
 package tessera.engine.exchange;
 
-import java.io.IOException;
-import java.util.function.IntFunction;
-import tessera.engine.step.Lanes;
+import java.util.function.UnaryOperator;
 import tessera.engine.step.Step;
-import tessera.engine.task.Scope;
-import tessera.engine.transport.Streams;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.Payload;
-import tessera.engine.wire.Plan;
 
 /**
- * Carries one worker's parcels through the steps of one epoch, each step on the grid that its order
- * names: the plan's, or where that is direct, perhaps a square one over the same connections.
+ * Carries one worker's parcels and remote reads through the steps of one epoch. Each step's parcels
+ * take the grid that its order names: the plan's, or where that is direct, perhaps a square one
+ * over the same connections.
  */
 public final class Exchange {
-  /**
-   * The bytes of parcels that a worker sent of its own in a step, and of batches that it took in.
-   *
-   * @param readNanos how long its own work stood waiting for remote reads
-   */
-  public record Traffic(long bytesSent, long bytesReceived, long readNanos) {}
-
-  /** Told, on the step's task, that its own sending is over. */
-  @FunctionalInterface
-  public interface Sent {
-    /** Returns false only if every worker's sending is over, and none sent a parcel. */
-    boolean mayHaveParcels(boolean own);
-  }
-
-  private final Streams streams;
-  private final int self;
+  private final Seat seat;
   private final Mesh planned;
-  private final IntFunction<Mesh> meshOfWidth;
+  private final Mesh square;
+  private final Questions questions;
   private final StepLanes lanes;
 
-  public Exchange(Scope scope, Streams streams, Questions questions, Plan plan, int self) {
-    this.streams = streams;
-    this.self = self;
-    Grid grid = Grid.of(plan);
-    planned = new Mesh(scope, streams, plan, grid, self);
-    Mesh square =
-        grid.columns() == 1
-            ? new Mesh(scope, streams, plan, Grid.square(grid.workers()), self)
-            : planned;
-    meshOfWidth = columns -> columns == grid.columns() ? planned : square;
-    lanes = new StepLanes(scope, questions, self, plan.members().get(self).lanes());
-  }
-
-  public Lanes lanes() {
-    return lanes;
+  /** The answerer is called on tasks, with other workers' remote reads. */
+  public Exchange(Seat seat, UnaryOperator<byte[]> answerer) {
+    this.seat = seat;
+    Grid grid = Grid.of(seat.plan());
+    planned = new Mesh(seat, grid);
+    square = grid.isDirect() ? new Mesh(seat, Grid.square(grid.workers())) : planned;
+    questions = new Questions(seat, answerer);
+    lanes = new StepLanes(seat, questions);
   }
 
   /** On the loop: connects to the neighbours. Of each pair, only the lower dials. */
   public void warm() {
-    planned.neighbours().filter(other -> other > self).forEach(streams::warm);
+    planned.neighbours().filter(other -> other > seat.self()).forEach(seat.streams()::warm);
+  }
+
+  /** From a task: makes ready for a step to send, and starts handing it what arrives. */
+  public Transfer begin(EpochMessage.Order order, Step step) {
+    return Transfer.begin(seat, meshOfWidth(order.columns()), lanes, order.step(), step);
   }
 
   public void received(int source, EpochMessage.Batch header, Payload batch) {
-    meshOfWidth.apply(header.columns()).received(source, header, batch);
+    meshOfWidth(header.columns()).received(source, header, batch);
   }
 
   public void received(int source, EpochMessage.Credit credit) {
-    meshOfWidth.apply(credit.columns()).received(source, credit);
+    meshOfWidth(credit.columns()).received(source, credit);
   }
 
-  /** From a task: has the step send, and returns once it has received every parcel. */
-  public Traffic run(EpochMessage.Order order, Step step, Sent sent) throws IOException {
-    return meshOfWidth.apply(order.columns()).run(order.step(), step, lanes, sent);
+  public void received(EpochMessage.Question question) {
+    questions.received(question);
+  }
+
+  public void received(EpochMessage.Response response) {
+    questions.received(response);
+  }
+
+  private Mesh meshOfWidth(int columns) {
+    return columns == seat.plan().columns() ? planned : square;
   }
 }

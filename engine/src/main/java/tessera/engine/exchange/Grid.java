@@ -24,6 +24,10 @@ public record Grid(int workers, int columns) {
     return new Grid(workers, (int) Math.ceil(Math.sqrt(workers)));
   }
 
+  public boolean isDirect() {
+    return columns == 1;
+  }
+
   /** Where something that is at one worker goes next on its way to another. */
   public int next(int at, int destination) {
     if (hop(at, destination) == TO_OWNER) {

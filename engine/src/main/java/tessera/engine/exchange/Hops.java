@@ -31,7 +31,7 @@ public final class Hops {
   public int columns() {
     boolean light =
         rounds > 0 && Arrays.stream(recentBytes).allMatch(each -> each < mostRelayedBytes);
-    return planned.columns() == 1 && light ? square.columns() : planned.columns();
+    return planned.isDirect() && light ? square.columns() : planned.columns();
   }
 
   /** Notes what all workers together sent in a round. */

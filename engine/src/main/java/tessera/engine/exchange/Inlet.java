@@ -16,6 +16,9 @@ import tessera.engine.wire.Payload;
  * and that many have been dealt with; never on a timer. Lives on the loop.
  */
 final class Inlet {
+  /** Credit goes back in so many parts, rather than in a message for each batch. */
+  private static final int CREDITS_PER_WINDOW = 4;
+
   /** Deals with one batch, on a task. */
   @FunctionalInterface
   interface Handler {
@@ -48,14 +51,14 @@ final class Inlet {
   private int unhandled;
   private long bytes;
 
-  Inlet(Scope scope, Streams streams, Grid grid, int self, int hop, int slots, int windowBytes) {
-    this.scope = scope;
-    this.streams = streams;
-    columns = grid.columns();
+  Inlet(Seat seat, Grid grid, int hop) {
     this.hop = hop;
-    tasks = new TaskQueue(scope, hop == Grid.TO_RELAY ? "relay" : "merge", slots);
-    sources = grid.sources(self, hop).length;
-    creditBytes = windowBytes / 4;
+    scope = seat.scope();
+    streams = seat.streams();
+    columns = grid.columns();
+    tasks = new TaskQueue(scope, hop == Grid.TO_RELAY ? "relay" : "merge", seat.member().lanes());
+    sources = grid.sources(seat.self(), hop).length;
+    creditBytes = seat.plan().windowBytes() / CREDITS_PER_WINDOW;
     arrived = new int[grid.workers()];
     owedBytes = new int[grid.workers()];
   }
@@ -83,7 +86,7 @@ final class Inlet {
 
   void received(int source, EpochMessage.Batch header, Payload batch) {
     arrived[source]++;
-    boolean last = header.total() != Outlet.NOT_LAST;
+    boolean last = header.isLast();
     if (!turnTo(header.step()) || (last && header.total() != arrived[source])) {
       scope.fail(new Violation(header + " came as batch " + arrived[source] + " of step " + step));
       return;

@@ -1,31 +1,15 @@
 package tessera.engine.exchange;
 
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import tessera.engine.step.Step;
 import tessera.engine.task.Scope;
-import tessera.engine.transport.Streams;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.Payload;
-import tessera.engine.wire.Plan;
 
-/**
- * One worker's inlets and outlets on one grid.
- *
- * <p>Counting goes hop by hop. A worker gives its relays their counts when its own sending is over.
- * It gives owners theirs only when, besides, all that it was to relay has come and gone. So a
- * worker whose last hop is whole has every parcel, and knows that every worker has finished
- * sending.
- *
- * <p>Nothing waits in a circle: a sender may wait for a relay and a relay for an owner, but an
- * owner only merges.
- */
+/** One worker's inlets and outlets on one grid, and the batches that are being filled for them. */
 final class Mesh {
   private final Scope scope;
   private final Grid grid;
@@ -36,23 +20,40 @@ final class Mesh {
   private final List<OpenBatches> laneBatches = new ArrayList<>();
   private final List<OpenBatches> relayBatches = new ArrayList<>();
 
-  Mesh(Scope scope, Streams streams, Plan plan, Grid grid, int self) {
-    this.scope = scope;
+  Mesh(Seat seat, Grid grid) {
     this.grid = grid;
-    this.self = self;
-    int threads = plan.members().get(self).lanes();
+    scope = seat.scope();
+    self = seat.self();
     outlets = new Outlet[grid.workers()];
     for (int hop = 0; hop < Grid.HOPS; hop++) {
-      inlets[hop] = new Inlet(scope, streams, grid, self, hop, threads, plan.windowBytes());
+      inlets[hop] = new Inlet(seat, grid, hop);
       targets[hop] = grid.targets(self, hop);
       for (int target : targets[hop]) {
-        outlets[target] = new Outlet(scope, streams, grid, target, hop, plan.windowBytes());
+        outlets[target] = new Outlet(seat, grid, hop, target);
       }
     }
-    for (int i = 0; i < threads; i++) {
+    for (int lane = 0; lane < seat.member().lanes(); lane++) {
       laneBatches.add(new OpenBatches(grid, self, outlets));
       relayBatches.add(new OpenBatches(grid, self, outlets));
     }
+  }
+
+  boolean hasRelays() {
+    return targets[Grid.TO_RELAY].length > 0;
+  }
+
+  Inlet inlet(int hop) {
+    return inlets[hop];
+  }
+
+  /** What each lane writes its own parcels into. */
+  List<OpenBatches> laneBatches() {
+    return laneBatches;
+  }
+
+  /** What the task in one of an inlet's slots writes others' parcels into. */
+  OpenBatches relayBatches(int slot) {
+    return relayBatches.get(slot);
   }
 
   /** Those that this worker sends to or hears from. */
@@ -71,37 +72,20 @@ final class Mesh {
     outlets[source].credit(credit.bytes());
   }
 
-  /** As {@link Exchange#run}. */
-  Exchange.Traffic run(long number, Step step, StepLanes lanes, Exchange.Sent sent)
-      throws IOException {
-    CompletableFuture<Long> relayed = new CompletableFuture<>();
-    CompletableFuture<Long> merged = new CompletableFuture<>();
-    Inlet.Handler handler = (batch, slot) -> unpack(number, step, batch, slot);
-    scope.post(
-        () -> {
-          inlets[Grid.TO_RELAY].open(number, handler, relayed);
-          inlets[Grid.TO_OWNER].open(number, handler, merged);
-        });
-    lanes.begin(number, laneBatches, step::receive);
-    step.send(lanes);
-    long bytesSent = lanes.bytesSent();
-    if (!sent.mayHaveParcels(bytesSent > 0)) {
-      scope.post(() -> Stream.of(inlets).forEach(Inlet::closeUnused));
-      return new Exchange.Traffic(0, 0, lanes.waitedNanos());
-    }
-    long received = 0;
-    if (targets[Grid.TO_RELAY].length > 0) {
-      finish(number, Grid.TO_RELAY, laneBatches);
-      received += scope.await(relayed);
-      step.release(lanes);
-    }
-    finish(
-        number, Grid.TO_OWNER, Stream.concat(laneBatches.stream(), relayBatches.stream()).toList());
-    received += scope.await(merged);
-    return new Exchange.Traffic(bytesSent, received, lanes.waitedNanos());
+  /** On the loop: see {@link Inlet#closeUnused}. */
+  void closeUnused() {
+    Stream.of(inlets).forEach(Inlet::closeUnused);
   }
 
-  private void finish(long number, int hop, List<OpenBatches> openBatches) {
+  /**
+   * From the step's task, once nothing more will be written for a hop: sends what is left, and the
+   * counts. Relays may still be writing when the first hop ends, but only for the second.
+   */
+  void finish(long step, int hop) {
+    List<OpenBatches> openBatches =
+        hop == Grid.TO_RELAY
+            ? laneBatches
+            : Stream.concat(laneBatches.stream(), relayBatches.stream()).toList();
     List<List<Payload>> remaining = new ArrayList<>();
     for (int target : targets[hop]) {
       remaining.add(
@@ -112,26 +96,8 @@ final class Mesh {
           // Each starts just past itself, so that they do not all turn to one neighbour at once.
           for (int i = 0; i < remaining.size(); i++) {
             int turn = (self + i) % remaining.size();
-            outlets[targets[hop][turn]].finish(number, remaining.get(turn));
+            outlets[targets[hop][turn]].finish(step, remaining.get(turn));
           }
         });
-  }
-
-  private void unpack(long number, Step step, Payload batch, int slot) {
-    OpenBatches onward = relayBatches.get(slot);
-    ByteBuffer parcel = batch.contents();
-    for (int at = 0; at < batch.length(); ) {
-      parcel.limit(batch.length());
-      int destination = parcel.getInt(at);
-      int length = parcel.getInt(at + Integer.BYTES);
-      int start = at + OpenBatches.HEADER_BYTES;
-      at = start + length;
-      if (destination == self) {
-        step.receive(parcel.limit(at).position(start));
-      } else if (!step.hold(parcel.limit(at).position(start), slot)) {
-        onward.begin(number, destination, length).put(batch.array(), start, length);
-        onward.end();
-      }
-    }
   }
 }

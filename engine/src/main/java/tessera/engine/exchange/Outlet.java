@@ -12,7 +12,6 @@ import tessera.engine.wire.Payload;
  * bytes have not been dealt with at the other end.
  */
 final class Outlet {
-  static final int NOT_LAST = -1;
 
   private final Scope scope;
   private final Streams streams;
@@ -27,13 +26,13 @@ final class Outlet {
   /** On the loop. */
   private int batches;
 
-  Outlet(Scope scope, Streams streams, Grid grid, int neighbour, int hop, int windowBytes) {
-    this.scope = scope;
-    this.streams = streams;
-    this.neighbour = neighbour;
-    columns = grid.columns();
+  Outlet(Seat seat, Grid grid, int hop, int neighbour) {
     this.hop = hop;
-    this.windowBytes = windowBytes;
+    this.neighbour = neighbour;
+    scope = seat.scope();
+    streams = seat.streams();
+    columns = grid.columns();
+    windowBytes = seat.plan().windowBytes();
   }
 
   /** From a task: sends a batch, then waits until there is room for more. */
@@ -76,7 +75,7 @@ final class Outlet {
 
   private void transmit(long step, Payload batch, boolean last) {
     batches++;
-    streams.send(
-        neighbour, new EpochMessage.Batch(step, columns, hop, last ? batches : NOT_LAST), batch);
+    int total = last ? batches : EpochMessage.Batch.NOT_LAST;
+    streams.send(neighbour, new EpochMessage.Batch(step, columns, hop, total), batch);
   }
 }

@@ -10,10 +10,9 @@ import tessera.engine.transport.Streams;
 import tessera.engine.wire.EpochMessage.Question;
 import tessera.engine.wire.EpochMessage.Response;
 import tessera.engine.wire.Frames;
-import tessera.engine.wire.Plan;
 
 /** Reads of other workers' partitions. They follow the grid, so a hot key adds no connections. */
-public final class Questions {
+final class Questions {
   private final Scope scope;
   private final Streams streams;
   private final Grid grid;
@@ -24,14 +23,13 @@ public final class Questions {
   private long nextId;
 
   /** The answerer is called on tasks. */
-  public Questions(
-      Scope scope, Streams streams, Plan plan, int self, UnaryOperator<byte[]> answerer) {
-    this.scope = scope;
-    this.streams = streams;
-    this.self = self;
+  Questions(Seat seat, UnaryOperator<byte[]> answerer) {
     this.answerer = answerer;
-    grid = Grid.of(plan);
-    tasks = new TaskQueue(scope, "answer", plan.members().get(self).lanes());
+    scope = seat.scope();
+    streams = seat.streams();
+    self = seat.self();
+    grid = Grid.of(seat.plan());
+    tasks = new TaskQueue(scope, "answer", seat.member().lanes());
   }
 
   /** From a task. */
@@ -46,7 +44,7 @@ public final class Questions {
     return answer;
   }
 
-  public void received(Question question) {
+  void received(Question question) {
     if (question.to() != self) {
       streams.send(grid.next(self, question.to()), question);
       return;
@@ -59,7 +57,7 @@ public final class Questions {
         });
   }
 
-  public void received(Response response) {
+  void received(Response response) {
     if (response.to() != self) {
       streams.send(grid.next(self, response.to()), response);
       return;

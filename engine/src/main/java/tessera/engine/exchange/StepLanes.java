@@ -28,11 +28,11 @@ final class StepLanes implements Lanes {
   private List<OpenBatches> batches = List.of();
   private long step;
 
-  StepLanes(Scope scope, Questions questions, int self, int count) {
-    this.scope = scope;
+  StepLanes(Seat seat, Questions questions) {
     this.questions = questions;
-    this.self = self;
-    IntStream.range(0, count).forEach(index -> lanes.add(new StepLane(index)));
+    scope = seat.scope();
+    self = seat.self();
+    IntStream.range(0, seat.member().lanes()).forEach(index -> lanes.add(new StepLane(index)));
   }
 
   /** Turns to the next step, whose parcels for this worker go straight to {@code receiver}. */

@@ -1,9 +1,14 @@
 /**
  * How a step's parcels get from their senders to their owners: batched, relayed and counted.
  *
- * <p>In the order that a parcel meets them: a lane of {@code StepLanes} writes it into {@code
- * OpenBatches}; the batch leaves by an {@code Outlet} and arrives at an {@code Inlet}; and {@code
- * Mesh} hands the parcel to the step, or relays it. {@link tessera.engine.exchange.Exchange} is the
- * way in, and {@link tessera.engine.exchange.Grid} says who talks to whom.
+ * <p>{@link tessera.engine.exchange.Exchange} begins a {@link tessera.engine.exchange.Transfer} for
+ * each step. A lane of {@code StepLanes} writes a parcel into {@code OpenBatches}; the batch leaves
+ * by an {@code Outlet} and arrives at an {@code Inlet}; and the transfer there hands the parcel to
+ * its step, or relays it. Remote reads are {@code Questions}.
+ *
+ * <p>The rest says who talks to whom: parcels follow a {@link tessera.engine.exchange.Grid}, whose
+ * width {@link tessera.engine.exchange.Hops} chooses, and orders a {@link
+ * tessera.engine.exchange.Tree}. {@link tessera.engine.exchange.Companies} keeps a store to the
+ * same paths.
  */
 package tessera.engine.exchange;

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Violation;
 import tessera.engine.exchange.Hops;
@@ -57,7 +57,7 @@ public final class Barrier {
 
   /** From a task: returns once every worker has left earlier epochs and is in this one. */
   public void begin() {
-    scope.<Report>call(report -> issue(report, () -> new EpochMessage.Begin(plan)));
+    issue(_ -> new EpochMessage.Begin(plan));
   }
 
   /** From a task: runs one step. */
@@ -68,10 +68,7 @@ public final class Barrier {
     boolean round = work == EpochMessage.Work.ROUND || work == EpochMessage.Work.QUIET_ROUND;
     int columns = round ? hops.columns() : plan.columns();
     Report done =
-        scope.call(
-            report ->
-                issue(
-                    report, () -> new EpochMessage.Order(step, columns, work, input, common, own)));
+        issue(number -> new EpochMessage.Order(number, columns, work, input, common, own));
     if (round) {
       hops.measured(done.bytesSent());
     }
@@ -106,7 +103,7 @@ public final class Barrier {
   }
 
   public List<String> unreachable() {
-    return streams.unreachable().stream().map(plan::nameOf).toList();
+    return streams.unreachable();
   }
 
   /**
@@ -134,11 +131,15 @@ public final class Barrier {
     return causes.isEmpty() ? waiting : causes;
   }
 
-  private void issue(CompletableFuture<Report> report, Supplier<EpochMessage> order) {
-    step++;
-    open = report;
-    startedNanos = scope.nowNanos();
-    streams.send(Tree.ROOT, order.get());
+  /** From a task: has the loop number the next step and order it, and waits for the report. */
+  private Report issue(LongFunction<EpochMessage> orderOfStep) {
+    return scope.call(
+        report -> {
+          step++;
+          open = report;
+          startedNanos = scope.nowNanos();
+          streams.send(Tree.ROOT, orderOfStep.apply(step));
+        });
   }
 
   private void receive(EpochMessage message) {

@@ -1,18 +1,21 @@
 package tessera.engine.round;
 
 import java.util.concurrent.CompletableFuture;
-import tessera.engine.exchange.Tree;
+import tessera.engine.exchange.Seat;
+import tessera.engine.task.Scope;
 import tessera.engine.transport.Streams;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.Plan;
 
 /**
  * Finds out through the tree whether anybody sent a parcel in a step. That takes two messages a
- * worker, where telling every neighbour its count takes one for each. Lives on the loop.
+ * worker, where telling every neighbour its count takes one for each. Lives on the loop, but for
+ * {@link #vote}.
  *
  * <p>A worker votes when its sending is over, so a verdict also says that everyone's is.
  */
 final class Poll {
+  private final Scope scope;
   private final Streams streams;
   private final int parent;
   private final int[] children;
@@ -20,17 +23,20 @@ final class Poll {
   private int votes;
   private boolean anySent;
 
-  Poll(Streams streams, Plan plan, int self) {
-    this.streams = streams;
-    Tree tree = Tree.of(plan);
-    parent = tree.parentOf(self);
-    children = tree.childrenOf(self);
+  Poll(Seat seat) {
+    scope = seat.scope();
+    streams = seat.streams();
+    parent = seat.parent();
+    children = seat.children();
   }
 
-  /** Casts this worker's own vote. The future gets the verdict. */
-  void vote(boolean sent, CompletableFuture<Boolean> awaited) {
-    verdict = awaited;
-    count(sent);
+  /** From a task: casts this worker's own vote, and waits for the verdict. */
+  boolean vote(boolean sent) {
+    return scope.call(
+        awaited -> {
+          verdict = awaited;
+          count(sent);
+        });
   }
 
   void count(boolean sent) {

@@ -6,75 +6,68 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Violation;
+import tessera.engine.exchange.Seat;
 import tessera.engine.exchange.Tree;
-import tessera.engine.transport.Streams;
 import tessera.engine.wire.EpochMessage;
+import tessera.engine.wire.EpochMessage.Order;
 import tessera.engine.wire.EpochMessage.Report;
-import tessera.engine.wire.Plan;
+import tessera.engine.wire.EpochMessage.Save;
+import tessera.engine.wire.Frames;
 
-/** One worker's place in the barrier: it passes orders down, and gathers reports. On the loop. */
+/** One worker's place in the barrier: it passes orders down, and gathers reports. */
 final class Subtree {
-  private final Streams streams;
+  private final Seat seat;
   private final Tree tree;
-  private final int self;
   private final int[] children;
   private final List<Report> reports = new ArrayList<>();
   private @Nullable CompletableFuture<List<Report>> waiter;
 
-  Subtree(Streams streams, Plan plan, int self) {
-    this.streams = streams;
-    this.self = self;
-    tree = Tree.of(plan);
-    children = tree.childrenOf(self);
+  Subtree(Seat seat) {
+    this.seat = seat;
+    tree = Tree.of(seat.plan());
+    children = seat.children();
   }
 
+  /** On the loop. */
   void passDown(EpochMessage message) {
     for (int child : children) {
-      streams.send(
-          child,
-          switch (message) {
-            case EpochMessage.Order(
-                    long step,
-                    int columns,
-                    var work,
-                    int input,
-                    byte[] common,
-                    var own) ->
-                new EpochMessage.Order(step, columns, work, input, common, tree.within(child, own));
-            case EpochMessage.Save(long checkpoint, var renewals) ->
-                new EpochMessage.Save(checkpoint, tree.within(child, renewals));
-            default -> message;
-          });
+      seat.streams().send(child, partFor(child, message));
     }
   }
 
+  /** On the loop. */
   void received(Report report) {
     reports.add(report);
     handOver();
   }
 
-  /** Completes the future once every child has reported on the present step. */
-  void gather(CompletableFuture<List<Report>> all) {
+  /** From a task: waits for every child's report, and sends them up as one with this worker's. */
+  void passUp(Report own, BinaryOperator<byte[]> combiner) {
+    List<Report> gathered = seat.scope().call(this::gather);
+    Report all = gathered.stream().reduce(own, (sum, child) -> combine(sum, child, combiner));
+    Frames.checkSize("a round's aggregates and replies", all.report().length);
+    seat.scope().post(() -> seat.streams().send(seat.parent(), all));
+  }
+
+  /** Leaves out what is meant only for workers in other subtrees. */
+  private EpochMessage partFor(int child, EpochMessage message) {
+    return switch (message) {
+      case Order order ->
+          new Order(
+              order.step(),
+              order.columns(),
+              order.work(),
+              order.input(),
+              order.common(),
+              tree.within(child, order.own()));
+      case Save save -> new Save(save.checkpoint(), tree.within(child, save.renewals()));
+      default -> message;
+    };
+  }
+
+  private void gather(CompletableFuture<List<Report>> all) {
     waiter = all;
     handOver();
-  }
-
-  void passUp(Report report) {
-    streams.send(tree.parentOf(self), report);
-  }
-
-  /** Adds a child's report to this worker's. On a task. */
-  static Report combine(Report own, Report child, BinaryOperator<byte[]> combiner) {
-    if (child.step() != own.step()) {
-      throw new Violation("a report on step " + child.step() + " came in step " + own.step());
-    }
-    Report slower = child.computeMicros() > own.computeMicros() ? child : own;
-    return new Report(
-        own.step(),
-        combiner.apply(own.report(), child.report()),
-        own.bytesSent() + child.bytesSent(),
-        slower.computeMicros(),
-        slower.exchangeMicros());
   }
 
   private void handOver() {
@@ -85,5 +78,18 @@ final class Subtree {
       reports.clear();
       all.complete(gathered);
     }
+  }
+
+  private static Report combine(Report own, Report child, BinaryOperator<byte[]> combiner) {
+    if (child.step() != own.step()) {
+      throw new Violation("a report on step " + child.step() + " came in step " + own.step());
+    }
+    Report slower = child.computeMicros() > own.computeMicros() ? child : own;
+    return new Report(
+        own.step(),
+        combiner.apply(own.report(), child.report()),
+        own.bytesSent() + child.bytesSent(),
+        slower.computeMicros(),
+        slower.exchangeMicros());
   }
 }

@@ -2,7 +2,6 @@ package tessera.engine.transport;
 
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
@@ -92,8 +91,9 @@ public final class Streams {
       stream.received++;
       receiver.receive(sender, envelope.body().get(), payload);
     } else {
-      // After a pause, copies wait on several connections, and any may be the one still open.
-      Peers.reply(from, stream.envelope(0, Optional.empty()));
+      // After a pause, copies wait on several connections, and any may be the one still open. This
+      // one may as well be dead, so the next tick answers again where the last new message came.
+      stream.acknowledge(from);
       stream.sawResend = true;
     }
   }
@@ -108,11 +108,11 @@ public final class Streams {
     streams.values().forEach(Stream::tick);
   }
 
-  /** The members that have acknowledged nothing for too long. */
-  public List<Integer> unreachable() {
-    return streams.entrySet().stream()
-        .filter(entry -> entry.getValue().stalledTicks >= UNREACHABLE_TICKS)
-        .map(Map.Entry::getKey)
+  /** The names of the members that have acknowledged nothing for too long. */
+  public List<String> unreachable() {
+    return streams.values().stream()
+        .filter(stream -> stream.stalledTicks >= UNREACHABLE_TICKS)
+        .map(stream -> plan.nameOf(stream.member))
         .toList();
   }
 
@@ -128,18 +128,23 @@ public final class Streams {
         .toList();
   }
 
+  /** Both directions between this node and one member. */
   private final class Stream {
     final int member;
     final String address;
+
+    // Outwards.
     final Queue<Sent> unacknowledged = new ArrayDeque<>();
     long sent;
-    long received;
-    long told;
-    boolean sawResend;
     boolean broken;
     int stalledTicks;
     int closedTicks;
     int resetAtTicks = FIRST_RESET_TICKS;
+
+    // Inwards. Every envelope that goes out tells how many have been received.
+    long received;
+    long told;
+    boolean sawResend;
     @Nullable Connection acknowledgeOn;
 
     Stream(int member) {
@@ -157,6 +162,10 @@ public final class Streams {
       return new Envelope(plan.job(), epoch, self, sequence, received, body);
     }
 
+    void acknowledge(Connection connection) {
+      Peers.reply(connection, envelope(0, Optional.empty()));
+    }
+
     void acknowledged(long sequence) {
       while (!unacknowledged.isEmpty() && unacknowledged.element().sequence <= sequence) {
         unacknowledged.remove().payload.recycle();
@@ -167,23 +176,32 @@ public final class Streams {
 
     void tick() {
       if (acknowledgeOn != null && (told < received || sawResend)) {
-        Peers.reply(acknowledgeOn, envelope(0, Optional.empty()));
+        acknowledge(acknowledgeOn);
         sawResend = false;
       }
+      reconnectIfStalled();
+      detourIfShutOut();
+      if (broken) {
+        broken = false;
+        unacknowledged.forEach(this::transmit);
+      }
+    }
+
+    /** Only a stream can tell that an open connection has fallen silent. */
+    private void reconnectIfStalled() {
       if (!unacknowledged.isEmpty() && ++stalledTicks == resetAtTicks) {
         resetAtTicks += Math.min(resetAtTicks, LONGEST_RESET_TICKS);
         peers.reset(address);
       }
+    }
+
+    /** Likewise that a detour leads nowhere, or is needed although nobody has offered one. */
+    private void detourIfShutOut() {
       closedTicks = peers.isOpen(address) ? 0 : closedTicks + 1;
-      if (member != Plan.CONTROLLER
-          && stalledTicks > 0
-          && closedTicks >= Peers.DETOUR_TICKS
-          && (!peers.isDetoured(address) || stalledTicks % NEXT_DETOUR_TICKS == 0)) {
+      boolean shutOut = stalledTicks > 0 && closedTicks >= Peers.DETOUR_TICKS;
+      boolean timeForNext = !peers.isDetoured(address) || stalledTicks % NEXT_DETOUR_TICKS == 0;
+      if (member != Plan.CONTROLLER && shutOut && timeForNext) {
         peers.detour(address, working());
-      }
-      if (broken) {
-        broken = false;
-        unacknowledged.forEach(this::transmit);
       }
     }
   }

@@ -13,6 +13,9 @@ public sealed interface EpochMessage {
    * Down the tree: the next step. Each subtree is sent only its own workers' parts.
    *
    * @param columns the width of the grid that its parcels take
+   * @param input which of the job's input tables it loads, if it is for loading
+   * @param common what every worker is told
+   * @param own what only certain workers are told, by worker
    */
   record Order(
       long step, int columns, Work work, int input, byte[] common, Map<Integer, byte[]> own)
@@ -38,7 +41,14 @@ public sealed interface EpochMessage {
       implements EpochMessage {}
 
   /** Parcels, in the payload. The last batch of a step on a hop says how many there were. */
-  record Batch(long step, int columns, int hop, int total) implements EpochMessage {}
+  record Batch(long step, int columns, int hop, int total) implements EpochMessage {
+    /** The total of every other batch. */
+    public static final int NOT_LAST = -1;
+
+    public boolean isLast() {
+      return total != NOT_LAST;
+    }
+  }
 
   /** The sender has dealt with this many more bytes of the receiver's batches on a hop. */
   record Credit(int columns, int hop, int bytes) implements EpochMessage {}

@@ -28,6 +28,11 @@ public record JobSpec(
   public static final int NEVER = 0;
   public static final int AUTOMATIC = -1;
 
+  /** Whether checkpoints go to the workers' own disks, rather than to shared storage. */
+  public boolean savesOnWorkers() {
+    return checkpoints.isEmpty();
+  }
+
   public JobSpec withoutJar() {
     return new JobSpec(
         name,

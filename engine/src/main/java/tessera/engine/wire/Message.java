@@ -9,7 +9,7 @@ import tessera.engine.step.HotKey;
 /** What one node sends another. Any of these may be lost; an {@link Envelope} is then resent. */
 public sealed interface Message {
   /**
-   * The first frame from whoever made a connection.
+   * The first frame from whoever made a connection, the answer to that, and a keep-alive.
    *
    * @param address where it listens; empty for a client
    */
@@ -81,9 +81,9 @@ public sealed interface Message {
   /**
    * Asks any worker for part of a piece.
    *
-   * @param from the address of the worker that it is to ask in turn; empty for its own disk
+   * @param onward the address of the worker that it is to ask in turn; empty for its own disk
    */
-  record Fetch(long id, String from, long job, PieceName piece, long offset, int length)
+  record Fetch(long id, String onward, long job, PieceName piece, long offset, int length)
       implements Message {}
 
   /** The bytes asked for are the payload. */

@@ -1,0 +1,89 @@
+package tessera.engine.checkpoint;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import tessera.engine.port.Scheduler;
+import tessera.engine.task.Ticks;
+import tessera.engine.transport.Peers;
+import tessera.engine.wire.Message;
+import tessera.engine.wire.Payload;
+import tessera.engine.wire.PieceName;
+
+/**
+ * One worker's requests for bytes from other workers' disks. They belong to no epoch's streams,
+ * since a holder need not be a member of the epoch that restores. Lives on the loop.
+ */
+final class Fetches {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /** The addresses that a request passes. The two are the same if it goes straight. */
+  record Route(String first, String holder) {}
+
+  /** What came of a request. An answer without bytes says that the holder does not have them. */
+  record Outcome(boolean answered, Optional<Payload> bytes) {}
+
+  private record Asked(String address, Message.Fetch fetch, CompletableFuture<Outcome> outcome) {}
+
+  private final Scheduler scheduler;
+  private final Peers peers;
+  private final Map<Long, Asked> unanswered = new TreeMap<>();
+  private final Set<String> toAskAgain = new HashSet<>();
+  private long nextId;
+
+  Fetches(Scheduler scheduler, Peers peers) {
+    this.scheduler = scheduler;
+    this.peers = peers;
+  }
+
+  /** From any thread: asks for part of a piece. */
+  CompletableFuture<Outcome> ask(Route route, long job, PieceName piece, long offset, int length) {
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    String onward = route.first.equals(route.holder) ? "" : route.holder;
+    scheduler.post(
+        () -> {
+          long id = ++nextId;
+          Message.Fetch fetch = new Message.Fetch(id, onward, job, piece, offset, length);
+          unanswered.put(id, new Asked(route.first, fetch, outcome));
+          peers.send(route.first, fetch);
+          scheduler.schedule(TIMEOUT, () -> settle(id, new Outcome(false, Optional.empty())));
+        });
+    return outcome;
+  }
+
+  /** Asks the holder on another worker's behalf. */
+  CompletableFuture<Outcome> passOn(Message.Fetch fetch) {
+    Route straight = new Route(fetch.onward(), fetch.onward());
+    return ask(straight, fetch.job(), fetch.piece(), fetch.offset(), fetch.length());
+  }
+
+  void received(Message.Fetched answer, Payload payload) {
+    settle(
+        answer.id(), new Outcome(true, answer.found() ? Optional.of(payload) : Optional.empty()));
+  }
+
+  /** Asks again, a tick later, for what may have been lost on its way to an address. */
+  void lost(String address) {
+    if (!unanswered.isEmpty() && toAskAgain.add(address)) {
+      scheduler.schedule(Ticks.LENGTH, () -> askAgain(address));
+    }
+  }
+
+  private void askAgain(String address) {
+    toAskAgain.remove(address);
+    unanswered.values().stream()
+        .filter(asked -> asked.address.equals(address))
+        .forEach(asked -> peers.send(address, asked.fetch));
+  }
+
+  private void settle(long id, Outcome outcome) {
+    Asked asked = unanswered.remove(id);
+    if (asked != null) {
+      asked.outcome.complete(outcome);
+    }
+  }
+}

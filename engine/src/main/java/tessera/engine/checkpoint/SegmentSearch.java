@@ -1,0 +1,121 @@
+package tessera.engine.checkpoint;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import tessera.engine.checkpoint.Restoration.BadCopy;
+import tessera.engine.wire.Payload;
+
+/**
+ * The search for one segment among its piece's holders. It comes from the first copy that passes
+ * its checksum, or else from stripes; no byte is handed on unchecked. For one task.
+ */
+final class SegmentSearch {
+  private final PieceSources sources;
+  private final Manifest.Piece piece;
+  private final Manifest.Segment segment;
+  private final Consumer<BadCopy> onBad;
+  private final Optional<StripedSegment> striped;
+  private final List<String> unheard;
+  private final List<Payload> held = new ArrayList<>();
+
+  SegmentSearch(
+      PieceSources sources,
+      Manifest.Piece piece,
+      Manifest.Segment segment,
+      Consumer<BadCopy> onBad) {
+    this.sources = sources;
+    this.piece = piece;
+    this.segment = segment;
+    this.onBad = onBad;
+    striped =
+        piece.isStriped() ? Optional.of(new StripedSegment(piece, segment)) : Optional.empty();
+    unheard = new ArrayList<>(sources.bestFirst(piece));
+  }
+
+  /** The segment's bytes, which are valid until {@link #release}. */
+  Optional<InputStream> find() throws IOException {
+    // The only good copy may lie beyond a broken path, and then another worker fetches it.
+    for (PieceSources.Way way : PieceSources.Way.values()) {
+      for (String holder : List.copyOf(unheard)) {
+        // The writer comes first, and has even a striped piece whole.
+        int stripe = piece.holders().indexOf(holder) - 1;
+        Optional<List<ByteBuffer>> bytes =
+            piece.isStriped() && stripe >= 0 ? askForStripe(stripe, way) : askForCopy(holder, way);
+        if (bytes.isPresent()) {
+          return bytes.map(SegmentSearch::streamOf);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** After a search that failed: whether some holder did not answer, and so may yet have it. */
+  boolean hasHope() {
+    return !unheard.isEmpty();
+  }
+
+  void release() {
+    held.forEach(Payload::recycle);
+  }
+
+  private Optional<List<ByteBuffer>> askForCopy(String holder, PieceSources.Way way)
+      throws IOException {
+    return ask(holder, way, Stretch.of(segment), chunks -> segment.matches(contentsOf(chunks)))
+        .map(SegmentSearch::contentsOf);
+  }
+
+  /** Returns the segment, if this stripe completes it. */
+  private Optional<List<ByteBuffer>> askForStripe(int stripe, PieceSources.Way way)
+      throws IOException {
+    StripedSegment stripes = striped.orElseThrow();
+    Stretch stretch = stripes.stretchOf(stripe);
+    return ask(holderOf(stripe), way, stretch, stretch::isAllOf)
+        .flatMap(cells -> stripes.add(stripe, cells, corrupt -> blame(holderOf(corrupt))));
+  }
+
+  /** Returns what a holder has, if it answers and that is sound. */
+  private Optional<List<Payload>> ask(
+      String holder, PieceSources.Way way, Stretch stretch, Predicate<List<Payload>> isSound)
+      throws IOException {
+    Optional<List<Payload>> answer = sources.read(holder, way, stretch);
+    if (answer.isEmpty()) {
+      return answer;
+    }
+    unheard.remove(holder);
+    if (!isSound.test(answer.get())) {
+      blame(holder);
+      return Optional.empty();
+    }
+    held.addAll(answer.get());
+    return answer;
+  }
+
+  private String holderOf(int stripe) {
+    return piece.holders().get(1 + stripe);
+  }
+
+  private void blame(String holder) {
+    onBad.accept(new BadCopy(piece.name(), holder));
+  }
+
+  private static List<ByteBuffer> contentsOf(List<Payload> chunks) {
+    return chunks.stream().map(Payload::contents).toList();
+  }
+
+  private static InputStream streamOf(List<ByteBuffer> bytes) {
+    List<InputStream> streams = new ArrayList<>();
+    for (ByteBuffer part : bytes) {
+      streams.add(new ByteArrayInputStream(part.array(), part.position(), part.remaining()));
+    }
+    return new SequenceInputStream(Collections.enumeration(streams));
+  }
+}

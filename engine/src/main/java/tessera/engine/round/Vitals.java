@@ -1,0 +1,87 @@
+package tessera.engine.round;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import tessera.engine.exchange.Seat;
+import tessera.engine.step.Activity;
+import tessera.engine.step.HotKey;
+import tessera.engine.step.Step;
+import tessera.engine.task.Ticks;
+import tessera.engine.wire.Message;
+
+/**
+ * What a worker's heartbeats tell of its part in an epoch. The step's task says what it is doing;
+ * all else lives on the loop.
+ */
+final class Vitals {
+  private static final int TIMINGS_KEPT = 4;
+  private static final int HOT_KEYS_REPORTED = 5;
+  private static final int HOT_KEY_TICKS = 2 * Ticks.PER_SECOND;
+
+  private final Seat seat;
+  private final long epoch;
+  private final WorkerTables tables;
+  private final Deque<Message.Timing> timings = new ArrayDeque<>();
+  private final Stalls stalls = new Stalls();
+  private volatile Supplier<Activity> activity = () -> Activity.of("starting");
+  private volatile long step;
+  private List<HotKey> hotKeys = List.of();
+  private long ticks;
+
+  Vitals(Seat seat, long epoch, WorkerTables tables) {
+    this.seat = seat;
+    this.epoch = epoch;
+    this.tables = tables;
+  }
+
+  /** The activity goes first: beside the new number, the last step's would say "done". */
+  void began(long number, Activity first) {
+    doing(first);
+    step = number;
+  }
+
+  void doing(Activity now) {
+    activity = () -> now;
+  }
+
+  void doing(Step work, Activity otherwise) {
+    activity = () -> work.activity().orElse(otherwise);
+  }
+
+  /** From the step's task. */
+  void finished(Message.Timing timing) {
+    seat.scope().post(() -> remember(timing));
+  }
+
+  void tick() {
+    stalls.tick(seat.scope().nowNanos());
+    if (++ticks % HOT_KEY_TICKS == 0) {
+      hotKeys = HotKey.hottest(tables.hotKeys(), HOT_KEYS_REPORTED);
+    }
+  }
+
+  Message.JobProgress progress(String saveProblem) {
+    return new Message.JobProgress(
+        seat.plan().job(),
+        epoch,
+        step,
+        activity.get(),
+        List.copyOf(timings),
+        stalls.percent(),
+        tables.bytes(),
+        hotKeys,
+        seat.streams().unreachable(),
+        saveProblem,
+        Optional.empty());
+  }
+
+  private void remember(Message.Timing timing) {
+    timings.add(timing);
+    if (timings.size() > TIMINGS_KEPT) {
+      timings.remove();
+    }
+  }
+}
