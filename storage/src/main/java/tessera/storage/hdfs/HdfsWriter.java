@@ -2,15 +2,10 @@ package tessera.storage.hdfs;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.time.Duration;
 import java.util.EnumSet;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DFSOutputStream;
-import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.slf4j.LoggerFactory;
 import tessera.engine.port.FileStore;
 import tessera.storage.remote.Call;
@@ -22,29 +17,23 @@ import tessera.storage.remote.Call;
  */
 final class HdfsWriter extends FileStore.Writer {
   private static final int CHUNK_BYTES = 480 << 10;
-  private static final int MOST_SILENT_NODES = 4;
-  private static final int MOST_STALLS = 3;
-  private static final int MOST_RESTARTS = 10;
-
-  /** One that is silent again has answered in between, so it is probably only busy. */
-  private static final Duration PATIENCE_WITH_THE_BUSY = Duration.ofSeconds(8);
 
   private final Connection hdfs;
   private final String path;
+  private final PipelineWatch watch;
   private final Spool spool = new Spool();
   private final byte[] chunk = new byte[CHUNK_BYTES];
   private int filled;
-  private final Set<DatanodeInfo> blamed = new HashSet<>();
-  private int stalls;
-  private int restarts;
   private Created created;
   private boolean closed;
 
+  /** The plain stream lies beneath the other, which encrypts if the directory asks for it. */
   private record Created(OutputStream stream, DFSOutputStream plain, long file) {}
 
   HdfsWriter(Connection hdfs, String path) throws IOException {
     this.hdfs = hdfs;
     this.path = path;
+    watch = new PipelineWatch(hdfs, path);
     created = create();
   }
 
@@ -103,13 +92,6 @@ final class HdfsWriter extends FileStore.Writer {
       transfer(chunk, filled, last);
       return true;
     } catch (StartAgain e) {
-      restarts++;
-      if (hdfs.suspects().current().stream().filter(blamed::contains).count()
-          >= MOST_SILENT_NODES) {
-        // So many that stay silent point at this machine, and another may do better.
-        throw new IOException(
-            path + ": " + MOST_SILENT_NODES + " DataNodes fell silent in turn; " + e.getMessage());
-      }
       LoggerFactory.getLogger(HdfsWriter.class).warn("{}; writing {} again", e.getMessage(), path);
       return false;
     }
@@ -145,39 +127,10 @@ final class HdfsWriter extends FileStore.Writer {
         () -> checkPipeline(stall));
   }
 
-  /** Once it has started again too often it simply waits, so being slow is never an error. */
   private void checkPipeline(Stall stall) throws IOException {
-    if (!spool.isWhole() || restarts == MOST_RESTARTS) {
-      return;
+    if (spool.isWhole()) {
+      watch.check(hdfs.steering().pipeline(created.file()), stall);
     }
-    Steering.Pipeline pipeline = hdfs.steering().pipeline(created.file());
-    Suspects suspects = hdfs.suspects();
-    suspects.ask(pipeline.nodes());
-    for (DatanodeInfo node : pipeline.nodes()) {
-      Set<DatanodeInfo> silent = suspects.silentFor(patienceWith(node, pipeline));
-      // Choosing again cannot help against one that was a suspect when it was chosen.
-      if (silent.contains(node) && !pipeline.knownSuspects().contains(node)) {
-        blamed.add(node);
-        throw new StartAgain("DataNode " + node.getXferAddr() + " does not answer");
-      }
-    }
-    if (stalls < MOST_STALLS && pipeline.nodes().size() > 1 && stall.isTooLong(stalls)) {
-      stalls++;
-      // Of three DataNodes, the second is at one end of both paths.
-      hdfs.steering().shun(pipeline.nodes().get(1));
-      throw new StartAgain(
-          "nothing gets through "
-              + pipeline.nodes().stream().map(DatanodeInfo::getXferAddr).toList());
-    }
-  }
-
-  private Duration patienceWith(DatanodeInfo node, Steering.Pipeline pipeline) {
-    if (blamed.contains(node)) {
-      return PATIENCE_WITH_THE_BUSY;
-    }
-    List<DatanodeInfo> local =
-        pipeline.nodes().stream().filter(hdfs.steering().neighbourhood()::isLocal).toList();
-    return local.equals(List.of(node)) ? Suspects.PATIENCE_WITH_THE_LOCAL : Suspects.PATIENCE;
   }
 
   private Created create() throws IOException {

@@ -1,0 +1,75 @@
+package tessera.storage.hdfs;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+
+/** Decides when the writer of one file should leave its DataNodes and start again with others. */
+final class PipelineWatch {
+  private static final int MOST_SILENT_NODES = 4;
+  private static final int MOST_STALLS = 3;
+  private static final int MOST_RESTARTS = 10;
+
+  /** One that is silent again has answered in between, so it is probably only busy. */
+  private static final Duration PATIENCE_WITH_THE_BUSY = Duration.ofSeconds(8);
+
+  private final Connection hdfs;
+  private final String path;
+  private final Set<DatanodeInfo> blamed = new HashSet<>();
+  private int stalls;
+  private int restarts;
+
+  PipelineWatch(Connection hdfs, String path) {
+    this.hdfs = hdfs;
+    this.path = path;
+  }
+
+  /**
+   * Throws {@link StartAgain} if that would help a transfer that is slow. Once the writer has
+   * started again too often it is left to wait, so being slow is never an error.
+   */
+  void check(Steering.Pipeline pipeline, Stall stall) throws IOException {
+    if (restarts == MOST_RESTARTS) {
+      return;
+    }
+    Suspects suspects = hdfs.suspects();
+    suspects.ask(pipeline.nodes());
+    for (DatanodeInfo node : pipeline.nodes()) {
+      Set<DatanodeInfo> silent = suspects.silentFor(patienceWith(node, pipeline));
+      // Choosing again cannot help against one that was a suspect when it was chosen.
+      if (silent.contains(node) && !pipeline.knownSuspects().contains(node)) {
+        blamed.add(node);
+        throw restart("DataNode " + node.getXferAddr() + " does not answer");
+      }
+    }
+    if (stalls < MOST_STALLS && pipeline.nodes().size() > 1 && stall.isTooLong(stalls)) {
+      stalls++;
+      // Of three DataNodes, the second is at one end of both paths.
+      hdfs.steering().placer().shun(pipeline.nodes().get(1));
+      throw restart(
+          "nothing gets through "
+              + pipeline.nodes().stream().map(DatanodeInfo::getXferAddr).toList());
+    }
+  }
+
+  /** So many DataNodes that stay silent point at this machine, and another may do better. */
+  private IOException restart(String why) {
+    restarts++;
+    return hdfs.suspects().current().stream().filter(blamed::contains).count() < MOST_SILENT_NODES
+        ? new StartAgain(why)
+        : new IOException(
+            path + ": " + MOST_SILENT_NODES + " DataNodes fell silent in turn; " + why);
+  }
+
+  private Duration patienceWith(DatanodeInfo node, Steering.Pipeline pipeline) {
+    if (blamed.contains(node)) {
+      return PATIENCE_WITH_THE_BUSY;
+    }
+    List<DatanodeInfo> local =
+        pipeline.nodes().stream().filter(hdfs.steering().neighbourhood()::isLocal).toList();
+    return local.equals(List.of(node)) ? Suspects.PATIENCE_WITH_THE_LOCAL : Suspects.PATIENCE;
+  }
+}
