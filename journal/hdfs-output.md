@@ -29,6 +29,10 @@ of a block have been silent for 10 s, or once when the NameNode has for 20 s. Fo
 but now only while all four stay silent. The controller read twelve samples of the input in turn, each over a cold path;
 it now reads them side by side and does without late ones.
 
+**A mistake, found by reading.** The last line of a block runs into the next, and a read of both pooled their DataNodes. While
+any of them answered, the worker never gave up. With the second block's only DataNode stopped, such a read was still waiting
+after a minute. Each block is now judged alone, and the read fails after 10.5 s.
+
 ## Writing only what is missing
 
 | Option | Why not |

@@ -2,8 +2,9 @@ package tessera.storage.hdfs;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.hadoop.hdfs.DFSInputStream;
@@ -25,6 +26,7 @@ final class HdfsReader extends ReadAhead {
 
   private static final int ATTEMPTS = 8;
 
+  /** After this long a worker gives up on a block, if the job has another that could read it. */
   private static final Duration OUT_OF_REACH = Duration.ofSeconds(10);
 
   private final Connection hdfs;
@@ -32,7 +34,7 @@ final class HdfsReader extends ReadAhead {
   private Opened opened;
 
   /** The DataNodes that hold the bytes being fetched, looked up only if the fetch stalls. */
-  private final Set<DatanodeInfo> holders = new HashSet<>();
+  private BlockHolders holders = BlockHolders.UNKNOWN;
 
   private record Opened(HdfsDataInputStream stream, long bytes, Set<DatanodeInfo> knownSuspects) {
     static Opened open(Connection hdfs, String path) throws IOException {
@@ -66,7 +68,7 @@ final class HdfsReader extends ReadAhead {
 
   @Override
   protected byte[] fetch(long position, int length, byte[] spare) throws IOException {
-    holders.clear();
+    holders = BlockHolders.UNKNOWN;
     long startNanos = System.nanoTime();
     for (int attempt = 1; ; attempt++) {
       Opened current = opened;
@@ -94,37 +96,36 @@ final class HdfsReader extends ReadAhead {
   }
 
   private void checkHolders(long position, int length, long startNanos) throws IOException {
-    if (holders.isEmpty()) {
-      Call.await(() -> hdfs.client().getLocatedBlocks(path, position, length))
-          .getLocatedBlocks()
-          .forEach(block -> holders.addAll(List.of(block.getLocations())));
+    if (holders.all().isEmpty()) {
+      holders =
+          BlockHolders.of(Call.await(() -> hdfs.client().getLocatedBlocks(path, position, length)));
     }
     Suspects suspects = hdfs.suspects();
     Neighbourhood near = hdfs.steering().neighbourhood();
-    Set<DatanodeInfo> silent = among(suspects.current());
-    List<DatanodeInfo> local = holders.stream().filter(near::isLocal).toList();
-    boolean trusted =
-        !local.isEmpty()
+    Set<DatanodeInfo> silent = holders.that(suspects.current()::contains);
+    Set<DatanodeInfo> local = holders.that(near::isLocal);
+    // Asking the others would open new paths, for what is most likely our own load.
+    boolean onlyLocal =
+        holders.canDoWith(local)
             && local.stream().noneMatch(silent::contains)
             && System.nanoTime() - startNanos < Suspects.PATIENCE_WITH_THE_LOCAL.toNanos();
-    suspects.ask(trusted ? local : holders);
-    if (silent.size() < holders.size()) {
+    suspects.ask(onlyLocal ? local : holders.all());
+    if (holders.confinedTo(silent).isEmpty()) {
       // Opening again can help only if the order of the copies would be another.
-      if (!trusted && !silent.isEmpty() && !silent.equals(among(opened.knownSuspects()))) {
+      if (!onlyLocal
+          && !silent.isEmpty()
+          && !silent.equals(holders.that(opened.knownSuspects()::contains))) {
         throw new StartAgain(addresses(silent) + " does not answer");
       }
-    } else if (near.company().hasOneToSpare()
-        && !holders.isEmpty()
-        && suspects.silentFor(OUT_OF_REACH).containsAll(holders)) {
-      throw new IOException(path + ": no copy is within reach: " + addresses(silent));
+    } else if (near.company().hasOneToSpare()) {
+      Optional<List<DatanodeInfo>> lost = holders.confinedTo(suspects.silentFor(OUT_OF_REACH));
+      if (lost.isPresent()) {
+        throw new IOException(path + ": no copy is within reach: " + addresses(lost.get()));
+      }
     }
   }
 
-  private Set<DatanodeInfo> among(Set<DatanodeInfo> nodes) {
-    return holders.stream().filter(nodes::contains).collect(Collectors.toSet());
-  }
-
-  private static String addresses(Set<DatanodeInfo> nodes) {
+  private static String addresses(Collection<DatanodeInfo> nodes) {
     return nodes.stream()
         .map(DatanodeInfo::getXferAddr)
         .sorted()
