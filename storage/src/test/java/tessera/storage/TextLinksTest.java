@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -20,8 +22,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
+import tessera.engine.port.FileStore;
 import tessera.engine.port.LinkSource;
 import tessera.engine.port.LinkSource.Columns;
+import tessera.storage.generate.ReadOnlyFiles;
 
 class TextLinksTest {
   @TempDir Path directory;
@@ -136,6 +140,39 @@ class TextLinksTest {
           .isInstanceOf(BadInputException.class)
           .hasMessageContaining("damaged gzip");
     }
+  }
+
+  @Test
+  void anAnswerThatBreaksOffIsTheStoresFaultAndNotDamagedGzip() throws IOException {
+    OneFile file = new OneFile(gzip("1 2\n"));
+    FileStore breaking =
+        new ReadOnlyFiles() {
+          @Override
+          public Optional<Entry> describe(String location) {
+            return file.describe(location);
+          }
+
+          @Override
+          public Reader open(String location) {
+            return new BreaksOff(file);
+          }
+        };
+    assertThatThrownBy(() -> Read.lines(breaking, "file", 100, Columns.LINKS))
+        .isInstanceOf(EOFException.class);
+  }
+
+  /** Gives only the few bytes that tell a file's format. */
+  private record BreaksOff(OneFile file) implements FileStore.Reader {
+    @Override
+    public int read(long position, byte[] into, int offset, int length) throws IOException {
+      if (position + length > 4) {
+        throw new EOFException("the answer broke off");
+      }
+      return file.read(position, into, offset, length);
+    }
+
+    @Override
+    public void close() {}
   }
 
   @Test

@@ -1,6 +1,5 @@
 package tessera.storage.links;
 
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.ZipException;
@@ -26,7 +25,7 @@ final class GzipLinks implements LinkFormat {
       try (InputStream text = new GzipMembers(input.bytesFrom(0), BUFFER_BYTES)) {
         throw e.locate(input.split().location(), text);
       }
-    } catch (ZipException | EOFException e) {
+    } catch (ZipException e) {
       throw damaged(input, e);
     }
   }
@@ -36,13 +35,13 @@ final class GzipLinks implements LinkFormat {
     OpenSplit.Bytes compressed = input.bytesFrom(0);
     try (InputStream text = new GzipMembers(compressed, SAMPLE_BUFFER_BYTES)) {
       return TextLinks.countLinks(text.readNBytes(SAMPLE_BYTES)) / (double) compressed.position();
-    } catch (ZipException | EOFException e) {
+    } catch (ZipException e) {
       throw damaged(input, e);
     }
   }
 
-  private static BadInputException damaged(OpenSplit input, IOException cause) {
-    String detail = cause instanceof EOFException ? "it is cut short" : cause.getMessage();
-    return new BadInputException(input.split().location() + ": damaged gzip file: " + detail);
+  private static BadInputException damaged(OpenSplit input, ZipException cause) {
+    return new BadInputException(
+        input.split().location() + ": damaged gzip file: " + cause.getMessage());
   }
 }

@@ -1,6 +1,5 @@
 package tessera.storage.links;
 
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.CRC32;
@@ -11,12 +10,17 @@ import java.util.zip.ZipException;
 /**
  * The text of a gzip file of one or more members (RFC 1952). The JDK's stream takes any failure in
  * a later member's header, a failed read included, for the end of the file: that would lose links.
+ * Damage is always a {@link ZipException}; any other failure is the store's, and worth a retry.
  */
 final class GzipMembers extends BulkInput {
+  /** The two bytes that mark gzip, and the one that means deflate. */
+  private static final int MAGIC = 0x088b1f;
+
   private static final int HAS_HEADER_CHECKSUM = 2;
   private static final int HAS_EXTRA = 4;
   private static final int HAS_NAME = 8;
   private static final int HAS_COMMENT = 16;
+  private static final String CUT_SHORT = "it is cut short";
 
   private final InputStream compressed;
   private final byte[] buffer;
@@ -54,7 +58,7 @@ final class GzipMembers extends BulkInput {
 
   private int inflate(byte[] into, int offset, int length) throws IOException {
     if (!hasInput()) {
-      throw new EOFException();
+      throw new ZipException(CUT_SHORT);
     }
     inflater.setInput(buffer, position, limit - position);
     try {
@@ -76,14 +80,23 @@ final class GzipMembers extends BulkInput {
       return false;
     }
     checksum.reset();
-    if (padded || littleEndian(3) != 0x088b1f) {
+    if (padded || littleEndian(3) != MAGIC) {
       throw new ZipException("bytes that are not gzip follow a member");
     }
+    skipRestOfHeader();
+    inflater.reset();
+    checksum.reset();
+    inMember = true;
+    return true;
+  }
+
+  private void skipRestOfHeader() throws IOException {
     long flags = littleEndian(1);
-    littleEndian(6);
+    littleEndian(6); // The time, the level of compression and the system.
     for (long extra = (flags & HAS_EXTRA) == 0 ? 0 : littleEndian(2); extra > 0; extra--) {
       littleEndian(1);
     }
+    // The name and the comment each end with a zero.
     for (int texts = Long.bitCount(flags & (HAS_NAME | HAS_COMMENT)); texts > 0; ) {
       texts -= littleEndian(1) == 0 ? 1 : 0;
     }
@@ -91,10 +104,6 @@ final class GzipMembers extends BulkInput {
     if ((flags & HAS_HEADER_CHECKSUM) != 0 && littleEndian(2) != headerChecksum) {
       throw new ZipException("a header's checksum does not match");
     }
-    inflater.reset();
-    checksum.reset();
-    inMember = true;
-    return true;
   }
 
   private void endMember() throws IOException {
@@ -109,7 +118,7 @@ final class GzipMembers extends BulkInput {
     long value = 0;
     for (int i = 0; i < bytes; i++) {
       if (!hasInput()) {
-        throw new EOFException();
+        throw new ZipException(CUT_SHORT);
       }
       checksum.update(buffer[position]);
       value |= (buffer[position++] & 0xffL) << (8 * i);
