@@ -52,6 +52,18 @@ class ParquetIT {
         .containsExactly(-1, 2, Double.doubleToLongBits(1));
   }
 
+  @Test
+  void aValueOfMinusZeroKeepsItsSign() throws Exception {
+    LinkSource source = Storage.links(Store.FILES);
+    String file = write("SELECT 1 AS id, '-0.0'::DOUBLE AS value");
+    long[] bits = {1};
+    source.read(
+        source.split(file, 1 << 20).getFirst(),
+        LinkSource.Columns.VALUES,
+        (_, _, values, _) -> bits[0] = Double.doubleToLongBits(values[0]));
+    assertThat(bits[0]).isEqualTo(Double.doubleToLongBits(-0.0));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -1,6 +1,5 @@
 package tessera.storage.parquet;
 
-import org.apache.parquet.VersionParser.ParsedVersion;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReaderImpl;
@@ -18,13 +17,14 @@ final class Column {
   private final int presentLevel;
   private final boolean unsigned;
 
-  Column(ColumnDescriptor column, PageReadStore rowGroup, String writer) {
+  Column(ColumnDescriptor column, PageReadStore rowGroup) {
+    // The writer's version matters only to columns of text, and a file need not give one.
     reader =
         new ColumnReaderImpl(
             column,
             rowGroup.getPageReader(column),
             new PrimitiveConverter() {},
-            new ParsedVersion(writer, null, null));
+            /* writerVersion= */ null);
     type = column.getPrimitiveType().getPrimitiveTypeName();
     presentLevel = column.getMaxDefinitionLevel();
     unsigned =

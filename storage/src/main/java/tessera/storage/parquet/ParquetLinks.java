@@ -29,11 +29,10 @@ public final class ParquetLinks implements LinkFormat {
     try (ParquetFileReader reader = decode(file, () -> ParquetFileReader.open(file, options))) {
       MessageType schema = select(file, reader.getFileMetaData().getSchema(), columns);
       reader.setRequestedSchema(schema);
-      String writer = reader.getFileMetaData().getCreatedBy();
       Rows rows = new Rows(file.toString(), columns);
       for (PageReadStore next; (next = decode(file, reader::readNextRowGroup)) != null; ) {
         try (PageReadStore group = next) {
-          decode(file, () -> rows.begin(group, schema, writer));
+          decode(file, () -> rows.begin(group, schema));
           while (decode(file, rows::fill)) {
             rows.handTo(sink);
           }

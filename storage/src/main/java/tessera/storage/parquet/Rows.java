@@ -28,9 +28,8 @@ final class Rows {
     idColumns = wanted == Columns.IDS || wanted == Columns.VALUES ? 1 : 2;
   }
 
-  Rows begin(PageReadStore group, MessageType schema, String writer) {
-    columns =
-        schema.getColumns().stream().map(column -> new Column(column, group, writer)).toList();
+  Rows begin(PageReadStore group, MessageType schema) {
+    columns = schema.getColumns().stream().map(column -> new Column(column, group)).toList();
     firstRow = group.getRowIndexOffset().orElse(0L);
     rowsLeft = group.getRowCount();
     count = 0;
@@ -76,7 +75,8 @@ final class Rows {
       if (wanted == Columns.WEIGHTED_LINKS && !(Double.isFinite(number) && number >= 0)) {
         throw expected(i, "a finite weight that is not negative", Double.toString(number));
       }
-      numbers[i] = number + 0.0;
+      // Adding zero turns a weight of -0.0 into 0.0, as in text. A value is kept as it is.
+      numbers[i] = wanted == Columns.VALUES ? number : number + 0.0;
       column.next();
     }
   }
