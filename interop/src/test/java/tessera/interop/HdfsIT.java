@@ -1,6 +1,7 @@
 package tessera.interop;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 import static tessera.interop.HdfsCluster.BLOCK_BYTES;
 import static tessera.interop.Store.FILES;
@@ -33,6 +34,15 @@ class HdfsIT {
         .allMatch(split -> split.start() / BLOCK_BYTES == (split.end() - 1) / BLOCK_BYTES)
         .allMatch(split -> split.hosts().contains("127.0.0.1"));
     assertThat(Store.links(location, 700_000).length).isEqualTo(3 * 200_000);
+  }
+
+  @Test
+  void aRefusalNamesTheLocationAndLeavesOutTheServersStack() {
+    String location = HdfsCluster.freshLocation() + "/a:b";
+    assertThatIOException()
+        .isThrownBy(() -> FILES.makeDirectory(location))
+        .withMessageStartingWith(location + ": ")
+        .withMessageNotContaining("\n");
   }
 
   @Test

@@ -96,6 +96,16 @@ class WholeJobIT {
   }
 
   @Test
+  void aBadEndpointIsNamedInOneLine() throws Exception {
+    ProcessBuilder command =
+        tessera("generate", "graph", "--shape=web", "--links=1", "--output=s3://bucket/unused");
+    command.environment().put("AWS_ENDPOINT_URL", "localhost:9000");
+    assertThat(new String(command.start().getInputStream().readAllBytes(), UTF_8))
+        .contains("AWS_ENDPOINT_URL")
+        .hasLineCount(1);
+  }
+
+  @Test
   void duckDbReadsTheSameRanksFromParquetMadeFromItsOwnLinks() throws Exception {
     new GraphFiles(FILES, GraphRecipe.parse(GRAPH))
         .write(scratch + "/text", GraphFiles.Layout.WHOLE, false);

@@ -1,5 +1,6 @@
 package tessera.storage.hdfs;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,7 +38,7 @@ final class HadoopSettings {
 
   private HadoopSettings() {}
 
-  static Configuration load() {
+  static Configuration load() throws IOException {
     NATIVE_CODE.setLevel(Level.SEVERE);
     Configuration defaults = new Configuration(false);
     DEFAULTS.forEach(defaults::set);
@@ -51,7 +52,15 @@ final class HadoopSettings {
           .filter(Files::exists)
           .ifPresent(file -> settings.addResource(new org.apache.hadoop.fs.Path(file.toUri())));
     }
-    UserGroupInformation.setConfiguration(settings);
+    try {
+      UserGroupInformation.setConfiguration(settings);
+    } catch (RuntimeException e) {
+      // Hadoop reads the files only now, when a setting is first asked for.
+      throw new IOException(
+          "cannot use Hadoop's settings%s: %s"
+              .formatted(site.map(directory -> " in " + directory).orElse(""), e.getMessage()),
+          e);
+    }
     return settings;
   }
 

@@ -2,6 +2,7 @@ package tessera.storage.hdfs;
 
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -137,17 +138,22 @@ public final class HdfsFiles implements FileStore {
     T run(Connection hdfs, String path) throws IOException;
   }
 
+  /** Runs an operation, interruptibly, and fails as a file system would. */
   private <T> T at(String location, Operation<T> operation) throws IOException {
     String authority = Address.of(location).authority();
     long startNanos = System.nanoTime();
     try {
       return Call.await(
           () -> operation.run(connection(authority), path(location)),
-          () -> checkNameNode(location, startNanos));
+          () -> checkNameNode(startNanos));
     } catch (FileNotFoundException e) {
       throw new NoSuchFileException(location, null, firstLine(e));
     } catch (AccessControlException e) {
       throw new AccessDeniedException(location, null, firstLine(e));
+    } catch (InterruptedIOException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new IOException(location + ": " + firstLine(e), e);
     }
   }
 
@@ -155,13 +161,13 @@ public final class HdfsFiles implements FileStore {
    * Hadoop tries a silent NameNode for a quarter of an hour, which one worker among many must not
    * make all wait for. It gives up only once, so a NameNode that is silent to all is waited for.
    */
-  private void checkNameNode(String location, long startNanos) throws IOException {
+  private void checkNameNode(long startNanos) throws IOException {
     long now = System.nanoTime();
     if (now - startNanos > OUT_OF_REACH.toNanos()
         && now - mayGiveUpAtNanos >= 0
         && company.hasOneToSpare()) {
       mayGiveUpAtNanos = now + BETWEEN_GIVING_UP.toNanos();
-      throw new IOException(location + ": the NameNode does not answer");
+      throw new IOException("the NameNode does not answer");
     }
   }
 

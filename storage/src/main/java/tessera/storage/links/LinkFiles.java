@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.concurrent.Callable;
@@ -45,8 +46,8 @@ public final class LinkFiles implements LinkSource {
     }
     try {
       return new Splitter(files, Math.max(1, targetBytes)).split(location);
-    } catch (AccessDeniedException _) {
-      throw forbidden(location);
+    } catch (AccessDeniedException e) {
+      throw forbidden(Objects.requireNonNullElse(e.getFile(), location));
     }
   }
 

@@ -20,10 +20,6 @@ record S3Key(String location, String bucket, String key) {
     T send(S3Client client) throws IOException;
   }
 
-  private static final class Shared {
-    static final S3Client CLIENT = S3Settings.connect();
-  }
-
   static S3Key of(String location) {
     Address address = Address.of(location);
     if (address.authority().isEmpty()) {
@@ -61,7 +57,7 @@ record S3Key(String location, String bucket, String key) {
   /** Sends a request, interruptibly, and fails as a file system would. */
   <T> T send(Request<T> request) throws IOException {
     try {
-      return Call.await(() -> request.send(Shared.CLIENT));
+      return Call.await(() -> request.send(S3Settings.client()));
     } catch (S3Exception e) {
       throw switch (e.statusCode()) {
         case NOT_FOUND -> new NoSuchFileException(location, null, e.getMessage());

@@ -1,6 +1,8 @@
 package tessera.storage.s3;
 
+import java.io.IOException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -18,9 +20,27 @@ import software.amazon.awssdk.services.s3.S3Client;
 final class S3Settings {
   private static final int ATTEMPTS = 8;
 
+  private static @Nullable S3Client client;
+
   private S3Settings() {}
 
-  static S3Client connect() {
+  /** The one client of this process, made on first use. */
+  static synchronized S3Client client() throws IOException {
+    if (client == null) {
+      try {
+        client = connect();
+      } catch (RuntimeException e) {
+        // The SDK refuses a setting by many kinds of exception.
+        throw new IOException(
+            "cannot use the settings for S3: %s; check AWS_ENDPOINT_URL, which begins with http:// or https://, and ~/.aws"
+                .formatted(e.getMessage()),
+            e);
+      }
+    }
+    return client;
+  }
+
+  private static S3Client connect() {
     // Other stores seldom have a host name for each bucket, or AWS's newer checksums.
     boolean amazon = !hasOwnEndpoint();
     return S3Client.builder()
