@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import tessera.api.BadInputException;
 import tessera.engine.port.FileStore;
@@ -21,6 +22,7 @@ import tessera.engine.port.FileStore;
 public final class OutputDirectory {
   private static final String SUCCESS = "_SUCCESS";
   private static final String STAGING = "_staging-";
+  private static final Pattern ANY_STAGING = Pattern.compile(STAGING + "[0-9a-f]{1,16}");
   private static final String BIN = "_bin-";
 
   private final FileStore files;
@@ -75,8 +77,9 @@ public final class OutputDirectory {
     refuseContent(overwrite, contents());
     List<String> earlier =
         files.list(location).stream()
+            .filter(OutputDirectory::isStaging)
             .map(FileStore.Entry::name)
-            .filter(name -> name.startsWith(STAGING) && !staging.endsWith("/" + name))
+            .filter(name -> !staging.endsWith("/" + name))
             .toList();
     return new Publication(location, all, overwrite, bin, earlier);
   }
@@ -103,10 +106,18 @@ public final class OutputDirectory {
     } else if (files.describe(location + "/" + SUCCESS).isEmpty()) {
       throw removed(staging);
     }
+    tidy();
+  }
+
+  /**
+   * Removes the staging directory before the job is recorded as done, since the next leader would
+   * tell clients so at once. It is removed again afterwards, until that works.
+   */
+  private void tidy() {
     try {
       files.delete(staging);
     } catch (IOException _) {
-      // The output is whole, so the job is done; what it leaves behind is removed after that.
+      // The output is whole, and a job must not fail for what is only left over.
     }
   }
 
@@ -120,19 +131,21 @@ public final class OutputDirectory {
     files.delete(otherStaging);
   }
 
+  /** Makes room for the new files. Once the bin is gone, that has been done. */
   private void discardOld(Publication publication) throws IOException {
     String bin = staging + "/" + publication.bin();
     if (files.describe(bin).isEmpty()) {
       return;
     }
-    // The old mark goes first, and alone: it must never stand beside a mix of old and new.
-    files.discard(location, List.of(SUCCESS), bin);
+    // A file with a winner's name is left for the move to replace: it may be that winner already.
     List<String> old =
         contents().stream()
             .filter(entry -> entry.directory() || !publication.winners().containsKey(entry.name()))
             .map(FileStore.Entry::name)
             .toList();
     refuseContent(publication.overwrite(), old);
+    // The old mark goes first, and alone: it must never stand beside a mix of old and new.
+    files.discard(location, List.of(SUCCESS), bin);
     files.discard(location, old, bin);
     files.delete(bin);
   }
@@ -163,7 +176,12 @@ public final class OutputDirectory {
   }
 
   private List<FileStore.Entry> contents() throws IOException {
-    return files.list(location).stream().filter(each -> !each.name().startsWith(STAGING)).toList();
+    return files.list(location).stream().filter(each -> !isStaging(each)).toList();
+  }
+
+  /** Anything else is the user's, however much its name is like ours. */
+  private static boolean isStaging(FileStore.Entry entry) {
+    return entry.directory() && ANY_STAGING.matcher(entry.name()).matches();
   }
 
   private void write(String file, byte[] content) throws IOException {

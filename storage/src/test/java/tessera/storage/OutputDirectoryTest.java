@@ -1,0 +1,42 @@
+package tessera.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.api.BadInputException;
+import tessera.engine.output.OutputDirectory;
+import tessera.engine.output.Publication;
+
+/** What the engine leaves alone in a real output directory, unless it may overwrite. */
+class OutputDirectoryTest {
+  @TempDir Path directory;
+
+  @Test
+  void aDirectoryWhoseNameIsOnlyLikeThatOfStagingCountsAsContent() throws IOException {
+    Files.createDirectory(directory.resolve("_staging-notes"));
+    assertThatThrownBy(() -> output().claim(false, 1))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("not empty");
+  }
+
+  @Test
+  void anOutputThatAnotherProgramWroteMeanwhileKeepsItsMark() throws IOException {
+    output().claim(false, 1);
+    String staged = output().stage("part-00000", new byte[1], 1);
+    Publication publication = output().prepare(Map.of("part-00000", staged), false, 1);
+    Files.createFile(directory.resolve("theirs"));
+    Files.createFile(directory.resolve("_SUCCESS"));
+    assertThatThrownBy(() -> output().publish(publication)).isInstanceOf(BadInputException.class);
+    assertThat(directory.toFile().list()).contains("theirs", "_SUCCESS");
+  }
+
+  private OutputDirectory output() {
+    return new OutputDirectory(Storage.files(), directory.toString(), 7);
+  }
+}
