@@ -8,6 +8,7 @@ import tessera.api.BadInputException;
 import tessera.engine.port.Company;
 import tessera.engine.port.FileStore;
 import tessera.storage.generate.GeneratedVectors;
+import tessera.storage.generate.Recipes;
 import tessera.storage.local.LocalFiles;
 import tessera.storage.optional.OptionalLibraries;
 
@@ -23,7 +24,7 @@ final class FilesByScheme implements FileStore {
   }
 
   private FileStore storeOf(String location) {
-    if (GeneratedVectors.isNamedBy(location)) {
+    if (Recipes.isRecipe(location)) {
       return generated;
     }
     return switch (scheme(location)) {

@@ -12,11 +12,6 @@ public final class GeneratedLinks implements LinkSource {
   /** Raise it whenever a recipe's links change: a resumed job must not mix two graphs. */
   private static final String VERSION = "1";
 
-  /** Whether the location names a generated graph. */
-  public static boolean names(String location) {
-    return location.startsWith(GraphRecipe.SCHEME);
-  }
-
   @Override
   public List<Split> split(String location, long targetBytes) {
     GraphRecipe recipe = GraphRecipe.parse(location);

@@ -9,10 +9,6 @@ import java.util.Optional;
  * and is made as it is read.
  */
 public final class GeneratedVectors implements ReadOnlyFiles {
-  public static boolean isNamedBy(String location) {
-    return location.startsWith(GraphRecipe.SCHEME);
-  }
-
   @Override
   public Optional<Entry> describe(String location) {
     VectorRecipe recipe = VectorRecipe.parse(location);

@@ -1,19 +1,18 @@
 package tessera.storage.generate;
 
-import static tessera.storage.generate.GraphRecipe.require;
+import static tessera.storage.generate.Recipes.require;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.IntStream;
 import tessera.engine.port.FileStore;
-import tessera.storage.remote.Parallel;
 
 /** Writes a generated graph as text. Read in name order, the files hold its links in order. */
 public final class GraphFiles {
@@ -35,11 +34,10 @@ public final class GraphFiles {
    */
   public record Layout(int part, int parts, int files, boolean uneven) {
     public static final Layout WHOLE = new Layout(0, 1, 0, false);
-    private static final int MOST = PartFiles.MOST;
 
     public Layout {
       PartFiles.check(part, parts);
-      require(files >= 0 && files <= MOST, "files", "1 to " + MOST, files);
+      require(files >= 0 && files <= PartFiles.MOST, "files", "1 to " + PartFiles.MOST, files);
     }
   }
 
@@ -49,8 +47,17 @@ public final class GraphFiles {
    */
   public void write(String location, Layout layout, boolean overwrite) throws IOException {
     long[] bounds = bounds(layout);
-    new PartFiles(store, location, layout.part(), layout.parts())
-        .write(bounds.length - 1, "", overwrite, locations -> writeFiles(locations, bounds));
+    int files = bounds.length - 1;
+    int threads = Runtime.getRuntime().availableProcessors();
+    int ahead = 1 + Math.ceilDiv(threads, files);
+    try (ExecutorService formatters = Executors.newFixedThreadPool(threads)) {
+      new PartFiles(store, location, layout.part(), layout.parts())
+          .write(
+              files,
+              "",
+              overwrite,
+              (out, file) -> writeLinks(out, bounds[file], bounds[file + 1], formatters, ahead));
+    }
   }
 
   /** The number of each file's first link, and of the link after the last. */
@@ -62,7 +69,7 @@ public final class GraphFiles {
     int files =
         layout.files() > 0
             ? layout.files()
-            : Math.clamp(Math.ceilDiv(usual, layout.parts()), 1, Layout.MOST);
+            : Math.clamp(Math.ceilDiv(usual, layout.parts()), 1, PartFiles.MOST);
     Dice dice = new Dice(recipe.seed());
     double[] reached = new double[files + 1];
     for (int file = 0; file < files; file++) {
@@ -76,37 +83,21 @@ public final class GraphFiles {
     return bounds;
   }
 
-  private void writeFiles(List<String> locations, long[] bounds) throws IOException {
-    int threads = Runtime.getRuntime().availableProcessors();
-    int ahead = 1 + Math.ceilDiv(threads, locations.size());
-    try (ExecutorService formatters = Executors.newFixedThreadPool(threads)) {
-      Parallel.forEach(
-          IntStream.range(0, locations.size()).boxed().toList(),
-          threads,
-          file ->
-              writeFile(locations.get(file), bounds[file], bounds[file + 1], formatters, ahead));
-    }
-  }
-
   /** Keeps some text being formatted ahead of the writing, so that one file can use all cores. */
-  private void writeFile(
-      String location, long start, long end, ExecutorService formatters, int ahead)
+  private void writeLinks(OutputStream out, long start, long end, Executor formatters, int ahead)
       throws IOException {
     Deque<CompletableFuture<LinkText>> coming = new ArrayDeque<>();
-    try (FileStore.Writer file = store.create(location)) {
-      for (long next = start; next < end || !coming.isEmpty(); ) {
-        if (next < end && coming.size() < ahead) {
-          long from = next;
-          long to = Math.min(end, from + LinkText.MOST_LINKS);
-          coming.add(CompletableFuture.supplyAsync(() -> spareText().format(from, to), formatters));
-          next = to;
-        } else {
-          LinkText text = coming.remove().join();
-          text.writeTo(file);
-          spareTexts.add(text);
-        }
+    for (long next = start; next < end || !coming.isEmpty(); ) {
+      if (next < end && coming.size() < ahead) {
+        long from = next;
+        long to = Math.min(end, from + LinkText.MOST_LINKS);
+        coming.add(CompletableFuture.supplyAsync(() -> spareText().format(from, to), formatters));
+        next = to;
+      } else {
+        LinkText text = coming.remove().join();
+        text.writeTo(out);
+        spareTexts.add(text);
       }
-      file.commit();
     }
   }
 

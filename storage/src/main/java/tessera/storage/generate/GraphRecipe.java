@@ -1,7 +1,8 @@
 package tessera.storage.generate;
 
+import static tessera.storage.generate.Recipes.require;
+
 import java.util.List;
-import tessera.api.BadInputException;
 
 /**
  * All that decides a generated graph.
@@ -13,7 +14,6 @@ import tessera.api.BadInputException;
  */
 public record GraphRecipe(
     String shape, long links, long seed, int hubs, long fanOut, boolean randomIds) {
-  static final String SCHEME = "generated:";
   static final int LINKS_A_HUB_LINK = 5;
   private static final long MOST_LINKS = 1_000_000_000_000_000L;
 
@@ -44,11 +44,5 @@ public record GraphRecipe(
               query.integer("fan-out", 0, MOST_LINKS, 0),
               query.flag("random-ids"));
         });
-  }
-
-  static void require(boolean holds, String name, String expected, Object found) {
-    if (!holds) {
-      throw new BadInputException(name + ": expected " + expected + ", found \"" + found + "\"");
-    }
   }
 }

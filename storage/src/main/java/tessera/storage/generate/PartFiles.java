@@ -1,14 +1,15 @@
 package tessera.storage.generate;
 
-import static tessera.storage.generate.GraphRecipe.require;
+import static tessera.storage.generate.Recipes.require;
 
 import java.io.IOException;
-import java.util.ArrayList;
+import java.io.OutputStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import tessera.api.BadInputException;
 import tessera.engine.port.Company;
 import tessera.engine.port.FileStore;
@@ -25,6 +26,11 @@ record PartFiles(FileStore store, String location, int part, int parts) {
 
   private static final String SUCCESS = "_SUCCESS";
 
+  /** What the files hold. They are numbered from 0 within the part. */
+  interface Content {
+    void writeTo(OutputStream out, int file) throws IOException;
+  }
+
   static void check(int part, int parts) {
     boolean valid = part >= 0 && part < parts && parts <= MOST;
     require(valid, "part", "I/N with 0 <= I < N <= " + MOST, part + "/" + parts);
@@ -35,9 +41,8 @@ record PartFiles(FileStore store, String location, int part, int parts) {
     return count / parts * part + Math.min(part, count % parts);
   }
 
-  /** Has the writer fill hidden files, and then gives them their names. */
-  void write(int files, String suffix, boolean overwrite, Parallel.Action<List<String>> writer)
-      throws IOException {
+  /** Has hidden files filled, on all cores, and then gives them their names. */
+  void write(int files, String suffix, boolean overwrite, Content content) throws IOException {
     String directory = location.replaceFirst("(?<=[^/])/+$", "");
     String prefix = parts == 1 ? "part-" : "part-" + padded(part) + "-";
     List<FileStore.Entry> replaced = replacedFiles(directory, prefix, overwrite);
@@ -50,7 +55,7 @@ record PartFiles(FileStore store, String location, int part, int parts) {
       String name = prefix + padded(file) + suffix;
       finalNames.put(directory + "/." + name, directory + "/" + name);
     }
-    writer.run(new ArrayList<>(finalNames.keySet()));
+    fill(List.copyOf(finalNames.keySet()), content);
     if (parts == 1) {
       store.delete(directory + "/" + SUCCESS);
     }
@@ -65,6 +70,18 @@ record PartFiles(FileStore store, String location, int part, int parts) {
         success.commit();
       }
     }
+  }
+
+  private void fill(List<String> locations, Content content) throws IOException {
+    Parallel.forEach(
+        IntStream.range(0, locations.size()).boxed().toList(),
+        Runtime.getRuntime().availableProcessors(),
+        file -> {
+          try (FileStore.Writer out = store.create(locations.get(file))) {
+            content.writeTo(out, file);
+            out.commit();
+          }
+        });
   }
 
   private List<FileStore.Entry> replacedFiles(String directory, String prefix, boolean overwrite)

@@ -1,6 +1,6 @@
 package tessera.storage.generate;
 
-import static tessera.storage.generate.GraphRecipe.require;
+import static tessera.storage.generate.Recipes.require;
 
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +15,7 @@ import tessera.api.Options;
 record Query(String kind, Map<String, String> values) implements Options {
   /** Makes a recipe from the location, which any error names. Refuses unknown parameters. */
   static <T> T read(String location, List<String> known, Function<Query, T> reader) {
-    String[] parts = location.substring(GraphRecipe.SCHEME.length()).split("[?&]", -1);
+    String[] parts = location.substring(Recipes.SCHEME.length()).split("[?&]", -1);
     Map<String, String> values = new HashMap<>();
     try {
       for (int i = 1; i < parts.length; i++) {

@@ -1,11 +1,10 @@
 package tessera.storage.generate;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.stream.IntStream;
 import tessera.engine.port.FileStore;
-import tessera.storage.remote.Parallel;
 
 /** Writes generated vectors as {@code .fvecs} files, which hold them in order when read by name. */
 public record VectorFiles(FileStore store, VectorRecipe recipe) {
@@ -24,29 +23,22 @@ public record VectorFiles(FileStore store, VectorRecipe recipe) {
             files,
             ".fvecs",
             overwrite,
-            locations ->
-                Parallel.forEach(
-                    IntStream.range(0, files).boxed().toList(),
-                    Runtime.getRuntime().availableProcessors(),
-                    file ->
-                        writeFile(
-                            locations.get(file),
-                            first + PartFiles.start(count, file, files),
-                            first + PartFiles.start(count, file + 1, files))));
+            (out, file) ->
+                writeVectors(
+                    out,
+                    first + PartFiles.start(count, file, files),
+                    first + PartFiles.start(count, file + 1, files)));
   }
 
-  private void writeFile(String location, long start, long end) throws IOException {
+  private void writeVectors(OutputStream out, long start, long end) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(WRITE_BYTES + recipe.recordBytes());
     bytes.order(ByteOrder.LITTLE_ENDIAN);
-    try (FileStore.Writer file = store.create(location)) {
-      for (long number = start; number < end; number++) {
-        recipe.put(number, bytes);
-        if (bytes.position() >= WRITE_BYTES || number == end - 1) {
-          file.write(bytes.array(), 0, bytes.position());
-          bytes.clear();
-        }
+    for (long number = start; number < end; number++) {
+      recipe.put(number, bytes);
+      if (bytes.position() >= WRITE_BYTES || number == end - 1) {
+        out.write(bytes.array(), 0, bytes.position());
+        bytes.clear();
       }
-      file.commit();
     }
   }
 }

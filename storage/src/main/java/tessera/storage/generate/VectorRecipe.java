@@ -1,6 +1,6 @@
 package tessera.storage.generate;
 
-import static tessera.storage.generate.GraphRecipe.require;
+import static tessera.storage.generate.Recipes.require;
 
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -53,11 +53,16 @@ final class LineReader {
     parser.flush();
   }
 
+  /** Returns where the next line begins in the buffer. */
   private int skipLine() throws IOException, MalformedLine {
     while (filled > 0 && position < end) {
       for (int i = 0; i < filled; i++) {
         if (buffer[i] == '\n') {
-          return i + 1 < filled ? i + 1 : refill();
+          if (i + 1 < filled) {
+            return i + 1;
+          }
+          refill();
+          return 0;
         }
       }
       refill();
@@ -65,10 +70,9 @@ final class LineReader {
     return 0;
   }
 
-  private int refill() throws IOException, MalformedLine {
+  private void refill() throws IOException, MalformedLine {
     discard(filled);
     fill();
-    return 0;
   }
 
   private void blankByteOrderMark() {
@@ -92,6 +96,7 @@ final class LineReader {
     return limit;
   }
 
+  /** Drops bytes from the front, or grows the buffer if one line fills it. */
   private void discard(int bytes) throws MalformedLine {
     if (bytes == 0 && filled >= buffer.length - SLACK_BYTES) {
       if (filled > LONGEST_LINE_BYTES) {

@@ -3,33 +3,22 @@ package tessera.storage.links;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalDouble;
-import java.util.concurrent.Callable;
-import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
 import tessera.engine.port.FileStore;
 import tessera.engine.port.LinkSource;
 import tessera.storage.generate.GeneratedLinks;
+import tessera.storage.generate.Recipes;
 import tessera.storage.optional.OptionalLibraries;
-import tessera.storage.remote.Sampling;
 
 /**
  * Links from files. A split is a range of a file's bytes, cut without opening the file; the first
  * bytes decide the format when it is read, so a name is only a hint.
  */
 public final class LinkFiles implements LinkSource {
-  private static final int SAMPLED_SPLITS = 12;
-  private static final Duration FOR_FIRST_SAMPLE = Duration.ofSeconds(6);
-  private static final Duration FOR_NEXT_SAMPLE = Duration.ofMillis(300);
-  private static final double USUAL_LINKS_A_BYTE = 1.0 / 24;
   private static final byte[] PARQUET_MAGIC = {'P', 'A', 'R', '1'};
 
   private final FileStore files;
@@ -41,7 +30,7 @@ public final class LinkFiles implements LinkSource {
 
   @Override
   public List<Split> split(String location, long targetBytes) throws IOException {
-    if (GeneratedLinks.names(location)) {
+    if (Recipes.isRecipe(location)) {
       return generated.split(location, targetBytes);
     }
     try {
@@ -53,7 +42,7 @@ public final class LinkFiles implements LinkSource {
 
   @Override
   public void read(Split split, Columns columns, Sink sink) throws IOException {
-    if (GeneratedLinks.names(split.location())) {
+    if (Recipes.isRecipe(split.location())) {
       generated.read(split, columns, sink);
       return;
     }
@@ -72,49 +61,11 @@ public final class LinkFiles implements LinkSource {
 
   @Override
   public long estimateLinks(List<Split> splits) throws IOException {
-    double totalBytes = splits.stream().mapToLong(Split::bytes).sum();
-    double bytesASample = totalBytes / Math.min(SAMPLED_SPLITS, 2 * splits.size());
-    List<Split> samples = new ArrayList<>();
-    double passedBytes = 0;
-    // Samples lie at even distances in the input, so a split stands for as many as fall in it.
-    for (Split split : splits) {
-      passedBytes += split.bytes();
-      while (samples.size() < Math.round(passedBytes / bytesASample)) {
-        samples.add(split);
-      }
-    }
-    return samples.isEmpty() ? 0 : Math.round(totalBytes * linksAByte(samples));
-  }
-
-  private double linksAByte(List<Split> samples) throws IOException {
-    if (!samples.getFirst().location().startsWith("hdfs:")) {
-      Map<Split, Double> taken = new HashMap<>();
-      double sum = 0;
-      for (Split split : samples) {
-        Double known = taken.get(split);
-        double density = known != null ? known : estimateLinks(split) / split.bytes();
-        taken.put(split, density);
-        sum += density;
-      }
-      return sum / samples.size();
-    }
-    // Each lies on machines of its own, to which this one may have no path, and the job is waiting.
-    OptionalDouble mean =
-        Sampling.mean(
-            samples.stream()
-                .<Callable<Double>>map(split -> () -> estimateLinks(split) / split.bytes())
-                .toList(),
-            FOR_FIRST_SAMPLE,
-            FOR_NEXT_SAMPLE);
-    if (mean.isEmpty()) {
-      LoggerFactory.getLogger(LinkFiles.class)
-          .warn("no sample of the input could be read in time; guessing how many links it has");
-    }
-    return mean.orElse(USUAL_LINKS_A_BYTE);
+    return new Estimate(split -> estimateLinks(split) / split.bytes()).linksIn(splits);
   }
 
   private double estimateLinks(Split split) throws IOException {
-    if (GeneratedLinks.names(split.location())) {
+    if (Recipes.isRecipe(split.location())) {
       return (double) generated.estimateLinks(List.of(split));
     }
     long fileBytes = unchanged(split).bytes();

@@ -47,8 +47,7 @@ public final class Call {
         }
       }
     } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException();
+      throw interrupted();
     } catch (ExecutionException e) {
       throw failure(e);
     } finally {
@@ -70,6 +69,13 @@ public final class Call {
     detach(work::run);
   }
 
+  /** What to throw in place of an {@link InterruptedException}. The thread stays interrupted. */
+  static InterruptedIOException interrupted() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException();
+  }
+
+  /** What a call threw, if that is an {@link IOException}. Anything unchecked is thrown here. */
   static IOException failure(ExecutionException wrapped) {
     return switch (wrapped.getCause()) {
       case IOException cause -> cause;

@@ -1,7 +1,6 @@
 package tessera.storage.remote;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.util.Collection;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -47,8 +46,7 @@ public final class Parallel {
         steps.take().get();
       }
     } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException();
+      throw Call.interrupted();
     } catch (ExecutionException e) {
       throw Call.failure(e);
     }

@@ -6,6 +6,7 @@ import tessera.engine.port.FileStore;
 /** A remote file. The longer it is read in order, the more each fetch brings. */
 public abstract class ReadAhead implements FileStore.Reader {
   private static final byte[] NOTHING = {};
+  private static final long GROWTH = 8;
 
   private final long fileBytes;
   private final int mostBytesAFetch;
@@ -41,13 +42,14 @@ public abstract class ReadAhead implements FileStore.Reader {
   }
 
   private void moveWindow(long position, int wanted) throws IOException {
-    long ahead = position == windowStart + windowBytes ? 8L * windowBytes : 0;
+    long ahead = position == windowStart + windowBytes ? GROWTH * windowBytes : 0;
     int length =
         (int)
             Math.min(
                 fileBytes - position,
                 Math.clamp(ahead, Math.min(wanted, mostBytesAFetch), mostBytesAFetch));
     byte[] spare = window.length < length ? new byte[length] : window;
+    // A fetch that fails may still write to the array, which must then never be used again.
     window = NOTHING;
     windowBytes = 0;
     window = fetch(position, length, spare);

@@ -1,7 +1,6 @@
 package tessera.storage.remote;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,8 +39,7 @@ public final class Sampling {
       // Sorted, so that the order of arrival cannot change the sum's last bit.
       return taken.stream().mapToDouble(Double::doubleValue).sorted().average();
     } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException();
+      throw Call.interrupted();
     } catch (ExecutionException e) {
       throw Call.failure(e);
     } finally {
