@@ -61,6 +61,7 @@ public interface Codec<T> {
     return of((value, out) -> write(to.apply(value), out), in -> from.apply(read(in)));
   }
 
+  /** A codec from its two halves. */
   static <T> Codec<T> of(Writer<T> writer, Reader<T> reader) {
     return new Codec<>() {
       @Override
@@ -77,15 +78,18 @@ public interface Codec<T> {
 
   /**
    * A codec for a record, or a sealed interface of records, that does not contain itself. Fields
-   * may be booleans, ints, longs, doubles, strings, arrays of numbers, other such records, and
-   * lists or optionals of strings, arrays and records. The bytes follow the order of a record's
-   * fields and the names of an interface's records, so a change to either makes saved tables
-   * unreadable.
+   * may be booleans, ints, longs, doubles, strings, arrays of bytes, ints, longs, floats or
+   * doubles, other such records, and lists or optionals of strings, arrays and records. The bytes
+   * follow the order of a record's fields and the names of an interface's records, so a change to
+   * either makes saved tables unreadable.
+   *
+   * @throws IllegalArgumentException if a field is of any other type
    */
   static <T> Codec<T> ofRecord(Class<T> type) {
     return RecordCodecs.of(type);
   }
 
+  /** A codec for a list, in its order. */
   static <T> Codec<List<T>> listOf(Codec<T> element) {
     return of(
         (list, out) -> {
@@ -103,7 +107,7 @@ public interface Codec<T> {
         });
   }
 
-  /** A codec for a small table. Entries are written in the order of their keys. */
+  /** A codec for a small map. Entries are written in the order of their keys. */
   static <K extends Comparable<K>, V> Codec<Map<K, V>> mapOf(Codec<K> keys, Codec<V> values) {
     Codec<Map.Entry<K, V>> entries =
         of(

@@ -14,7 +14,10 @@ public interface Controller {
     round(kernel, Codec.Nothing.NOTHING);
   }
 
-  /** A round for setting up or writing output: the same, but not numbered or shown as progress. */
+  /**
+   * A round for setting up or writing output, which is not numbered or shown as progress. To tables
+   * and aggregates it is a round like any other.
+   */
   <A> void pass(Kernel<A> kernel, A argument);
 
   /** Runs a pass of a kernel that takes no argument. */
@@ -75,7 +78,12 @@ public interface Controller {
   /** How many partitions every table has. It is fixed for the life of the job. */
   int partitions();
 
-  /** Adds a small file to the output, beside the kernels' parts. */
+  /**
+   * Adds a small file to the output, beside the kernels' parts.
+   *
+   * @param fileName letters, digits and {@code ._-}; it starts with a letter or digit, and not with
+   *     {@code part-}
+   */
   void write(Output output, String fileName, byte[] content);
 
   /** Tells whoever watches the job, as a {@code note} event. A recovery may repeat it. */

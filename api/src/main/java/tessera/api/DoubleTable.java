@@ -8,6 +8,7 @@ public record DoubleTable(
     /** The key's value, or the merge's identity if it has none. */
     double get(long key);
 
+    /** Sends an update, which is merged into the key's value by the next round. */
     void update(long key, double value);
 
     /** Visits this partition's entries, in no particular order. */

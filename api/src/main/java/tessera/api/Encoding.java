@@ -117,9 +117,12 @@ final class Encoding {
   }
 
   static byte[] fromFloats(float[] values) {
-    ByteBuffer bytes = ByteBuffer.allocate(values.length * Float.BYTES);
-    bytes.asFloatBuffer().put(values);
-    return bytes.array();
+    int[] bits = new int[values.length];
+    for (int i = 0; i < values.length; i++) {
+      // Not the raw bits, as for doubles.
+      bits[i] = Float.floatToIntBits(values[i]);
+    }
+    return fromInts(bits);
   }
 
   static float[] toFloats(byte[] bytes) {

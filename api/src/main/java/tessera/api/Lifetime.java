@@ -4,6 +4,6 @@ package tessera.api;
 public enum Lifetime {
   /** Until the key is removed. */
   JOB,
-  /** For one round: each round reads only what the round before it sent. */
+  /** For one round: each round or pass reads only what the one before it sent. */
   ROUND
 }

@@ -65,17 +65,22 @@ public record Links(int index, String name, LinkInput input) {
   public interface Page {
     long id();
 
+    /** How many links leave the page, repeats and self-links included. */
     long outDegree();
 
     /** The summed weights of the page's links; the same on every run. */
     double outWeight();
 
+    /** The page's value, as the previous round left it. */
     long get(LongTable table);
 
+    /** The page's value, as the previous round left it. */
     double get(DoubleTable table);
 
+    /** Sends an update to this page itself. */
     void update(LongTable table, long value);
 
+    /** Sends an update to this page itself. */
     void update(DoubleTable table, double value);
 
     /** Visits the page's links, in no particular order. Needs {@link LinkInput.Use#FOLLOW}. */

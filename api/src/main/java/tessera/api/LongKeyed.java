@@ -12,6 +12,7 @@ package tessera.api;
  * and not a local variable, and sort before taking the first few.
  */
 public interface LongKeyed {
+  /** Whether the key has a value, even one that equals the merge's identity. */
   boolean contains(long key);
 
   /** Fetches keys with one request to each owner, so that reading them does not wait. */

@@ -8,6 +8,7 @@ public record LongTable(int index, String name, Keys keys, Merge.OfLongs merge, 
     /** The key's value, or the merge's identity if it has none. */
     long get(long key);
 
+    /** Sends an update, which is merged into the key's value by the next round. */
     void update(long key, long value);
 
     /** Visits this partition's entries, in no particular order. */

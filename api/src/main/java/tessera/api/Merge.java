@@ -21,7 +21,14 @@ public final class Merge {
   }
 
   /** See {@link #exactSum}. */
-  public record ExactSum(double bound) implements OfDoubles {}
+  public record ExactSum(double bound) implements OfDoubles {
+    public ExactSum {
+      if (!(bound >= 1e-200 && bound <= 1e200)) {
+        throw new IllegalArgumentException(
+            "an exact sum needs a bound from 1e-200 to 1e200, not " + bound);
+      }
+    }
+  }
 
   /** See {@link #ofLongs}. */
   public record CustomLongs(long identity, LongBinaryOperator operator) implements OfLongs {}
@@ -58,9 +65,6 @@ public final class Merge {
    *     finite, fails the job whatever the order
    */
   public static ExactSum exactSum(double bound) {
-    if (!(bound >= 1e-200 && bound <= 1e200)) {
-      throw new IllegalArgumentException("an exact sum needs a positive bound, not " + bound);
-    }
     return new ExactSum(bound);
   }
 

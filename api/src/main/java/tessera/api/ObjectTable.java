@@ -19,11 +19,13 @@ public record ObjectTable<K, V>(
     implements Table {
   /** The table as one kernel sees it, by the rules of {@link LongKeyed}. Values are copies. */
   public interface View<K, V> {
+    /** The key's value, if it has one. */
     Optional<V> get(K key);
 
     /** Fetches keys with one request to each owner, so that reading them does not wait. */
     void prefetch(Collection<K> keys);
 
+    /** Sends an update, which is merged into the key's value by the next round. */
     void update(K key, V value);
 
     /** Removes the key's present value; see {@link LongKeyed#remove}. */

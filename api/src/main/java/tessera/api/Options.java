@@ -10,15 +10,18 @@ public interface Options {
   /** Whether an option that takes no value was given. */
   boolean flag(String name);
 
+  /** An option's value as it was written, if it was given. */
   Optional<String> optionalText(String name);
 
   /** A URI, or a path made absolute from where the job was submitted. */
   Optional<String> optionalLocation(String name);
 
+  /** A required option's value as it was written. */
   default String text(String name) {
     return optionalText(name).orElseThrow(() -> missing(name));
   }
 
+  /** A required {@link #optionalLocation location}. */
   default String location(String name) {
     return optionalLocation(name).orElseThrow(() -> missing(name));
   }

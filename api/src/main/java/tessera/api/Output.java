@@ -44,8 +44,10 @@ public record Output(String location, boolean overwrite, Format format) {
     /** Adds a field that reads back as exactly this double. */
     Lines add(double value);
 
+    /** Adds a field as it is: in a text file, a space or a line break in it is not escaped. */
     Lines add(String text);
 
+    /** Ends the line. The next field starts another. */
     void endLine();
   }
 }

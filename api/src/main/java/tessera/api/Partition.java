@@ -34,10 +34,13 @@ public interface Partition {
   /** What the program last set. Kernels share the one instance, so none may change it. */
   <T> T get(Shared<T> shared);
 
+  /** This partition's own value, which is built now if it has none. */
   <T> T get(Derived<T> derived);
 
+  /** Sends an update, which the program sees after the round. */
   void update(LongAggregate aggregate, long value);
 
+  /** Sends an update, which the program sees after the round. */
   void update(DoubleAggregate aggregate, double value);
 
   /** Sends an update. The value then belongs to the aggregate. */

@@ -11,7 +11,10 @@ public non-sealed interface Partitioner extends Keys {
     return (key, partitions) -> (int) Math.unsignedMultiplyHigh(mix(key), partitions);
   }
 
-  /** Cuts {@code [from, to)} into equal ranges. Keys outside it go to the nearer end. */
+  /**
+   * Cuts {@code [from, to)} into ranges of one width, rounded up, so the last partitions may get
+   * fewer keys or none. Keys are signed, and those outside go with the nearer end.
+   */
   static Partitioner range(long from, long to) {
     if (from >= to) {
       throw new IllegalArgumentException("the range from " + from + " to " + to + " is empty");

@@ -12,9 +12,11 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** The reflection behind {@link Codec#ofRecord}. */
 final class RecordCodecs {
@@ -34,10 +36,17 @@ final class RecordCodecs {
           float[].class, Codec.FLOATS,
           double[].class, Codec.DOUBLES);
 
+  /** The records whose fields are being looked at. */
+  private final Set<Class<?>> enclosing = new HashSet<>();
+
   private RecordCodecs() {}
 
+  static <T> Codec<T> of(Class<T> type) {
+    return new RecordCodecs().codecOf(type);
+  }
+
   @SuppressWarnings("unchecked")
-  static <T> Codec<T> of(Type type) {
+  private <T> Codec<T> codecOf(Type type) {
     Codec<?> simple = SIMPLE.get(type);
     if (simple != null) {
       return (Codec<T>) simple;
@@ -45,12 +54,12 @@ final class RecordCodecs {
     return (Codec<T>)
         switch (type) {
           case ParameterizedType list when list.getRawType() == List.class ->
-              Codec.listOf(of(list.getActualTypeArguments()[0]));
+              Codec.listOf(codecOf(list.getActualTypeArguments()[0]));
           case ParameterizedType optional when optional.getRawType() == Optional.class ->
-              optionalOf(of(optional.getActualTypeArguments()[0]));
+              optionalOf(codecOf(optional.getActualTypeArguments()[0]));
           case Class<?> record when record.isRecord() -> fieldsOf(record);
           case Class<?> sealed when sealed.isSealed() -> choiceOf(sealed);
-          default -> throw new IllegalArgumentException("no codec is known for " + type);
+          default -> throw unsupported("no codec is known for " + type);
         };
   }
 
@@ -65,10 +74,10 @@ final class RecordCodecs {
         in -> in.readBoolean() ? Optional.of(present.read(in)) : Optional.empty());
   }
 
-  private static Codec<Object> choiceOf(Class<?> sealed) {
+  private Codec<Object> choiceOf(Class<?> sealed) {
     List<Class<?>> kinds = new ArrayList<>(List.of(sealed.getPermittedSubclasses()));
     kinds.sort(Comparator.comparing(Class::getName));
-    List<Codec<Object>> codecs = kinds.stream().map(RecordCodecs::<Object>of).toList();
+    List<Codec<Object>> codecs = kinds.stream().map(this::<Object>codecOf).toList();
     return Codec.of(
         (value, out) -> {
           int kind = 0;
@@ -87,7 +96,10 @@ final class RecordCodecs {
         });
   }
 
-  private static Codec<Object> fieldsOf(Class<?> record) {
+  private Codec<Object> fieldsOf(Class<?> record) {
+    if (!enclosing.add(record)) {
+      throw unsupported(record.getName() + " contains itself");
+    }
     RecordComponent[] fields = record.getRecordComponents();
     Class<?>[] types = Arrays.stream(fields).map(RecordComponent::getType).toArray(Class[]::new);
     try {
@@ -95,7 +107,7 @@ final class RecordCodecs {
       List<Codec<Object>> codecs = new ArrayList<>();
       List<MethodHandle> getters = new ArrayList<>();
       for (RecordComponent field : fields) {
-        codecs.add(of(field.getGenericType()));
+        codecs.add(codecOf(field.getGenericType()));
         getters.add(lookup.unreflect(field.getAccessor()).asType(MethodType.genericMethodType(1)));
       }
       MethodHandle constructor =
@@ -103,10 +115,15 @@ final class RecordCodecs {
               .unreflectConstructor(record.getDeclaredConstructor(types))
               .asType(MethodType.genericMethodType(fields.length))
               .asSpreader(Object[].class, fields.length);
+      enclosing.remove(record);
       return new Fields(codecs, getters, constructor);
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("cannot reach the fields of " + record, e);
     }
+  }
+
+  private static IllegalArgumentException unsupported(String cause) {
+    return new IllegalArgumentException(cause + "; write its codec with Codec.of");
   }
 
   private record Fields(

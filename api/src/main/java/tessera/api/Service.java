@@ -9,6 +9,8 @@ import java.util.function.ToLongFunction;
  * <p>A reply is sent only once the round that made it is saved, so it is never undone, and it
  * reflects every request that was answered before this one was sent. A client that gets no reply
  * sends its request again: a request that must count once needs an id, kept in a table.
+ *
+ * <p>All of a round's replies together may take 48 MiB. More fail the job.
  */
 public record Service<Q, R>(
     int index,

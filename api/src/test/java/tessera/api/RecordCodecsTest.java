@@ -19,6 +19,10 @@ class RecordCodecsTest {
 
   private record Unsupported(Thread thread) {}
 
+  private record Tree(List<Tree> children) {}
+
+  private record Cross(Line one, Line other) {}
+
   @Test
   void nestedRecordsReadBackAsWritten() {
     Drawing drawing =
@@ -37,6 +41,13 @@ class RecordCodecsTest {
   void anUnknownKindIsRefused() {
     assertThatThrownBy(() -> Codec.ofRecord(Shape.class).decode(new byte[] {2}))
         .isInstanceOf(UncheckedIOException.class);
+  }
+
+  @Test
+  void aRecordMayHoldAnotherTwiceButNotItself() {
+    Codec.ofRecord(Cross.class);
+    assertThatThrownBy(() -> Codec.ofRecord(Tree.class))
+        .hasMessageContaining("Tree contains itself");
   }
 
   @Test
