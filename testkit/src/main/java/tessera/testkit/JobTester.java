@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -40,9 +41,8 @@ public final class JobTester {
   private final Set<String> uncheckedMerges = new HashSet<>();
   private int workers = 3;
   private int partitions = 6;
-  private long firstSeed = 1;
   private int crashRuns = 10;
-  private boolean seedChosen;
+  private OptionalLong onlySeed = OptionalLong.empty();
   private Tolerance tolerance = Tolerance.NONE;
 
   /** Adds an input file, which the job's options name by this relative path or its directory's. */
@@ -93,10 +93,9 @@ public final class JobTester {
     return this;
   }
 
-  /** Runs only the crashes of this seed, which a failure names. */
+  /** Runs only the crashes of this seed, which a failure names; none if there are no crash runs. */
   public JobTester seed(long seed) {
-    firstSeed = seed;
-    seedChosen = true;
+    onlySeed = OptionalLong.of(seed);
     return this;
   }
 
@@ -134,9 +133,11 @@ public final class JobTester {
     }
     JobResult result = new JobResult(clean.requireDone());
     merges.check(tolerance);
-    LongStream.range(0, seedChosen ? 1 : crashRuns)
-        .forEach(
-            run -> runWithCrashes(soleJob(job, options), firstSeed + run, none.tasks(), result));
+    LongStream seeds =
+        onlySeed.isPresent() ? onlySeed.stream() : LongStream.rangeClosed(1, crashRuns);
+    seeds
+        .limit(crashRuns)
+        .forEach(seed -> runWithCrashes(soleJob(job, options), seed, none.tasks(), result));
     return result;
   }
 

@@ -109,13 +109,17 @@ class SendAlongTest {
               (partition, round) -> {
                 for (long times = (partition.index() + round) % 3; times > 0; times--) {
                   long salt = times + 2;
-                  longs.forEach(
-                      table ->
-                          send(partition, links, table, loop, page -> ~(page.id() << 3 * salt)));
-                  doubles.forEach(
-                      table ->
-                          send(
-                              partition, links, table, loop, page -> (page.id() - 9 * salt) / 4.0));
+                  Sending sending =
+                      new Sending(
+                          longs,
+                          page -> ~(page.id() << 3 * salt),
+                          doubles,
+                          page -> (page.id() - 9 * salt) / 4.0);
+                  if (loop) {
+                    sending.byUpdates(partition, links);
+                  } else {
+                    sending.along(partition.of(links));
+                  }
                 }
               });
       Kernel<Codec.Nothing> write =
@@ -138,43 +142,33 @@ class SendAlongTest {
         controller.pass(write);
       };
     }
+  }
 
-    private static void send(
-        Partition partition,
-        Links links,
-        LongTable table,
-        boolean loop,
-        ToLongFunction<Links.Page> value) {
-      if (loop) {
-        LongTable.View view = partition.of(table);
-        partition
-            .of(links)
-            .forEachPage(
-                page ->
-                    page.forEachLink((target, _) -> view.update(target, value.applyAsLong(page))));
-      } else {
-        partition.of(links).sendAlong(table, value);
-      }
+  /** Each page's value for the tables of longs, and for those of doubles. */
+  private record Sending(
+      List<LongTable> longs,
+      ToLongFunction<Links.Page> whole,
+      List<DoubleTable> doubles,
+      ToDoubleFunction<Links.Page> fraction) {
+    void along(Links.View pages) {
+      longs.forEach(table -> pages.sendAlong(table, whole));
+      doubles.forEach(table -> pages.sendAlong(table, fraction));
     }
 
-    private static void send(
-        Partition partition,
-        Links links,
-        DoubleTable table,
-        boolean loop,
-        ToDoubleFunction<Links.Page> value) {
-      if (loop) {
-        DoubleTable.View view = partition.of(table);
-        partition
-            .of(links)
-            .forEachPage(
-                page ->
-                    page.forEachLink(
-                        (target, weight) ->
-                            view.update(target, value.applyAsDouble(page) * weight)));
-      } else {
-        partition.of(links).sendAlong(table, value);
-      }
+    void byUpdates(Partition partition, Links links) {
+      partition.of(links).forEachPage(page -> byUpdates(partition, page));
+    }
+
+    private void byUpdates(Partition partition, Links.Page page) {
+      page.forEachLink(
+          (target, weight) -> {
+            for (LongTable table : longs) {
+              partition.of(table).update(target, whole.applyAsLong(page));
+            }
+            for (DoubleTable table : doubles) {
+              partition.of(table).update(target, fraction.applyAsDouble(page) * weight);
+            }
+          });
     }
   }
 }

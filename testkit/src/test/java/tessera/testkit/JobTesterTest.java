@@ -1,6 +1,7 @@
 package tessera.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -111,6 +112,9 @@ class JobTesterTest {
 
     tester.seed(Long.parseLong(message.substring(message.lastIndexOf('=') + 1)));
     assertThatThrownBy(test::run).hasMessage(message);
+
+    tester.crashRuns(0);
+    assertThatCode(test::run).as("no crash runs, whatever the seed").doesNotThrowAnyException();
   }
 
   @Test

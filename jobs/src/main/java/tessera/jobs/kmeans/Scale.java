@@ -48,9 +48,8 @@ final class Scale {
             if (magnitude > largest[i]) {
               largest[i] = magnitude;
             }
-            // Less itself without its lowest bit. A power of two loses some of its exponent
-            // instead,
-            // which leaves at least half of it.
+            // The magnitude less itself without its lowest bit. A power of two loses a bit of
+            // its exponent instead, which leaves at least half of it.
             int bits = Float.floatToRawIntBits(magnitude);
             float lowestBit = magnitude - Float.intBitsToFloat(bits & (bits - 1));
             if (lowestBit < finest[i] && bits != 0) {

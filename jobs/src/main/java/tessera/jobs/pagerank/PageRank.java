@@ -32,8 +32,9 @@ public final class PageRank implements Job {
   public Program declare(Tables tables, Options options) {
     double damping = options.number("--damping", 0, 1, 0.85);
     double tolerance = options.number("--tolerance", 0, 2, 0);
-    long least = options.optionalText("--start").isPresent() ? 1 : 0;
-    long iterations = options.integer("--iterations", least, 1_000_000, tolerance > 0 ? 1000 : 30);
+    // Earlier ranks reach the output only by way of a round.
+    long fewest = options.optionalText("--start").isPresent() ? 1 : 0;
+    long iterations = options.integer("--iterations", fewest, 1_000_000, tolerance > 0 ? 1000 : 30);
     Links links = tables.links("links", LinkInput.from(options, LinkInput.Use.SEND_ALONG));
     DoubleTable received =
         tables.doubles("received", links.pages(), Merge.exactSum(1), Lifetime.ROUND);
