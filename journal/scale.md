@@ -75,9 +75,8 @@ epoch. A death cost one epoch and 7 to 9 s of recovery, where it had cost three 
 
 **What broke first on 600: loading.** It took 66, 43, 153 and 32 s, against 20 on 64 machines. In the second, `status` showed most
 workers parsing for 15 to 19 s and the last until about 23, and then over 13 s of shuffling and building. The third and
-fourth lost five epochs of 25 s each to a worker that could reach none of a block's three DataNodes. So some splits are still read
-from afar, over new paths. We think, from the code and not from a log, that these are the ones that `Readers` takes from a holder which
-has reached its limit of memory: at Larkspur's load that limit is close to an even share, and three machines were out. The
+fourth lost five epochs of 25 s each to a worker that could reach none of a block's three DataNodes. So something was still read
+from afar, over new paths. It was not whole splits, as we first thought, but [a few bytes at their edges](edges-of-splits.md). The
 loads of 66 and 153 s fit the same cause, but that is a guess. **Wrong guess: that reading where the data lies was settled**, on
 the evidence of 19 machines whose paths all opened.
 
@@ -93,8 +92,8 @@ there was no case for 1,000 machines that needed no HDFS; one improvised for a l
 
 ## What to try next
 
-1. Never read from afar while a holder is in the job: let the holder parse the excess and pass it on packed, by the grid. Failing
-   that, hand a split that cannot be read to another worker within the step, so that it costs no epoch.
+1. Run the night again, now that a generated file lies whole on its holders. Generate eight files a part, so that eight machines
+   share a dead one's evenly. If loads still stall, hand a split that cannot be read to another worker within the epoch.
 2. Log each loading step's slowest worker in the events. Two of four loads on 600 are unexplained for lack of it.
 3. Time d754b89 and the present code in turn on the same 64 machines.
 4. For 1,000 machines, start DataNodes a few at a time, keep the client off the NameNode's machine, and have a case without HDFS.

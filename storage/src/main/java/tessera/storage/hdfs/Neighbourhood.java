@@ -6,7 +6,9 @@ import java.net.UnknownHostException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,14 +29,16 @@ final class Neighbourhood {
   private static final int MOST_FAVOURED = 12;
 
   /**
-   * Steps along the DataNodes in name order, which blocks take in turn. Each DataNode then talks to
-   * four others, and eight share the copies of what it wrote, should it die.
+   * Steps along the DataNodes in name order, which files take in turn. Each DataNode then talks to
+   * four others, and up to eight share the copies of what it wrote, should it die. A file keeps its
+   * stride, because whoever reads one block also needs a few bytes of the first and of the next.
    */
   private static final int[] STRIDES = {1, -3, -1, 3};
 
   private static final int FEWEST_FOR_A_RING = 8;
 
   private final Company company;
+  private final Map<Long, Integer> stridesByFile = new HashMap<>();
   private @Nullable List<String> ring;
   private boolean amongDataNodes = true;
   private int blocks;
@@ -47,8 +51,8 @@ final class Neighbourhood {
     return company;
   }
 
-  /** Where the next block should go, best first; empty to leave it to the NameNode. */
-  synchronized List<String> favoured(ClientProtocol nameNode) throws IOException {
+  /** Where a file's next block should go, best first; empty to leave it to the NameNode. */
+  synchronized List<String> favoured(ClientProtocol nameNode, long file) throws IOException {
     int block = blocks++;
     return switch (company) {
       case Company.Workers workers when amongDataNodes && !workers.circles().isEmpty() ->
@@ -58,7 +62,8 @@ final class Neighbourhood {
         if (ring == null) {
           ring = ring(nameNode, writers);
         }
-        yield stride(ring, STRIDES[Math.floorMod(block, STRIDES.length)]);
+        stridesByFile.putIfAbsent(file, STRIDES[stridesByFile.size() % STRIDES.length]);
+        yield stride(ring, stridesByFile.get(file));
       }
     };
   }

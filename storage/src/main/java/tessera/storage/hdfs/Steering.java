@@ -82,7 +82,7 @@ final class Steering implements InvocationHandler {
   private LocatedBlock addBlock(BlockRequest request) throws IOException {
     Set<DatanodeInfo> known = suspects.current();
     Neighbourhood near = neighbourhood;
-    List<String> favoured = near.favoured(nameNode);
+    List<String> favoured = near.favoured(nameNode, request.file());
     LocatedBlock block = placer.place(request, favoured, known);
     // Otherwise the favoured may have been passed over only because they were excluded.
     if (known.isEmpty() && request.excluded().isEmpty()) {
