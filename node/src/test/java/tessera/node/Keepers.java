@@ -80,19 +80,9 @@ final class Keepers implements AutoCloseable {
     }
 
     void start() {
+      List<String> options = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx384m");
       process =
-          launch(
-              Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-              "--enable-native-access=ALL-UNNAMED",
-              "-XX:TieredStopAtLevel=1",
-              "-XX:+UseSerialGC",
-              "-Xmx384m",
-              "-cp",
-              System.getProperty("java.class.path"),
-              RecordKeeper.class.getName(),
-              cluster.path().toString(),
-              disk.getParent().toString(),
-              String.valueOf(id));
+          launch(Jvm.command(options, RecordKeeper.class, cluster.path(), disk.getParent(), id));
       List<String> lines = new CopyOnWriteArrayList<>();
       Stream<String> output = process.inputReader().lines();
       said = lines;

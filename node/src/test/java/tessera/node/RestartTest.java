@@ -22,21 +22,9 @@ class RestartTest {
   @Test
   void aProcessWhoseLoopHitsTheEndOfTheHeapStartsAfreshWithItsPidPortAndLock(@TempDir Path state)
       throws Exception {
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--enable-native-access=ALL-UNNAMED",
-                "-Xmx64m",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Starved.class.getName(),
-                state.toString(),
-                FreePorts.take(1).getFirst().toString())
-            .redirectErrorStream(true)
-            .start();
-    String output = new String(process.getInputStream().readAllBytes());
-    assertThat(process.waitFor()).as(output).isZero();
-    assertThat(output.lines().filter(("alive as " + process.pid())::equals)).hasSize(3);
+    Jvm.Ended jvm = Jvm.runWithSmallHeap(Starved.class, state, FreePorts.take(1).getFirst());
+
+    assertThat(jvm.output().lines().filter(("alive as " + jvm.pid())::equals)).hasSize(3);
   }
 
   /** In its first two lives, an action fills the heap to the last byte and keeps it so. */

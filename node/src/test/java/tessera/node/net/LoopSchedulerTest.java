@@ -2,13 +2,13 @@ package tessera.node.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import tessera.node.Jvm;
 
 @Timeout(120)
 class LoopSchedulerTest {
@@ -43,18 +43,7 @@ class LoopSchedulerTest {
 
   @Test
   void actionsThatFallDueWhileTheHeapIsFullWaitForRoom() throws Exception {
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--enable-native-access=ALL-UNNAMED",
-                "-Xmx64m",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Greedy.class.getName())
-            .redirectErrorStream(true)
-            .start();
-    String output = new String(process.getInputStream().readAllBytes());
-    assertThat(process.waitFor()).as(output).isZero();
+    Jvm.runWithSmallHeap(Greedy.class);
   }
 
   /** Again and again fills the heap to the last byte, and only then lets an action fall due. */
