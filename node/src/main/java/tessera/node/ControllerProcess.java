@@ -35,7 +35,19 @@ public final class ControllerProcess extends NodeProcess {
       ClusterDirectory cluster, Path state, int id, String listen, String dashboard) {}
 
   private ControllerProcess(StateDirectory state, ClusterDirectory cluster) throws IOException {
-    super(state, cluster.credentials(), Runtime.getRuntime().availableProcessors() > 2 ? 2 : 0);
+    super(state, cluster.credentials(), networkThreads());
+  }
+
+  /** With few cores, the loop moves the bytes itself. */
+  private static int networkThreads() {
+    return Runtime.getRuntime().availableProcessors() > 2 ? 2 : 0;
+  }
+
+  private static String listenHost(Options options, Address own) {
+    if (!options.listen().isEmpty()) {
+      return options.listen();
+    }
+    return own.loopback() ? own.host() : Address.EVERY_INTERFACE;
   }
 
   /** Returns once the controller listens. It leads or stands by as ZooKeeper then decides. */
@@ -43,10 +55,7 @@ public final class ControllerProcess extends NodeProcess {
     Warmup.begin();
     ClusterDirectory cluster = options.cluster();
     Address address = cluster.portsOf(options.id()).engine();
-    String host =
-        !options.listen().isEmpty()
-            ? options.listen()
-            : address.loopback() ? address.host() : Address.EVERY_INTERFACE;
+    String host = listenHost(options, address);
     String name = "controller-" + options.id();
     StateDirectory state = StateDirectory.lock(options.state());
     state.claim(cluster.id(), "controller", name, () -> name);

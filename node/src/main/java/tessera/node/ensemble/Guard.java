@@ -30,8 +30,13 @@ final class Guard {
   private final int members;
   private final Map<Integer, Standing> heard = new TreeMap<>();
   private @Nullable Standing own;
+
+  /** Whether this member has served since it started, and so can trust its own history. */
   private boolean caughtUp;
+
+  /** The winner of the latest election, whether or not this member then followed it. */
   private int leader;
+
   private LongSupplier lastProposed = () -> 0;
   private volatile @Nullable Pledge pledge;
 

@@ -79,7 +79,11 @@ final class Inquiry {
     private long askedNanos;
     private long heardNanos = scheduler.nowNanos();
     private long token;
+
+    /** Whether its last answer, on a connection that is still open, had a standing. */
     private boolean answering;
+
+    /** Whether its last connection was refused. */
     private boolean refusing;
 
     Other(int id, String address) {

@@ -17,7 +17,7 @@ final class OutgoingFrames {
   private boolean drainPending = true;
   private boolean closed;
 
-  /** Returns whether the caller must have the outbox drained. The first drain needs no asking. */
+  /** Returns whether the caller must have the frames drained. The first drain needs no asking. */
   synchronized boolean add(ByteBuffer head, ByteBuffer body) {
     if (closed) {
       return false;

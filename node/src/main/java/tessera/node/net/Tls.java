@@ -59,7 +59,7 @@ public final class Tls {
   SslHandler handler(boolean dialled, ByteBufAllocator allocator) {
     SslHandler handler = (dialled ? client : server).newHandler(allocator);
     handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
-    // The outbox has already gathered frames into segments; gathering them again would copy them.
+    // OutgoingFrames has gathered frames into segments; gathering them again would copy them.
     handler.setWrapDataSize(0);
     handler.setCloseNotifyFlushTimeoutMillis(1_000);
     return handler;

@@ -1,2 +1,8 @@
-/** The engine's scheduler and network on Netty's event loops, always over mutual TLS. */
+/**
+ * The engine's scheduler and network, which share Netty's event loops.
+ *
+ * <p>{@link tessera.node.net.LoopScheduler} is time and threads, with what only a real JVM needs:
+ * {@code HeapReserve}, {@code SpareHeap} and {@code Gauge}. {@link tessera.node.net.NettyNetwork}
+ * makes a {@code FramedConnection} for each peer, always over mutual {@link tessera.node.net.Tls}.
+ */
 package tessera.node.net;

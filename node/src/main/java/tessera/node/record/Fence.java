@@ -16,9 +16,11 @@ final class Fence {
   private final String path;
   private final long term;
   private int version;
+
+  /** Counts this term's writes, so that a retry can tell its own stamp from the one before. */
   private long serial;
 
-  /** A later term has claimed the record. */
+  /** The term is over: a later one has claimed the record, or this controller must stand by. */
   static final class Superseded extends Exception {
     private static final long serialVersionUID = 1;
   }

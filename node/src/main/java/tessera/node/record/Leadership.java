@@ -108,6 +108,7 @@ public final class Leadership {
     }
   }
 
+  /** Writes what the engine asks for, and between writes deletes the chunks that they replaced. */
   private void serve(Fence fence, Values values, QueuedRecords records)
       throws Fence.Superseded, InterruptedException {
     while (true) {
