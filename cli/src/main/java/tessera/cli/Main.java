@@ -19,6 +19,7 @@ import tessera.node.cluster.Credentials;
 
 /** The entry point of every command. It turns each failure into one message and an exit status. */
 public final class Main {
+  /** These open no connection, and so need no native library. */
   private static final Set<String> OFFLINE = Set.of("generate", "new", "completion");
 
   private Main() {}
@@ -28,10 +29,15 @@ public final class Main {
       TesseraCommand.parserFor("").usage(System.err);
       System.exit(Exit.BAD_INPUT);
     }
-    if (arguments[0].equals("help")) {
-      main(Stream.concat(Stream.of(arguments).skip(1), Stream.of("--help")).toArray(String[]::new));
-      return;
-    }
+    System.exit(execute(arguments[0].equals("help") ? askingForHelp(arguments) : arguments));
+  }
+
+  /** Turns {@code help run} into {@code run --help}. */
+  private static String[] askingForHelp(String[] arguments) {
+    return Stream.concat(Stream.of(arguments).skip(1), Stream.of("--help")).toArray(String[]::new);
+  }
+
+  private static int execute(String[] arguments) {
     String command = arguments[0];
     if (command.equals("run") && !List.of(arguments).contains("--cluster")) {
       Thread.ofPlatform().daemon().name("warm-keys").start(Credentials::warm);
@@ -39,11 +45,10 @@ public final class Main {
     if (!command.startsWith("-") && !OFFLINE.contains(command)) {
       Warmup.begin();
     }
-    System.exit(
-        TesseraCommand.parserFor(command)
-            .setParameterExceptionHandler((e, _) -> explainUsage(e))
-            .setExecutionExceptionHandler((e, _, _) -> explain(e))
-            .execute(arguments));
+    return TesseraCommand.parserFor(command)
+        .setParameterExceptionHandler((e, _) -> explainUsage(e))
+        .setExecutionExceptionHandler((e, _, _) -> explain(e))
+        .execute(arguments);
   }
 
   private static int explainUsage(ParameterException e) {

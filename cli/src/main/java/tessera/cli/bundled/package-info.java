@@ -1,2 +1,2 @@
-/** The jobs that can be run by name. */
+/** The jobs that can be run by name, and how a command chooses one of them or the user's own. */
 package tessera.cli.bundled;

@@ -37,7 +37,8 @@ public final class ControllerCommand implements Action {
       names = "--listen",
       paramLabel = "HOST",
       converter = Addresses.Host.class,
-      description = "The address to bind, if not the one in that list.")
+      description =
+          "The address to bind. Default: every interface, or loopback if that list says so.")
   String listen = "";
 
   @Option(

@@ -5,7 +5,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
-import tessera.api.BadInputException;
 import tessera.cli.command.Action;
 import tessera.node.cluster.ClusterDirectory;
 
@@ -20,18 +19,9 @@ final class DownCommand implements Action {
 
   @Override
   public void perform() throws IOException {
-    requireLocal(ClusterDirectory.open(directory));
-    try (FileChannel _ = UpCommand.lock(directory)) {
+    LocalCluster.requireLocal(ClusterDirectory.open(directory));
+    try (FileChannel _ = LocalCluster.lock(directory)) {
       System.err.println("Down. Processes stopped: " + new Roll(directory).killAll() + ".");
-    }
-  }
-
-  static void requireLocal(ClusterDirectory cluster) {
-    if (!cluster.onLoopback()) {
-      throw new BadInputException(
-          cluster.path()
-              + " is a cluster of several machines; start and stop \"tessera controller\" and"
-              + " \"tessera worker\" on each");
     }
   }
 }

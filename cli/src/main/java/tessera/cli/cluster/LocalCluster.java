@@ -2,14 +2,19 @@ package tessera.cli.cluster;
 
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tessera.api.BadInputException;
+import tessera.node.cluster.ClusterDirectory;
 
 /**
  * A cluster's processes on this machine, and how each is started: by the same launcher and commands
@@ -21,6 +26,24 @@ record LocalCluster(Path directory, int controllers, ClusterSize size, boolean t
   private static final String CONTROLLER = "controller-";
   private static final double WORKERS_PERCENT_OF_MEMORY = 72;
   private static final int LAST_WORDS_LINES = 12;
+
+  static void requireLocal(ClusterDirectory cluster) {
+    if (!cluster.onLoopback()) {
+      throw new BadInputException(
+          cluster.path()
+              + " is a cluster of several machines; start and stop \"tessera controller\" and"
+              + " \"tessera worker\" on each");
+    }
+  }
+
+  /** One "up" or "down" at a time, so that no process is started twice. Closing unlocks. */
+  static FileChannel lock(Path directory) throws IOException {
+    FileChannel file =
+        FileChannel.open(
+            directory.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    file.lock();
+    return file;
+  }
 
   List<String> names() {
     return Stream.concat(
@@ -43,20 +66,20 @@ record LocalCluster(Path directory, int controllers, ClusterSize size, boolean t
             .redirectInput(tied ? Redirect.PIPE : Redirect.from(Path.of("/dev/null").toFile()));
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     if (!name.startsWith(CONTROLLER)) {
+      shareMachine(builder.environment());
       builder.environment().put("TESSERA_VECTOR_API", vectorApi ? "on" : "off");
-      // The workers share the machine. The user's own options come later, and so win.
-      double percent = WORKERS_PERCENT_OF_MEMORY / size.workers();
-      builder
-          .environment()
-          .putIfAbsent("TESSERA_HEAP", String.format(Locale.ROOT, "%.3f%%", percent));
-      builder
-          .environment()
-          .merge(
-              "TESSERA_JAVA_OPTS",
-              "-XX:ActiveProcessorCount=" + size.threads(),
-              (theirs, ours) -> ours + " " + theirs);
     }
     return builder.start();
+  }
+
+  /** Gives a worker its part of the memory and the cores. The user's own settings win. */
+  private void shareMachine(Map<String, String> environment) {
+    double percent = WORKERS_PERCENT_OF_MEMORY / size.workers();
+    environment.putIfAbsent("TESSERA_HEAP", String.format(Locale.ROOT, "%.3f%%", percent));
+    environment.merge(
+        "TESSERA_JAVA_OPTS",
+        "-XX:ActiveProcessorCount=" + size.threads(),
+        (theirs, ours) -> ours + " " + theirs);
   }
 
   private List<String> command(String name) {

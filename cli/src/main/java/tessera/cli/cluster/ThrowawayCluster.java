@@ -106,7 +106,7 @@ public final class ThrowawayCluster implements AutoCloseable {
     }
   }
 
-  /** Lets every process's JVM exit in good order, which takes longer than killing it. */
+  /** Lets every JVM exit in good order, as it must to write a start-up cache. */
   public synchronized void retire() throws IOException {
     List<Process> retiring = List.copyOf(processes.values());
     processes.clear();

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -59,7 +58,7 @@ final class UpCommand implements Action {
       throw new BadInputException(directory + " is a file, not a directory");
     }
     Path home = Files.createDirectories(directory).toRealPath();
-    try (FileChannel _ = lock(home)) {
+    try (FileChannel _ = LocalCluster.lock(home)) {
       ClusterDirectory cluster = openOrCreate(home);
       if (!cluster.zooKeeper().isEmpty()) {
         // Refused here, and not by each controller in turn.
@@ -78,21 +77,12 @@ final class UpCommand implements Action {
     }
   }
 
-  /** One "up" or "down" at a time, so that no process is started twice. */
-  static FileChannel lock(Path cluster) throws IOException {
-    FileChannel file =
-        FileChannel.open(
-            cluster.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    file.lock();
-    return file;
-  }
-
   private ClusterDirectory openOrCreate(Path home) throws IOException {
     if (!ClusterDirectory.exists(home)) {
       return ClusterDirectory.createLocal(home, Math.max(1, controllers), zookeeper);
     }
     ClusterDirectory cluster = ClusterDirectory.open(home);
-    DownCommand.requireLocal(cluster);
+    LocalCluster.requireLocal(cluster);
     if (controllers > 0 && controllers != cluster.controllers().size()) {
       throw new BadInputException(
           "%s was made with --controllers %d, and that cannot change"

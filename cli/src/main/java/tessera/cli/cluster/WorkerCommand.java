@@ -35,14 +35,16 @@ public final class WorkerCommand implements Action {
       names = "--listen",
       paramLabel = "HOST:PORT",
       converter = Addresses.HostAndPort.class,
-      description = "By default, a free port on the address that reaches the controllers.")
+      description =
+          "Default: a free port on every interface, or on loopback if the controllers are.")
   String listen = "";
 
   @Option(
       names = "--advertise",
       paramLabel = "HOST",
       converter = Addresses.Host.class,
-      description = "Where others reach this worker, if not where it listens.")
+      description =
+          "Where others reach this worker. Default: the host in --listen, or else the address that reaches the controllers.")
   String advertise = "";
 
   @Option(

@@ -48,8 +48,9 @@ final class Attachment {
         };
     Supplier<Optional<String>> collapse =
         () ->
-            Optional.of(cluster.path() + " was removed")
-                .filter(_ -> Files.notExists(cluster.path()));
+            Files.notExists(cluster.path())
+                ? Optional.of(cluster.path() + " was removed")
+                : Optional.empty();
     try (Interruption _ = new Interruption(detach)) {
       Attachment attachment = new Attachment(client, job.name(), progress, collapse);
       attachment.follow(events::append);

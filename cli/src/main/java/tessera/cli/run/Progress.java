@@ -25,7 +25,7 @@ final class Progress {
   private boolean lineOpen;
   private long nextPassingNanos = System.nanoTime();
 
-  Progress(PrintStream out, boolean terminal) {
+  private Progress(PrintStream out, boolean terminal) {
     this.out = out;
     this.terminal = terminal;
   }
@@ -79,7 +79,7 @@ final class Progress {
         : count(event, "vectors") + " vectors of " + count(event, "dimensions") + " dimensions";
   }
 
-  synchronized void passing(String line) {
+  private synchronized void passing(String line) {
     long now = System.nanoTime();
     if (now - nextPassingNanos >= 0) {
       nextPassingNanos = now + Duration.ofMillis(terminal ? 30 : 1000).toNanos();
