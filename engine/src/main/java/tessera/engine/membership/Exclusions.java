@@ -12,10 +12,10 @@ import tessera.engine.wire.Member;
  * each time, and until they restart if they are drained. Lives on the loop.
  */
 public final class Exclusions {
-  private static final int FIRST_TERM_TICKS = 15 * Ticks.PER_SECOND;
+  private static final int FIRST_SUSPENSION_TICKS = 15 * Ticks.PER_SECOND;
 
   /** The larger the cluster, the less one worker adds and the more a second fault of its costs. */
-  private static final int WORKERS_PER_TERM = 16;
+  private static final int WORKERS_PER_MULTIPLE = 16;
 
   private static final int MOST_DOUBLINGS = 6;
   private static final long FORGIVEN_AFTER_TICKS = 900L * Ticks.PER_SECOND;
@@ -33,11 +33,11 @@ public final class Exclusions {
   public void suspend(Member worker, String reason) {
     if (!isDrained(worker)) {
       int strikes = strikes(worker);
-      long scale = Math.max(1, roster.names().size() / WORKERS_PER_TERM);
-      long term = (scale * FIRST_TERM_TICKS) << Math.min(strikes, MOST_DOUBLINGS);
+      long scale = Math.max(1, roster.names().size() / WORKERS_PER_MULTIPLE);
+      long ticks = (scale * FIRST_SUSPENSION_TICKS) << Math.min(strikes, MOST_DOUBLINGS);
       byName.put(
           worker.name(),
-          new Exclusion(worker.incarnation(), reason, roster.now() + term, strikes + 1));
+          new Exclusion(worker.incarnation(), reason, roster.now() + ticks, strikes + 1));
     }
   }
 

@@ -22,7 +22,7 @@ public final class HighWaterMark {
   private static final Logger LOG = LoggerFactory.getLogger(HighWaterMark.class);
   private static final Duration WRITE_INTERVAL = Duration.ofSeconds(1);
 
-  /** The mark twice over, so that damage shows. */
+  /** The mark and a hash of it, so that damage shows. */
   private record Stored(Mark mark, long check) {
     static long checkOf(Mark mark) {
       return Partitioner.mix(

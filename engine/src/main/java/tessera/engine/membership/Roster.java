@@ -2,7 +2,6 @@ package tessera.engine.membership;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,8 +17,12 @@ import tessera.engine.wire.Message.Heartbeat;
  * The workers that a controller hears from. Standbys keep one too, so that a new leader knows its
  * workers at once. Lives on the loop.
  *
- * <p>A worker is gone when it has been silent for some seconds, or at once when its connection
- * closes and its port then refuses another. It is back with its next heartbeat.
+ * <pre>
+ * unknown --a heartbeat--> alive --three seconds of silence-------------------> gone
+ *                           ^ |--its connection closes, and its port refuses-->  |
+ *                           | `--another process speaks from its address------>  |
+ *                           `---------------its next heartbeat-------------------'
+ * </pre>
  *
  * <p>On a large cluster each heartbeat comes through several go-betweens, and the first copy
  * counts. A copy may be late by any amount, so it never brings a worker back or displaces another
@@ -45,10 +48,6 @@ public final class Roster {
   /** Last heartbeats may still be on their way for this long after a refusal. */
   private static final int IN_FLIGHT_TICKS = Ticks.PER_SECOND;
 
-  private static final int REMEMBERED_TICKS = 600 * Ticks.PER_SECOND;
-
-  private record Departure(long beat, long deafUntilTick) {}
-
   private static final class Entry {
     final Ways ways = new Ways();
     Heartbeat heartbeat;
@@ -64,10 +63,10 @@ public final class Roster {
   }
 
   private final Map<String, Entry> byName = new TreeMap<>();
-  private final Map<Member, Departure> departures = new HashMap<>();
+  private final Departed departed = new Departed();
   private long tick;
 
-  /** Ticks since this controller started. */
+  /** Ticks since this controller started. Its timeouts are all counted in these. */
   public long now() {
     return tick;
   }
@@ -76,9 +75,8 @@ public final class Roster {
   public List<Member> tick() {
     tick++;
     int limit = SILENT_TICKS + heartbeatTicks();
-
     byName.values().forEach(entry -> entry.ways.expire(tick, WAY_OVERDUE_TICKS + heartbeatTicks()));
-    departures.values().removeIf(departure -> tick - departure.deafUntilTick > REMEMBERED_TICKS);
+    departed.expire(tick);
     return remove(entry -> tick - entry.heardTick > limit, 0);
   }
 
@@ -201,12 +199,10 @@ public final class Roster {
                 entry.heartbeat.jobs().stream().filter(job -> job.epoch() == epoch).findFirst());
   }
 
+  /** Whether a carried heartbeat may add its worker. */
   private boolean admits(Heartbeat carried) {
     Member worker = carried.worker();
-    Departure left = departures.get(worker);
-    if (left != null && (carried.beat() <= left.beat || tick < left.deafUntilTick)) {
-      departures.put(
-          worker, new Departure(Math.max(left.beat, carried.beat()), left.deafUntilTick));
+    if (departed.dismisses(worker, carried.beat(), tick)) {
       return false;
     }
     return !byName.containsKey(worker.name())
@@ -216,7 +212,7 @@ public final class Roster {
   private Entry add(Heartbeat heartbeat) {
     Entry entry = new Entry(heartbeat, tick);
     byName.put(heartbeat.worker().name(), entry);
-    departures.remove(heartbeat.worker());
+    departed.returned(heartbeat.worker());
     return entry;
   }
 
@@ -225,7 +221,7 @@ public final class Roster {
     for (Entry entry : leaving) {
       Member worker = entry.heartbeat.worker();
       byName.remove(worker.name());
-      departures.put(worker, new Departure(entry.heartbeat.beat(), tick + deafTicks));
+      departed.add(worker, entry.heartbeat.beat(), tick + deafTicks);
       for (Entry other : byName.values()) {
         if (other.ways.drop(worker.address())) {
           other.nextSummonsTick = tick + HEAD_START_TICKS;

@@ -75,7 +75,10 @@ public final class LogFile {
     }
   }
 
-  /** The last entries about a job. What is printed is put down to the job last spoken of. */
+  /**
+   * The last entries about a job, or about anything if it is empty. What is printed is put down to
+   * the job last spoken of.
+   */
   static List<String> select(String text, String job, int most) {
     Deque<String> kept = new ArrayDeque<>();
     long characters = 0;

@@ -53,7 +53,6 @@ public final class JobRecord {
   public final Slot<Manifest> checkpoint;
   public final Slot<Publication> publication;
   public final Slot<Ending> ending;
-
   public final EventLog events;
 
   /** Reads what the term inherited of a job, which is nothing if the job is new. */
@@ -66,7 +65,6 @@ public final class JobRecord {
     checkpoint = new Slot<>(initial, "checkpoint-" + id, Manifest.class);
     publication = new Slot<>(initial, "publication-" + id, Publication.class);
     ending = new Slot<>(initial, "ending-" + id, Ending.class);
-
     events = new EventLog(term, scheduler, "events-" + id + "-", this::log);
   }
 

@@ -28,8 +28,13 @@ public final class Term {
   private final long author;
   private final Head inherited;
   private long stamp;
+
+  /** Writes are numbered through all terms. This is the revision of the last to be begun. */
   private long issued;
+
+  /** The revision of the last write that is known to be durable. Only this is told to workers. */
   private long written;
+
   private boolean over;
 
   /** The author is a number that no other term has had. */
@@ -52,6 +57,7 @@ public final class Term {
     return ++stamp;
   }
 
+  /** How far the record has come, for workers to remember. */
   public Message.Mark mark() {
     return new Message.Mark(records.term(), written, author);
   }
@@ -100,6 +106,7 @@ public final class Term {
     records.write(Map.of(HEAD, Wire.encode(Head.class, head)), Set.of(), done);
   }
 
+  /** This leader must act on nothing more, though writes that it began may still land. */
   public void end() {
     over = true;
   }

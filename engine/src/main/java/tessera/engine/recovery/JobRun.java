@@ -56,6 +56,10 @@ public final class JobRun {
     return record;
   }
 
+  public String name() {
+    return record.spec().name();
+  }
+
   /** A final state is shown only once it is recorded. */
   public JobState state() {
     return ended.map(JobRecord.Ending::state).orElse(recovery.state());
@@ -174,7 +178,7 @@ public final class JobRun {
   private Status.Job status(
       String detail, List<Status.Waiting> awaited, List<Status.Tally> events) {
     return new Status.Job(
-        record.spec().name(),
+        name(),
         record.id,
         record.spec().code(),
         state(),
@@ -204,8 +208,7 @@ public final class JobRun {
   }
 
   private Reply notRunning() {
-    return new Reply.Refused(
-        new Failure(Failure.Kind.ERROR, record.spec().name() + " is not running", ""));
+    return new Reply.Refused(new Failure(Failure.Kind.ERROR, name() + " is not running", ""));
   }
 
   private final class RecoveryOutcome implements Recovery.Outcome {
@@ -217,7 +220,7 @@ public final class JobRun {
 
     @Override
     public void failed(Failure failure) {
-      LOG.warn("{}: failed: {}", record.spec().name(), failure.message());
+      LOG.warn("{}: failed: {}", name(), failure.message());
       conclude().stop(JobState.FAILED, Optional.of(failure));
     }
   }

@@ -1,14 +1,10 @@
 package tessera.engine.node.controller;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,26 +29,21 @@ import tessera.engine.wire.Request;
 import tessera.engine.wire.Status;
 
 /**
- * A controller. It always listens to workers, and has a {@link Leader} while it leads. On the loop.
+ * A controller. It always listens to workers, so that it knows them if it is elected, and has a
+ * {@link Leader} while it leads. Lives on the loop.
  */
 public final class ControllerNode {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerNode.class);
-  private static final int PRESENCE_TICKS = 3;
-  private static final int ABSENT_TICKS = 3 * Ticks.PER_SECOND;
-
-  private record Heard(Status.Controller controller, long tick) {}
 
   private final Ports ports;
   private final ControllerSettings settings;
   private final Tuning tuning;
-  private final BooleanSupplier voting;
   private final Peers peers;
   private final LogFile log;
   private final Forwarder forwarder;
   private final Roster roster = new Roster();
-  private final Map<String, Heard> others = new TreeMap<>();
+  private final Controllers controllers;
   private @Nullable Leader leader;
-  private boolean joined;
   private long termsLed;
 
   /**
@@ -63,13 +54,13 @@ public final class ControllerNode {
    */
   public ControllerNode(
       Ports ports, ControllerSettings settings, Tuning tuning, BooleanSupplier voting) {
-    this.voting = voting;
     this.ports = ports;
     this.settings = settings;
     this.tuning = tuning;
     peers = new Peers(ports.scheduler(), ports.network(), new Listener());
     log = new LogFile(ports, settings.stateDirectory());
     forwarder = new Forwarder(ports.scheduler(), peers);
+    controllers = new Controllers(settings, ports.network(), peers, voting);
   }
 
   public void start() {
@@ -82,19 +73,17 @@ public final class ControllerNode {
     standBy();
     LOG.info("leading in term {}", records.term());
     Term term = new Term(records, settings.incarnation() + ++termsLed);
-    leader =
-        new Leader(
-            new Cluster(
-                ports,
-                peers,
-                roster,
-                new Exclusions(roster),
-                new Seating(),
-                term,
-                new Leftovers(ports, term),
-                tuning),
-            this::controllers,
-            forwarder);
+    Cluster cluster =
+        new Cluster(
+            ports,
+            peers,
+            roster,
+            new Exclusions(roster),
+            new Seating(),
+            term,
+            new Leftovers(ports, term),
+            tuning);
+    leader = new Leader(cluster, controllers, forwarder);
   }
 
   /** This controller may no longer be the leader. */
@@ -113,42 +102,16 @@ public final class ControllerNode {
       // It has no path of its own to most workers, and one may be slow to open.
       peers.tick(settings.controllers());
     }
-    roster.summon().forEach(worker -> peers.send(worker, new Message.Summons(address())));
-    others.values().removeIf(heard -> roster.now() - heard.tick > ABSENT_TICKS);
-    joined = joined || voting.getAsBoolean();
-    if (joined && roster.now() % PRESENCE_TICKS == 1) {
-      for (String address : settings.controllers()) {
-        if (!address.equals(address())) {
-          if (!others.containsKey(address) && roster.now() % (PRESENCE_TICKS * 20) == 1) {
-            peers.reset(address);
-          }
-          peers.send(address, presence());
-        }
-      }
-    }
+    Message summons = new Message.Summons(ports.network().address());
+    roster.summon().forEach(worker -> peers.send(worker, summons));
+    controllers.tick(leader != null);
     if (leader != null) {
       leader.tick();
     }
   }
 
   private Message.Presence presence() {
-    return new Message.Presence(
-        new Status.Controller(
-            settings.name(),
-            address(),
-            settings.pid(),
-            settings.stateDirectory(),
-            settings.dashboard(),
-            leader != null));
-  }
-
-  /** The leader's own view, in which nobody else leads. */
-  private List<Status.Controller> controllers() {
-    return Stream.concat(
-            Stream.of(presence().controller()),
-            others.values().stream().map(heard -> heard.controller.standingBy()))
-        .sorted(Comparator.comparing(Status.Controller::id))
-        .toList();
+    return controllers.presence(leader != null);
   }
 
   private void heard(Connection from, Message.Heartbeat heartbeat) {
@@ -171,10 +134,6 @@ public final class ControllerNode {
     }
   }
 
-  private String address() {
-    return ports.network().address();
-  }
-
   private void asked(Connection from, Message.Ask ask) {
     Consumer<Reply> client = reply -> Peers.reply(from, new Message.Answer(ask.id(), reply));
     if (ask.request() instanceof Request.Log request && request.node().equals(settings.name())) {
@@ -194,8 +153,7 @@ public final class ControllerNode {
         case Message.Heartbeats bundle -> heard(from, bundle);
         case Message.Ask ask -> asked(from, ask);
         case Message.Answer answer -> forwarder.answered(answer);
-        case Message.Presence(Status.Controller other) ->
-            others.put(other.address(), new Heard(other, roster.now()));
+        case Message.Presence(Status.Controller other) -> controllers.heard(other);
         case Message.Envelope envelope -> {
           if (leader != null) {
             leader.received(from, envelope);
@@ -218,7 +176,7 @@ public final class ControllerNode {
     public void lost(String address, boolean refused) {
       if (refused) {
         roster.refused(address);
-        others.remove(address);
+        controllers.refused(address);
       } else if (roster.expectsConnectionFrom(address)) {
         // A closed connection proves nothing, but a port that refuses the next one does.
         ports.scheduler().post(() -> peers.send(address, presence()));

@@ -1,14 +1,11 @@
 package tessera.engine.node.controller;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.engine.membership.Appointments;
@@ -19,49 +16,42 @@ import tessera.engine.record.Term;
 import tessera.engine.recovery.Cluster;
 import tessera.engine.recovery.JobRun;
 import tessera.engine.task.Ticks;
-import tessera.engine.wire.Failure;
-import tessera.engine.wire.JobSpec;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Reply;
 import tessera.engine.wire.Request;
-import tessera.engine.wire.Status;
 
-/** The leading controller, for one term: it hands what workers and clients say to the jobs. */
+/**
+ * The leading controller, for one term. It ticks the jobs, hands them what workers say, and answers
+ * each heartbeat with a directive. Clients go to its {@link Requests}. Lives on the loop.
+ *
+ * <p>If {@link Vetting} halts it, it does nothing more but tell clients why.
+ */
 final class Leader {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
   private static final int REVIEW_TICKS = 5;
 
   private final Cluster cluster;
-  private final Supplier<List<Status.Controller>> controllers;
-  private final Forwarder forwarder;
   private final Jobs jobs;
-  private final Watchers watchers;
-  private final Confirmations confirmations;
+  private final Submissions submissions;
+  private final Vetting vetting;
+  private final Requests requests;
   private final Appointments appointments;
 
-  private final Vetting vetting;
+  /** Every heartbeat of such a process says that it starved, and the jobs must hear that once. */
   private final Set<Member> starved = new HashSet<>();
 
-  /** Why this leader must do nothing at all, if so. */
-  private Optional<String> halted;
-
-  private boolean deposed;
-
-  Leader(Cluster cluster, Supplier<List<Status.Controller>> controllers, Forwarder forwarder) {
-    this.forwarder = forwarder;
+  Leader(Cluster cluster, Controllers controllers, Forwarder forwarder) {
     this.cluster = cluster;
-    this.controllers = controllers;
     jobs = new Jobs(cluster);
-    confirmations = new Confirmations(cluster.term());
-    vetting = new Vetting(cluster.term());
-    watchers = new Watchers(cluster.ports().scheduler());
+    submissions = new Submissions(cluster, jobs);
+    vetting = new Vetting(cluster.term(), controllers);
+    requests = new Requests(cluster, jobs, submissions, vetting, controllers, forwarder);
     appointments =
         new Appointments(
             cluster.roster(), cluster.exclusions(), cluster.tuning().mostHeardDirectly());
-    appointments.review(seated());
-    halted = cluster.term().incompatibility();
-    if (halted.isEmpty()) {
+    appointments.review(Optional.empty());
+    if (vetting.halt().isEmpty()) {
       jobs.inherit();
       cluster.leftovers().inherit();
     }
@@ -69,7 +59,7 @@ final class Leader {
   }
 
   void tick() {
-    if (halted.isPresent()) {
+    if (vetting.halt().isPresent()) {
       return;
     }
     if (cluster.roster().now() % REVIEW_TICKS == 0) {
@@ -79,28 +69,17 @@ final class Leader {
       job.tick();
       EventLog events = job.record().events;
       if (cluster.roster().now() % Ticks.PER_SECOND == 0 && events.hasUnwritten()) {
-        cluster.term().write(events.flush(new Term.Changes()), () -> {});
+        cluster.term().write(events.flush(new Term.Changes()));
       }
     }
   }
 
   Optional<Message.Directive> heard(Message.Heartbeat heartbeat) {
     vet(heartbeat);
-    if (halted.isPresent()) {
+    if (vetting.halt().isPresent()) {
       return Optional.empty();
     }
-    if (heartbeat.starved() && starved.add(heartbeat.worker())) {
-      jobs.all().forEach(job -> job.starved(heartbeat.worker().name()));
-    }
-    for (Message.JobProgress progress : heartbeat.jobs()) {
-      progress
-          .failure()
-          .ifPresent(
-              failure ->
-                  jobs.withId(progress.job())
-                      .ifPresent(
-                          job -> job.reported(heartbeat.worker(), progress.epoch(), failure)));
-    }
+    passOnFailures(heartbeat);
     return Optional.of(
         new Message.Directive(
             cluster.ports().network().address(),
@@ -118,60 +97,39 @@ final class Leader {
   }
 
   void lost(String address) {
-    for (JobRun job : jobs.all()) {
-      job.lost(address);
-    }
+    jobs.all().forEach(job -> job.lost(address));
   }
 
-  void asked(Request request, Consumer<Reply> asker) {
-    Consumer<Reply> client = confirmations.guard(request, asker);
-    if (halted.isPresent() && !(request instanceof Request.Describe)) {
-      // A leader that is merely deposed is about to find out, and its client should look elsewhere.
-      client.accept(
-          deposed
-              ? new Reply.NotLeader()
-              : new Reply.Refused(new Failure(Failure.Kind.ERROR, halted.get(), "")));
-      return;
-    }
-    switch (request) {
-      case Request.Describe _ ->
-          client.accept(deposed ? new Reply.NotLeader() : new Reply.Described(status()));
-      case Request.Submit(JobSpec spec) ->
-          unlessAdmitting(spec.name(), client, () -> jobs.submit(spec, client));
-      case Request.Watch watch ->
-          with(watch.job(), client, job -> watchers.add(job, watch.afterSerial(), client));
-      case Request.Cancel(String name) -> with(name, client, job -> cancel(job, client));
-      case Request.Resume(String name) -> with(name, client, job -> jobs.resume(job, client));
-      case Request.Specify(String name) ->
-          with(name, client, job -> client.accept(new Reply.Specified(job.record().spec())));
-      case Request.Call call -> with(call.job(), client, job -> job.call(call, client));
-      case Request.Drain(String worker) -> client.accept(drain(worker));
-      case Request.ListJobs _ ->
-          client.accept(new Reply.Listed(jobs.all().stream().map(JobRun::summary).toList()));
-      case Request.Log log -> fetch(log, client);
-    }
+  void asked(Request request, Consumer<Reply> client) {
+    requests.answer(request, client);
   }
 
   void close() {
     cluster.term().end();
-    jobs.close();
+    submissions.close();
+    jobs.all().forEach(JobRun::close);
     cluster.leftovers().close();
-    watchers.close();
-    confirmations.close();
+    requests.close();
   }
 
   private void vet(Message.Heartbeat heartbeat) {
-    String name = heartbeat.worker().name();
-    if (halted.isEmpty() && vetting.isAhead(name, heartbeat.seen())) {
-      halted =
-          Optional.of(
-              name
-                  + " has seen a later record than the controllers have: their state is old or was erased, and going on"
-                  + " could undo saved work. Put their state back, or erase the workers' state too to start afresh");
-      deposed =
-          controllers.get().size() > 1 && heartbeat.seen().term() > cluster.term().mark().term();
-      LOG.error(halted.get());
+    Optional<Vetting.Halt> halt = vetting.vet(heartbeat.worker().name(), heartbeat.seen());
+    if (halt.isPresent()) {
+      LOG.error(halt.get().reason());
       close();
+    }
+  }
+
+  private void passOnFailures(Message.Heartbeat heartbeat) {
+    Member worker = heartbeat.worker();
+    if (heartbeat.starved() && starved.add(worker)) {
+      jobs.all().forEach(job -> job.starved(worker.name()));
+    }
+    for (Message.JobProgress progress : heartbeat.jobs()) {
+      if (progress.failure().isPresent()) {
+        jobs.withId(progress.job())
+            .ifPresent(job -> job.reported(worker, progress.epoch(), progress.failure().get()));
+      }
     }
   }
 
@@ -179,83 +137,9 @@ final class Leader {
    * The members of the largest job. They count while it recovers: that is when go-betweens change.
    */
   private Optional<List<Member>> seated() {
-    return jobs.all().stream()
-        .filter(job -> !job.state().stopped())
+    return jobs.underWay()
         .flatMap(job -> job.record().owners.get().stream())
         .map(JobRecord.Owners::members)
         .max(Comparator.comparingInt(List::size));
-  }
-
-  private void with(String name, Consumer<Reply> client, Consumer<JobRun> action) {
-    unlessAdmitting(
-        name,
-        client,
-        () ->
-            jobs.named(name)
-                .ifPresentOrElse(
-                    action,
-                    () ->
-                        client.accept(
-                            Reply.badInput(
-                                "there is no job named " + name + "; status lists them"))));
-  }
-
-  private void unlessAdmitting(String name, Consumer<Reply> client, Runnable action) {
-    if (jobs.isAdmitting(name)) {
-      client.accept(new Reply.Busy());
-    } else {
-      action.run();
-    }
-  }
-
-  private void cancel(JobRun job, Consumer<Reply> client) {
-    job.cancel();
-    client.accept(
-        job.state().stopped() && !job.isStopping() ? new Reply.Accepted() : new Reply.Busy());
-  }
-
-  private Reply drain(String name) {
-    Optional<Member> worker =
-        cluster.roster().workers().stream().filter(each -> each.name().equals(name)).findFirst();
-    if (worker.isEmpty()) {
-      return Reply.badInput("no worker named " + name + " is answering; status lists them");
-    }
-    cluster.exclusions().drain(worker.get());
-    return jobs.all().stream().anyMatch(job -> job.needs(worker.get()))
-        ? new Reply.Busy()
-        : new Reply.Accepted();
-  }
-
-  private void fetch(Request.Log log, Consumer<Reply> client) {
-    Stream.concat(
-            cluster.roster().addressOf(log.node()).stream(),
-            controllers.get().stream()
-                .filter(each -> each.id().equals(log.node()))
-                .map(Status.Controller::address))
-        .findFirst()
-        .ifPresentOrElse(
-            address -> forwarder.ask(address, log, client),
-            () ->
-                client.accept(
-                    Reply.badInput(
-                        "no node named " + log.node() + " is answering; status lists them")));
-  }
-
-  private Status status() {
-    List<Status.Worker> workers = new ArrayList<>();
-    for (Message.Heartbeat heartbeat : cluster.roster().heartbeats()) {
-      Member worker = heartbeat.worker();
-      int partitions = jobs.all().stream().mapToInt(job -> job.partitionsOf(worker)).sum();
-      String excluded = halted.or(() -> cluster.exclusions().reason(worker)).orElse("");
-      workers.add(
-          new Status.Worker(
-              worker,
-              heartbeat.pid(),
-              heartbeat.stateDirectory(),
-              partitions,
-              excluded,
-              heartbeat.jobs()));
-    }
-    return new Status(controllers.get(), workers, jobs.all().stream().map(JobRun::status).toList());
   }
 }

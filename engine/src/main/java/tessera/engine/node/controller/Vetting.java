@@ -1,23 +1,57 @@
 package tessera.engine.node.controller;
 
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import tessera.engine.record.Term;
 import tessera.engine.wire.Message.Mark;
 
-/** Tells a leader from its workers' marks whether the record that it inherited is an old one. */
+/**
+ * Whether a leader may act on the record that it inherited. It may not if the record is of another
+ * format, or if a worker's mark shows that it is an old one. Lives on the loop.
+ */
 final class Vetting {
+  /**
+   * Why a leader must do nothing at all.
+   *
+   * @param deposed whether another controller has merely taken over, as this one will soon learn
+   */
+  record Halt(String reason, boolean deposed) {}
+
   private final Term term;
+  private final Controllers controllers;
 
   /** Workers that have shown a mark of this term's own, and so had none that was ahead of it. */
   private final Set<String> following = new HashSet<>();
 
-  Vetting(Term term) {
+  private Optional<Halt> halt;
+
+  Vetting(Term term, Controllers controllers) {
     this.term = term;
+    this.controllers = controllers;
+    halt = term.incompatibility().map(reason -> new Halt(reason, false));
   }
 
-  /** Whether a worker has seen more of the record than this leader has. */
-  boolean isAhead(String worker, Mark seen) {
+  /** Once present, it stays for the rest of the term. */
+  Optional<Halt> halt() {
+    return halt;
+  }
+
+  /** Looks at a worker's mark, and returns the halt if that is what has caused it. */
+  Optional<Halt> vet(String worker, Mark seen) {
+    if (halt.isPresent() || !isAhead(worker, seen)) {
+      return Optional.empty();
+    }
+    String reason =
+        worker
+            + " has seen a later record than the controllers have: their state is old or was erased, and going on"
+            + " could undo saved work. Put their state back, or erase the workers' state too to start afresh";
+    boolean deposed = controllers.hearsOthers() && seen.term() > term.mark().term();
+    halt = Optional.of(new Halt(reason, deposed));
+    return halt;
+  }
+
+  private boolean isAhead(String worker, Mark seen) {
     if (seen.author() == term.mark().author()) {
       following.add(worker);
     }

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import tessera.engine.port.Scheduler;
 import tessera.engine.record.EventLog;
-import tessera.engine.record.JobRecord;
 import tessera.engine.recovery.JobRun;
 import tessera.engine.wire.Event;
 import tessera.engine.wire.JobState;
@@ -42,14 +41,11 @@ final class Watchers {
     EventLog log = job.record().events;
     List<Event> events = job.isStopping() ? List.of() : log.after(afterSerial);
     boolean over =
-        job.state().stopped()
-            && !job.isStopping()
-            && (events.isEmpty() || log.after(events.getLast().serial()).isEmpty());
+        job.isAtRest() && (events.isEmpty() || log.after(events.getLast().serial()).isEmpty());
     if (over) {
-      client.accept(
-          new Reply.Progress(
-              events, job.state(), job.record().ending.get().flatMap(JobRecord.Ending::failure)));
+      client.accept(new Reply.Progress(events, job.state(), job.failure()));
     } else if (!events.isEmpty() || left == 0) {
+      // A final state would end the watch before the client has had the last events.
       client.accept(
           new Reply.Progress(
               events, job.state().stopped() ? JobState.RUNNING : job.state(), Optional.empty()));

@@ -65,7 +65,6 @@ public final class WorkerNode {
     if (jobs.values().stream().anyMatch(WorkerJob::isRoot)) {
       uplink.keepLines();
     }
-
     goBetween.tick();
     if (uplink.tick()) {
       heartbeat();
@@ -73,7 +72,6 @@ public final class WorkerNode {
   }
 
   private void heartbeat() {
-
     uplink.send(
         new Message.Heartbeat(
             settings.member(),
@@ -102,23 +100,26 @@ public final class WorkerNode {
   }
 
   private void received(Connection from, Message.Envelope envelope, Payload payload) {
-
     if (envelope.body().orElse(null) instanceof EpochMessage.Begin(Plan plan)) {
       int self = plan.members().indexOf(settings.member());
+      // The plan is for an earlier process at this address, or from a deposed leader.
       if (self < 0 || Term.of(envelope.epoch()) < mark.seen().term()) {
         return;
       }
-      boolean crowded =
-          jobs.entrySet().stream()
-              .anyMatch(other -> other.getKey() != plan.job() && other.getValue().lingers());
-      jobs.computeIfAbsent(
-              plan.job(), id -> new WorkerJob(ports, peers, store, id, this::heartbeat))
-          .begin(plan, envelope.epoch(), self, crowded);
+      begin(plan, envelope.epoch(), self);
     }
     WorkerJob job = jobs.get(envelope.job());
     if (job != null) {
       job.received(from, envelope, payload);
     }
+  }
+
+  private void begin(Plan plan, long epoch, int self) {
+    boolean crowded =
+        jobs.entrySet().stream()
+            .anyMatch(other -> other.getKey() != plan.job() && other.getValue().lingers());
+    jobs.computeIfAbsent(plan.job(), id -> new WorkerJob(ports, peers, store, id, this::heartbeat))
+        .begin(plan, epoch, self, crowded);
   }
 
   private final class Listener implements Peers.Listener {

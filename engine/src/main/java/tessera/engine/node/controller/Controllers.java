@@ -1,0 +1,91 @@
+package tessera.engine.node.controller;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import tessera.engine.port.Network;
+import tessera.engine.task.Ticks;
+import tessera.engine.transport.Peers;
+import tessera.engine.wire.Message;
+import tessera.engine.wire.Status;
+
+/**
+ * The controllers that this one hears from, and its own word to them. This only informs clients:
+ * who leads is settled by the record. Lives on the loop.
+ */
+final class Controllers {
+  private static final int PRESENCE_TICKS = 3;
+  private static final int ABSENT_TICKS = 3 * Ticks.PER_SECOND;
+
+  /** A connection to one that is absent may have died silently, so it is opened anew this often. */
+  private static final int RECONNECT_TICKS = 20 * PRESENCE_TICKS;
+
+  private record Heard(Status.Controller controller, long tick) {}
+
+  private final ControllerSettings settings;
+  private final Network network;
+  private final Peers peers;
+  private final BooleanSupplier voting;
+  private final Map<String, Heard> others = new TreeMap<>();
+  private boolean joined;
+  private long tick;
+
+  Controllers(ControllerSettings settings, Network network, Peers peers, BooleanSupplier voting) {
+    this.settings = settings;
+    this.network = network;
+    this.peers = peers;
+    this.voting = voting;
+  }
+
+  void tick(boolean leading) {
+    tick++;
+    others.values().removeIf(heard -> tick - heard.tick > ABSENT_TICKS);
+    joined = joined || voting.getAsBoolean();
+    if (!joined || tick % PRESENCE_TICKS != 1) {
+      return;
+    }
+    for (String address : settings.controllers()) {
+      if (!address.equals(network.address())) {
+        if (!others.containsKey(address) && tick % RECONNECT_TICKS == 1) {
+          peers.reset(address);
+        }
+        peers.send(address, presence(leading));
+      }
+    }
+  }
+
+  void heard(Status.Controller other) {
+    others.put(other.address(), new Heard(other, tick));
+  }
+
+  void refused(String address) {
+    others.remove(address);
+  }
+
+  boolean hearsOthers() {
+    return !others.isEmpty();
+  }
+
+  Message.Presence presence(boolean leading) {
+    return new Message.Presence(
+        new Status.Controller(
+            settings.name(),
+            network.address(),
+            settings.pid(),
+            settings.stateDirectory(),
+            settings.dashboard(),
+            leading));
+  }
+
+  /** All of them by name, in the leader's own view, in which nobody else leads. */
+  List<Status.Controller> asLeaderSees() {
+    return Stream.concat(
+            Stream.of(presence(true).controller()),
+            others.values().stream().map(heard -> heard.controller.standingBy()))
+        .sorted(Comparator.comparing(Status.Controller::id))
+        .toList();
+  }
+}

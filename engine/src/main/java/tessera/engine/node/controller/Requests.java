@@ -1,0 +1,149 @@
+package tessera.engine.node.controller;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import tessera.engine.recovery.Cluster;
+import tessera.engine.recovery.JobRun;
+import tessera.engine.wire.Failure;
+import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.Member;
+import tessera.engine.wire.Message;
+import tessera.engine.wire.Reply;
+import tessera.engine.wire.Request;
+import tessera.engine.wire.Status;
+
+/**
+ * Answers what clients ask of the leader. "Busy" means that the client is to ask again, which is
+ * also how it waits for a cancel or a drain to finish. Lives on the loop.
+ */
+final class Requests {
+  private final Cluster cluster;
+  private final Jobs jobs;
+  private final Submissions submissions;
+  private final Vetting vetting;
+  private final Controllers controllers;
+  private final Forwarder forwarder;
+  private final Watchers watchers;
+  private final Confirmations confirmations;
+
+  Requests(
+      Cluster cluster,
+      Jobs jobs,
+      Submissions submissions,
+      Vetting vetting,
+      Controllers controllers,
+      Forwarder forwarder) {
+    this.cluster = cluster;
+    this.jobs = jobs;
+    this.submissions = submissions;
+    this.vetting = vetting;
+    this.controllers = controllers;
+    this.forwarder = forwarder;
+    watchers = new Watchers(cluster.ports().scheduler());
+    confirmations = new Confirmations(cluster.term());
+  }
+
+  void answer(Request request, Consumer<Reply> asker) {
+    Consumer<Reply> client = confirmations.guard(request, asker);
+    if (vetting.halt().isPresent()) {
+      client.accept(whileHalted(request, vetting.halt().get()));
+      return;
+    }
+    switch (request) {
+      case Request.Describe _ -> client.accept(new Reply.Described(status()));
+      case Request.Submit(JobSpec spec) -> submissions.submit(spec, client);
+      case Request.Watch watch ->
+          withJob(watch.job(), client, job -> watchers.add(job, watch.afterSerial(), client));
+      case Request.Cancel(String name) -> withJob(name, client, job -> cancel(job, client));
+      case Request.Resume(String name) ->
+          withJob(name, client, job -> submissions.resume(job, client));
+      case Request.Specify(String name) ->
+          withJob(name, client, job -> client.accept(new Reply.Specified(job.record().spec())));
+      case Request.Call call -> withJob(call.job(), client, job -> job.call(call, client));
+      case Request.Drain(String worker) -> client.accept(drain(worker));
+      case Request.ListJobs _ ->
+          client.accept(new Reply.Listed(jobs.all().stream().map(JobRun::summary).toList()));
+      case Request.Log log -> fetch(log, client);
+    }
+  }
+
+  void close() {
+    watchers.close();
+    confirmations.close();
+  }
+
+  private Reply whileHalted(Request request, Vetting.Halt halt) {
+    if (halt.deposed()) {
+      return new Reply.NotLeader();
+    }
+    return request instanceof Request.Describe
+        ? new Reply.Described(status())
+        : new Reply.Refused(new Failure(Failure.Kind.ERROR, halt.reason(), ""));
+  }
+
+  private void withJob(String name, Consumer<Reply> client, Consumer<JobRun> action) {
+    Optional<JobRun> job = jobs.named(name);
+    if (submissions.isReserved(name)) {
+      client.accept(new Reply.Busy());
+    } else if (job.isEmpty()) {
+      client.accept(Reply.badInput("there is no job named " + name + "; status lists them"));
+    } else {
+      action.accept(job.get());
+    }
+  }
+
+  private void cancel(JobRun job, Consumer<Reply> client) {
+    job.cancel();
+    client.accept(job.isAtRest() ? new Reply.Accepted() : new Reply.Busy());
+  }
+
+  private Reply drain(String name) {
+    Optional<Member> worker =
+        cluster.roster().workers().stream().filter(each -> each.name().equals(name)).findFirst();
+    if (worker.isEmpty()) {
+      return Reply.badInput("no worker named " + name + " is answering; status lists them");
+    }
+    cluster.exclusions().drain(worker.get());
+    return jobs.all().stream().anyMatch(job -> job.needs(worker.get()))
+        ? new Reply.Busy()
+        : new Reply.Accepted();
+  }
+
+  private void fetch(Request.Log log, Consumer<Reply> client) {
+    Optional<String> address =
+        cluster.roster().addressOf(log.node()).or(() -> controllerAddress(log.node()));
+    if (address.isPresent()) {
+      forwarder.ask(address.get(), log, client);
+    } else {
+      client.accept(
+          Reply.badInput("no node named " + log.node() + " is answering; status lists them"));
+    }
+  }
+
+  private Optional<String> controllerAddress(String name) {
+    return controllers.asLeaderSees().stream()
+        .filter(each -> each.id().equals(name))
+        .map(Status.Controller::address)
+        .findFirst();
+  }
+
+  private Status status() {
+    return new Status(
+        controllers.asLeaderSees(),
+        cluster.roster().heartbeats().stream().map(this::statusOf).toList(),
+        jobs.all().stream().map(JobRun::status).toList());
+  }
+
+  private Status.Worker statusOf(Message.Heartbeat heartbeat) {
+    Member worker = heartbeat.worker();
+    Optional<String> excluded =
+        vetting.halt().map(Vetting.Halt::reason).or(() -> cluster.exclusions().reason(worker));
+    return new Status.Worker(
+        worker,
+        heartbeat.pid(),
+        heartbeat.stateDirectory(),
+        jobs.all().stream().mapToInt(job -> job.partitionsOf(worker)).sum(),
+        excluded.orElse(""),
+        heartbeat.jobs());
+  }
+}

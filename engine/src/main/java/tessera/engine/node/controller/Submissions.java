@@ -1,0 +1,196 @@
+package tessera.engine.node.controller;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tessera.engine.output.Publication;
+import tessera.engine.record.JobRecord;
+import tessera.engine.record.Term;
+import tessera.engine.recovery.Cluster;
+import tessera.engine.recovery.JobRun;
+import tessera.engine.task.Scope;
+import tessera.engine.wire.Failure;
+import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.Reply;
+
+/**
+ * Takes in new jobs and resumes failed ones. Lives on the loop.
+ *
+ * <pre>
+ * asked --name reserved--> checking, on a task --> recording --> listed, and the client is told
+ *                              `--> refused
+ * </pre>
+ *
+ * <p>The write that records a new job also erases its namesake and the oldest stopped jobs.
+ */
+final class Submissions {
+  private static final int MOST_STOPPED = 50;
+
+  private final Cluster cluster;
+  private final Jobs jobs;
+  private final Scope scope;
+  private final Set<String> reserved = new HashSet<>();
+  private final List<JobRecord.Submitted> recording = new ArrayList<>();
+
+  Submissions(Cluster cluster, Jobs jobs) {
+    this.cluster = cluster;
+    this.jobs = jobs;
+    scope = new Scope(cluster.ports().scheduler(), _ -> {});
+  }
+
+  /** Whether a job is about to be added, resumed or forgotten, and its name must be left alone. */
+  boolean isReserved(String name) {
+    return reserved.contains(name);
+  }
+
+  void submit(JobSpec spec, Consumer<Reply> client) {
+    Optional<JobRun> namesake = jobs.named(spec.name());
+    if (isReserved(spec.name())) {
+      client.accept(new Reply.Busy());
+    } else if (namesake
+        .filter(job -> job.record().spec().submission() == spec.submission())
+        .isPresent()) {
+      // The client did not hear the first answer.
+      client.accept(new Reply.Accepted());
+    } else if (namesake.filter(job -> !isDisposable(job)).isPresent()) {
+      client.accept(
+          Reply.badInput(
+              "there is a job named "
+                  + spec.name()
+                  + " already, running or with saved updates; resume it, cancel it, or choose another --name"));
+    } else {
+      check(spec, admission(spec, spec.submission()), client, job -> recordNew(job, client));
+    }
+  }
+
+  /** Restarts a job that failed. For any other there is nothing to do, and the client attaches. */
+  void resume(JobRun job, Consumer<Reply> client) {
+    JobRecord record = job.record();
+    if (job.isStopping()) {
+      client.accept(new Reply.Busy());
+    } else if (job.failure().filter(why -> why.kind() != Failure.Kind.VIOLATION).isEmpty()) {
+      client.accept(new Reply.Accepted());
+    } else {
+      check(record.spec(), readmission(job), client, again -> recordAgain(record, again, client));
+    }
+  }
+
+  void close() {
+    scope.abort();
+  }
+
+  private Supplier<JobRecord.Submitted> admission(JobSpec spec, long staging) {
+    long stamp = cluster.term().nextStamp();
+    return () -> Admission.admit(spec, staging, stamp, cluster.ports());
+  }
+
+  private Supplier<JobRecord.Submitted> readmission(JobRun job) {
+    JobRecord.Submitted submitted = job.record().job();
+    Optional<Publication> publication = job.record().publication.get();
+    return publication.isPresent()
+        ? () -> Admission.readmit(submitted, publication.get(), cluster.ports())
+        : admission(submitted.spec(), job.stagingOnResume());
+  }
+
+  private void check(
+      JobSpec spec,
+      Supplier<JobRecord.Submitted> checks,
+      Consumer<Reply> client,
+      Consumer<JobRecord.Submitted> then) {
+    reserved.add(spec.name());
+    scope.start(
+        "admit",
+        () -> {
+          try {
+            JobRecord.Submitted job = checks.get();
+            scope.post(
+                () ->
+                    rivalry(job)
+                        .ifPresentOrElse(why -> refuse(spec, why, client), () -> then.accept(job)));
+          } catch (RuntimeException | LinkageError | AssertionError | VirtualMachineError thrown) {
+            scope.post(() -> refuse(spec, Failure.of(thrown), client));
+          }
+        });
+  }
+
+  /** Two jobs must not write to one output. Only the loop knows of all the others. */
+  private Optional<Failure> rivalry(JobRecord.Submitted job) {
+    return Stream.concat(jobs.underWay().map(other -> other.record().job()), recording.stream())
+        .filter(other -> !job.output().isEmpty() && other.output().equals(job.output()))
+        .findFirst()
+        .map(
+            rival ->
+                rival.spec().name()
+                    + " is writing to "
+                    + job.output()
+                    + "; choose another --output")
+        .map(message -> new Failure(Failure.Kind.BAD_INPUT, message, ""));
+  }
+
+  private void refuse(JobSpec spec, Failure failure, Consumer<Reply> client) {
+    reserved.remove(spec.name());
+    client.accept(new Reply.Refused(failure));
+  }
+
+  private void recordNew(JobRecord.Submitted submitted, Consumer<Reply> client) {
+    JobRecord record =
+        new JobRecord(cluster.term(), cluster.ports().scheduler(), cluster.term().nextStamp());
+    Term.Changes changes = new Term.Changes();
+    record.submitted.set(submitted, changes);
+    List<JobRun> forgotten = displacedBy(submitted.spec().name());
+    for (JobRun job : forgotten) {
+      reserved.add(job.name());
+      job.record().erase(changes);
+    }
+    recording.add(submitted);
+    cluster
+        .term()
+        .write(
+            changes,
+            () -> {
+              for (JobRun job : forgotten) {
+                jobs.forget(job);
+                reserved.remove(job.name());
+              }
+              start(record, client);
+            });
+  }
+
+  private void recordAgain(JobRecord record, JobRecord.Submitted again, Consumer<Reply> client) {
+    Term.Changes changes = new Term.Changes();
+    record.submitted.set(again, changes);
+    record.ending.clear(changes);
+    recording.add(again);
+    cluster.term().write(changes, () -> start(record, client));
+  }
+
+  private void start(JobRecord record, Consumer<Reply> client) {
+    recording.remove(record.job());
+    JobRun job = jobs.add(record, "it was resumed");
+    reserved.remove(job.name());
+    client.accept(new Reply.Accepted());
+    job.tick();
+  }
+
+  /** The stopped jobs that are too many, and the one that had the name. */
+  private List<JobRun> displacedBy(String name) {
+    List<JobRun> disposable =
+        jobs.all().stream().filter(job -> isDisposable(job) && !isReserved(job.name())).toList();
+    return Stream.concat(
+            disposable.stream().limit(Math.max(0, disposable.size() - MOST_STOPPED)),
+            jobs.named(name).stream())
+        .toList();
+  }
+
+  /** A failed job that holds outside updates is kept until somebody cancels it. */
+  private static boolean isDisposable(JobRun job) {
+    boolean irreplaceable =
+        job.record().job().serves() && job.record().checkpoint.get().isPresent();
+    return job.isAtRest() && !irreplaceable;
+  }
+}
