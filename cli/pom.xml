@@ -137,14 +137,6 @@
             <tessera.home>${distribution}</tessera.home>
           </systemPropertyVariables>
         </configuration>
-        <executions>
-          <execution>
-            <goals>
-              <goal>integration-test</goal>
-              <goal>verify</goal>
-            </goals>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
     <finalName>tessera-cli</finalName>

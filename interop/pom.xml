@@ -32,6 +32,7 @@
       <version>4.1.0</version>
       <scope>test</scope>
     </dependency>
+    <!-- S3Proxy's libraries ask for several versions, and Maven would take one of the oldest. -->
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-annotations</artifactId>
@@ -74,17 +75,17 @@
                 <artifactItem>
                   <groupId>org.apache.hadoop</groupId>
                   <artifactId>hadoop-client-api</artifactId>
-                  <version>3.5.0</version>
+                  <version>${hadoop.version}</version>
                 </artifactItem>
                 <artifactItem>
                   <groupId>org.apache.hadoop</groupId>
                   <artifactId>hadoop-client-runtime</artifactId>
-                  <version>3.5.0</version>
+                  <version>${hadoop.version}</version>
                 </artifactItem>
                 <artifactItem>
                   <groupId>org.apache.hadoop</groupId>
                   <artifactId>hadoop-client-minicluster</artifactId>
-                  <version>3.5.0</version>
+                  <version>${hadoop.version}</version>
                 </artifactItem>
                 <artifactItem>
                   <groupId>org.slf4j</groupId>
@@ -121,14 +122,6 @@
             <tessera.target>${project.build.directory}</tessera.target>
           </systemPropertyVariables>
         </configuration>
-        <executions>
-          <execution>
-            <goals>
-              <goal>integration-test</goal>
-              <goal>verify</goal>
-            </goals>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>

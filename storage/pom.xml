@@ -7,6 +7,9 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tessera-storage</artifactId>
+  <properties>
+    <aws.version>2.59.7</aws.version>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.tessera</groupId>
@@ -16,19 +19,19 @@
     <dependency>
       <groupId>org.apache.hadoop</groupId>
       <artifactId>hadoop-client-api</artifactId>
-      <version>3.5.0</version>
+      <version>${hadoop.version}</version>
       <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>org.apache.hadoop</groupId>
       <artifactId>hadoop-client-runtime</artifactId>
-      <version>3.5.0</version>
+      <version>${hadoop.version}</version>
       <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>s3</artifactId>
-      <version>2.59.7</version>
+      <version>${aws.version}</version>
       <optional>true</optional>
       <exclusions>
         <exclusion>
@@ -45,10 +48,11 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <!-- No code names it: the SDK looks for it when credentials come from a role. -->
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>sts</artifactId>
-      <version>2.59.7</version>
+      <version>${aws.version}</version>
       <optional>true</optional>
       <exclusions>
         <exclusion>
@@ -68,7 +72,7 @@
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>url-connection-client</artifactId>
-      <version>2.59.7</version>
+      <version>${aws.version}</version>
       <optional>true</optional>
     </dependency>
     <dependency>
@@ -80,7 +84,6 @@
     <dependency>
       <groupId>com.code-intelligence</groupId>
       <artifactId>jazzer-junit</artifactId>
-      <version>0.30.0</version>
       <scope>test</scope>
     </dependency>
   </dependencies>
