@@ -1,0 +1,58 @@
+package tessera;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.spi.ToolProvider;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Maven does not know the Java in {@code bench/} and {@code faults/}, which a rename can break. */
+class ProgramsOutsideTheBuildTest {
+  /** It has a build of its own, and uses nothing of ours. */
+  private static final Path SPARK = Path.of("../bench/spark");
+
+  static List<Path> folders() throws IOException {
+    try (Stream<Path> bench = Files.walk(Path.of("../bench"));
+        Stream<Path> faults = Files.walk(Path.of("../faults"))) {
+      return Stream.concat(bench, faults)
+          .filter(file -> isJava(file) && !file.startsWith(SPARK))
+          .map(Path::getParent)
+          .distinct()
+          .sorted()
+          .toList();
+    }
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("folders")
+  void theProgramsInAFolderCompile(Path folder, @TempDir Path classes) throws IOException {
+    String classPath = System.getProperty("java.class.path");
+    List<String> arguments =
+        new ArrayList<>(List.of("-proc:none", "-cp", classPath, "-d", classes.toString()));
+    try (Stream<Path> files = Files.list(folder)) {
+      files.filter(file -> isJava(file)).forEach(file -> arguments.add(file.toString()));
+    }
+    StringWriter complaints = new StringWriter();
+    PrintWriter printer = new PrintWriter(complaints, true);
+
+    int status =
+        ToolProvider.findFirst("javac")
+            .orElseThrow()
+            .run(printer, printer, arguments.toArray(String[]::new));
+
+    assertThat(status).as(complaints::toString).isZero();
+  }
+
+  private static boolean isJava(Path file) {
+    return file.toString().endsWith(".java");
+  }
+}
