@@ -16,15 +16,18 @@ def say(machine, text):
         print(text, file=file)
 
 
+def read_answers(folder):
+    path = folder / "answers"
+    return dict(line.split(" ", 1) for line in path.read_text().splitlines()) if path.exists() else {}
+
+
 class Head:
     def __init__(self, machine, points):
         self.machine, self.points = machine, points
         self.token = None
         self.fit = len(machine.workers)
         self.clean = {}  # The events of each input's last run without a fault, to aim faults by.
-        self.answers = dict(line.split(" ", 1) for line in (KIT / "answers").read_text().splitlines())
-        if (machine.results / "answers").exists():
-            self.answers |= dict(line.split(" ", 1) for line in (machine.results / "answers").read_text().splitlines())
+        self.answers = read_answers(KIT) | read_answers(machine.results)
 
     def run(self, table):
         machine, started = self.machine, time.monotonic()
@@ -32,7 +35,7 @@ class Head:
         self.fit = self.wait_for_workers(len(machine.workers) - len(absent), 30)
         say(machine, f"{self.points.table}: {(KIT / 'commit').read_text().strip()}, {self.fit} of {len(machine.workers)}"
                      f" workers after {time.monotonic() - started:.0f} s; absent: {','.join(absent[:8]) or 'none'}")
-        for case in {case.data: case for case in table if case.generator()}.values():
+        for case in inputs.needed(table):
             started = time.monotonic()
             if (again := inputs.oversee(machine, self.points, case, absent)) is not None:
                 say(machine, f"generated {case.data} in {time.monotonic() - started:.0f} s, {again} parts twice")

@@ -4,6 +4,11 @@ import threading
 import time
 
 
+def needed(table):
+    """One case for each input that has to be generated, in the same order on every machine."""
+    return {case.data: case for case in table if case.generator()}.values()
+
+
 def command(machine, case, part):
     return [machine.tessera, "generate", *case.generator(), "--output", case.input,
             "--part", f"{part}/{len(machine.workers)}"]
