@@ -17,8 +17,10 @@ final Semaphore answers = new Semaphore(0);
 void main(String[] arguments) throws Exception {
   Tls tls = new Tls(ClusterDirectory.open(Path.of(arguments[0])).credentials());
   int threads = Integer.parseInt(arguments[1]);
-  NettyNetwork server = new NettyNetwork(new LoopScheduler(Throwable::printStackTrace), tls, threads);
-  NettyNetwork client = new NettyNetwork(new LoopScheduler(Throwable::printStackTrace), tls, threads);
+  NettyNetwork server =
+      new NettyNetwork(new LoopScheduler(Throwable::printStackTrace), tls, threads);
+  NettyNetwork client =
+      new NettyNetwork(new LoopScheduler(Throwable::printStackTrace), tls, threads);
   server.listen(new Address(Address.LOOPBACK, 0), Address.LOOPBACK);
   server.accept(receiver(connection -> connection.send(nothing, nothing)));
 
@@ -29,7 +31,8 @@ void main(String[] arguments) throws Exception {
     connections.getLast().send(nothing, nothing);
   }
   answers.acquire(1_000);
-  System.out.printf("1,000 cold handshakes, both ends: %.2f s%n", (System.nanoTime() - start) / 1e9);
+  System.out.printf(
+      "1,000 cold handshakes, both ends: %.2f s%n", (System.nanoTime() - start) / 1e9);
 
   for (int pass = 0; pass < 3; pass++) {
     double small = stream(connections.subList(0, 1), 30, 20_000, 1);

@@ -16,7 +16,8 @@ void main(String[] arguments) throws Exception {
   int id = Integer.parseInt(arguments[1]);
   int writes = Integer.parseInt(arguments[2]);
   Path state = Files.createDirectories(cluster.path().resolve("state-" + id));
-  var ensemble = EmbeddedEnsemble.start(cluster, id, "127.0.0.1", state, Throwable::printStackTrace);
+  var ensemble =
+      EmbeddedEnsemble.start(cluster, id, "127.0.0.1", state, Throwable::printStackTrace);
   LoopScheduler scheduler = new LoopScheduler(Throwable::printStackTrace);
   Leadership.Candidate candidate =
       new Leadership.Candidate() {

@@ -30,7 +30,8 @@ public final class WriteFiles {
       slowest = Math.max(slowest, secondsSince(fileStart));
       moves.put(directory + "/staged-" + file, directory + "/part-" + file);
     }
-    System.out.printf("wrote in %.2f s, the slowest file in %.2f s%n", secondsSince(start), slowest);
+    System.out.printf(
+        "wrote in %.2f s, the slowest file in %.2f s%n", secondsSince(start), slowest);
 
     start = System.nanoTime();
     files.move(moves);
