@@ -12,6 +12,7 @@ are those of the day it was written, often from a busy machine.
 
 ## The main job
 
+- [baseline](baseline.md): the commit that later speed is measured against, and the gain since.
 - [text-parser](text-parser.md): parsing links at about a gigabyte a second, and why without the Vector API.
 - [links-loading](links-loading.md): parse first and cut afterwards, and what is loaded again after a death.
 - [uneven-machines](uneven-machines.md): sharing work by speed, reading where the data lies, and moves that do not pay.

@@ -43,7 +43,7 @@ silence anywhere. Stopping and killing the leader evicted nobody, and the ledger
 ## An empty round
 
 No timer lies on a round's path. Its cost was the last batch that each worker owes each neighbour, 2√n messages out and
-as many in; in the baselines that alone is 26 ms on 400 VMs, against 9 for the barrier. When a kernel sent nothing last
+as many in; with bare sockets that alone is 26 ms on 400 VMs, against 9 for the barrier. When a kernel sent nothing last
 time, workers now vote up the tree on whether anyone has, and the verdict comes down: two trips through the tree in all.
 A wrong guess costs one trip, and the round closes by counts. It applies above 49 workers, and to any round that only
 reads, aggregates or updates its own partitions. A round that sends a single parcel gains nothing.

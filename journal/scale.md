@@ -6,8 +6,8 @@ four sections are about the runs in `first-tries` there.
 
 ## 8 machines: bytes
 
-The first run worked. A checkpoint of 22 MB a machine made the round beside it twice as long, and the bare
-exchange in the baselines puts a byte at about 7 ns of processor at each end. So values are now bit-packed on
+The first run worked. A checkpoint of 22 MB a machine made the round beside it twice as long, and an exchange
+over bare sockets puts a byte at about 7 ns of processor at each end. So values are now bit-packed on
 their way. The same job took 65 s in fresh JVMs and 39 s the second time.
 
 After a silent death a round went from 0.59 to 0.85 s. The lost partitions had been dealt out evenly, so the

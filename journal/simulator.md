@@ -41,9 +41,9 @@ No seed ever gave a wrong answer, a stale read or a lost update. I had expected 
 
 Following those up by reading, with no seed to show for them: a late removal by a deposed leader could
 take a resumed job's checkpoints (`4bf4521`) or a later job's staging directory, and it could call a job
-done because an earlier one of that name was (`0cb521d`). One is left: a leader paused just before it
+done because an earlier one of that name was (`0cb521d`). One was left: a leader paused just before it
 repairs a missing `_SUCCESS`, and waking in the middle of a later job's publication to the same
-directory, would write that file early.
+directory, would write that file early. [That has since been cured](publishing.md).
 
 **Mistakes of the simulator's own.** Its client never gave up on a silent connection; its clients did not
 retry once a failed job was resumed; it took a piece that was
@@ -64,7 +64,7 @@ vectors of up to 56 KB. The test also requires 20 rare situations, and every kin
 - **Seeds 1 to 100,000 pass** at `4ddcbf6`: 481,478 faults, 171,176 recoveries and 768,786 acknowledged updates,
   in 232 s on 16 shared cores. The run before it had 7 failures, which are all above. A change to the
   engine changes what a seed does, so an old seed is no regression test.
-- **Seeds 200,001 to 300,000 pass** at `88485f3`, whose engine is the present one. Their first run had one failure,
+- **Seeds 200,001 to 300,000 pass** at `88485f3`. Their first run had one failure,
   seed 276170, which was the simulator's: a deposed leader repeated a move that moved nothing, and that was reported to
   the invariants as a new `_SUCCESS`. Only real moves are reported now; an independent review accepted the change.
 - **14 planted bugs** are each caught by the invariant that they name, the slowest at seed 110.
@@ -80,3 +80,15 @@ went down a closed connection. 108108 was the invariant's own fault: it blamed t
 that a disk corrupted before its commit. Its replacement was checked independently. In 328837 a worker under a new name brought a
 mark of the present term, and the leader halted as if its record had been erased; a term's marks now carry a token. In 441972 the store
 went down just after `_SUCCESS` was written, and a finished job failed over its staging directory.
+
+## What the invariants excuse
+
+Reading them all again showed that no planted bug broke `NobodyIsGivenUp`. The one that counts a node's own pause now has to.
+These limits were left:
+
+- Once faults have destroyed some checkpoint of a job, `SavedMeansDurable` lets that job, and a later one of its name, give up any other.
+- No planted bug breaks the half of `OldPiecesAreRemoved` that looks for staged output. It knows that output only by its name.
+- One planted bug shows that an invariant can fail, and not that each of its clauses can.
+
+The planted bugs took turns on one core, 127 s of the tests' 18 minutes. Side by side they take 34 s on the same 32 busy cores,
+and are caught at the same seeds.
