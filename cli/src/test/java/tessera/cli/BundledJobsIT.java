@@ -8,9 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.example.Trapped;
-import org.example.Trapped.Trap;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -27,22 +25,15 @@ class BundledJobsIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   static Path work;
 
-  private static TestCluster cluster;
+  @AutoClose private static TestCluster cluster;
 
   @BeforeAll
   static void up() throws Exception {
-    UserJar.write(work.resolve("user.jar"), "");
+
     Files.write(
         work.resolve("chain"),
         IntStream.range(0, CHAIN).mapToObj(at -> idAt(at) + " " + idAt(at + 1) + " 0.5").toList());
-    cluster = new TestCluster(work, 4, 1);
-  }
-
-  @AfterAll
-  static void down() {
-    if (cluster != null) {
-      cluster.close();
-    }
+    cluster = TestCluster.withUserJar(work, 4, 1);
   }
 
   @Test
@@ -106,8 +97,8 @@ class BundledJobsIT {
     Path bait = Files.createFile(work.resolve(name + ".bait"));
     Command run =
         cluster.start(
-            List.of("run", "--jar", "user.jar", Trapped.class.getName(), "--job", job.getName()),
-            List.of("--trap", Trap.WAIT, "--kernel", kernel, "--after", 4, "--bait", bait),
+            "run",
+            UserJar.held(job.getName(), kernel, 4, bait),
             List.of("--name", name, "--output", name, "--events", events, "--checkpoint-every", 3),
             words(options));
     long victim = run.awaitTrap(bait);

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -20,20 +20,13 @@ class ClusterUpIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   static Path work;
 
-  private static TestCluster cluster;
+  @AutoClose private static TestCluster cluster;
   private static int added;
 
   @BeforeAll
   static void up() throws IOException {
     cluster = new TestCluster(work, 3, 3);
     cluster.start("run", "counters", "--detach").succeeds();
-  }
-
-  @AfterAll
-  static void down() {
-    if (cluster != null) {
-      cluster.close();
-    }
   }
 
   /** Controllers are counted from the leader, which is 0. */

@@ -7,6 +7,7 @@ import static tessera.cli.Command.eventually;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,11 +42,8 @@ class PlanIT {
   void thePlanIsWithinAQuarterOfWhatTablesThenHold(String job, String kernel, String options)
       throws Exception {
     Path bait = Files.createFile(work.resolve("bait"));
-    List<String> words =
-        List.of(
-            "--jar user.jar org.example.Trapped --trap WAIT --after 2 --bait bait --job tessera.jobs.%s --kernel %s %s"
-                .formatted(job, kernel, options)
-                .split(" "));
+    List<Object> words = new ArrayList<>(UserJar.held("tessera.jobs." + job, kernel, 2, bait));
+    words.addAll(List.of(options.split(" ")));
     JsonNode plan =
         Results.json(
             Command.start(work, "plan", words, "--output", "out", "--workers", 3, "--json")

@@ -10,8 +10,6 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import org.example.Trapped;
-import org.example.Trapped.Trap;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -213,8 +211,8 @@ class RecoveryIT {
   private Command start(Work job, String kernel, int after) throws IOException {
     Files.createFile(bait);
     return cluster.start(
-        List.of("run", "--jar", "user.jar", Trapped.class.getName(), "--job", job.type),
-        List.of("--trap", Trap.WAIT, "--kernel", kernel, "--after", after, "--bait", bait),
+        "run",
+        UserJar.held(job.type, kernel, after, bait),
         List.of("--name", name, "--output", name, "--events", events, "--checkpoint-every", 5),
         job.options);
   }

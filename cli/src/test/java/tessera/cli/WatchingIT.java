@@ -128,10 +128,9 @@ class WatchingIT {
   private static Command trapped(
       String name, Path bait, String kernel, String job, String options) {
     return cluster.start(
-        List.of(
-            "run --jar user.jar org.example.Trapped --trap WAIT --after 8 --checkpoint-every 2"
-                .split(" ")),
-        List.of("--name", name, "--output", name, "--bait", bait, "--kernel", kernel, "--job", job),
+        "run",
+        UserJar.held(job, kernel, 8, bait),
+        List.of("--name", name, "--output", name, "--checkpoint-every", 2),
         List.of(options.split(" ")));
   }
 }
