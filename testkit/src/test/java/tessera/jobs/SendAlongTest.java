@@ -2,9 +2,11 @@ package tessera.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -72,6 +74,55 @@ class SendAlongTest {
         };
     assertThatThrownBy(() -> tester.run(() -> job, "--input", "links"))
         .hasMessageContaining("exact sum with the bound 1.0");
+  }
+
+  /** The pages that were not reached would send what they sent in the round before. */
+  @Test
+  void aKernelCannotHideThatItStoppedHalfWay(JobTester tester) {
+    tester.file("links", "1 2\n").crashRuns(0);
+    Job job =
+        (tables, options) -> {
+          Links links = tables.links("links", LinkInput.from(options, LinkInput.Use.SEND_ALONG));
+          LongTable sums = tables.longs("sums", links.pages(), Merge.sum());
+          Kernel<Long> send =
+              tables.kernel(
+                  "send",
+                  Codec.LONG,
+                  (partition, divisor) ->
+                      catchThrowable(() -> partition.of(links).sendAlong(sums, _ -> 6 / divisor)));
+          tables.output();
+          return controller -> {
+            controller.round(send, 2L);
+            controller.round(send, 0L);
+          };
+        };
+
+    assertThatThrownBy(() -> tester.run(() -> job, "--input", "links"))
+        .hasMessageContainingAll("round 2", "went on");
+  }
+
+  @Test
+  void aKernelCannotHideThatTheMergeOfAPagesUpdatesThrew(JobTester tester) {
+    tester.file("links", "1 2\n").crashRuns(0);
+    Job job =
+        (tables, options) -> {
+          Links links = tables.links("links", LinkInput.from(options, LinkInput.Use.SEND_ALONG));
+          LongTable sums = tables.longs("sums", links.pages(), Merge.ofLongs(0, Math::addExact));
+          Consumer<Links.Page> overflow =
+              page -> {
+                page.update(sums, Long.MAX_VALUE);
+                page.update(sums, 1);
+              };
+          Kernel<Codec.Nothing> update =
+              tables.kernel(
+                  "update",
+                  partition -> catchThrowable(() -> partition.of(links).forEachPage(overflow)));
+          tables.output();
+          return controller -> controller.round(update);
+        };
+
+    assertThatThrownBy(() -> tester.run(() -> job, "--input", "links"))
+        .hasMessageContaining("went on");
   }
 
   /** Over three rounds each partition sends never, once and twice, but not in the same order. */

@@ -88,6 +88,7 @@ final class Round implements Step {
     try (lines) {
       Headroom.hold();
       body.accept(new KernelPartition(workshop, run, tally, lines));
+      run.checkHandedOver();
       if (lines.commit()) {
         tally.addPart(index, parts.settle(lines, order, index));
       }

@@ -67,7 +67,13 @@ final class Tally {
 
   <T> void update(Aggregate<T> aggregate, T value) {
     T before = valueOf(aggregate);
-    objects.put(aggregate.index(), before == null ? value : aggregate.merge().apply(before, value));
+    T after = before == null ? value : aggregate.merge().apply(before, value);
+    if (after == null) {
+      String what =
+          before == null ? "the update of \"%s\" is null" : "the merge of \"%s\" returned null";
+      throw new NullPointerException(what.formatted(aggregate.name()));
+    }
+    objects.put(aggregate.index(), after);
   }
 
   /** Notes a durable output file, and how its name ends if an earlier epoch wrote it. */

@@ -3,6 +3,7 @@ package tessera.engine.kernel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import tessera.api.Derived;
@@ -125,7 +126,10 @@ final class Workshop {
     DerivedAt key = new DerivedAt(handle.index(), partition.index());
     T value = (T) derived.get(key);
     if (value == null) {
-      value = handle.build().apply(partition);
+      value =
+          Objects.requireNonNull(
+              handle.build().apply(partition),
+              () -> "building \"" + handle.name() + "\" returned null");
       derived.put(key, value);
     }
     return value;

@@ -15,6 +15,9 @@ import tessera.engine.table.primitive.Bytes;
 public final class EncodedTable<K, V> extends HeldTable<ObjectPartition<K, V>> {
   public static final int ENTRY_HEADER_BYTES = 3 * Integer.BYTES;
 
+  /** An answer must fit in one frame, and the asker cannot know how large the values are. */
+  private static final int FULL_ANSWER_BYTES = 1 << 20;
+
   private final ObjectTable<K, V> declared;
 
   EncodedTable(ObjectTable<K, V> table, Partitioner partitioner, Placement placement, int worker) {
@@ -47,7 +50,10 @@ public final class EncodedTable<K, V> extends HeldTable<ObjectPartition<K, V>> {
         });
   }
 
-  /** For each key, the answer has one more than its value's length and the value, or 0. */
+  /**
+   * For each key, the answer has one more than its value's length and the value, or 0. Once it is
+   * full it leaves out the remaining keys, which must be asked for again.
+   */
   @Override
   public byte[] answer(ByteBuffer question) {
     ByteArrayOutputStream answer = new ByteArrayOutputStream();
@@ -55,6 +61,9 @@ public final class EncodedTable<K, V> extends HeldTable<ObjectPartition<K, V>> {
     readEntries(
         question,
         (partition, keyAt, keyLength, _) -> {
+          if (answer.size() >= FULL_ANSWER_BYTES) {
+            return;
+          }
           byte[] value = partition.getEncoded(question.array(), keyAt, keyLength);
           Bytes.putInt(length, 0, value == null ? 0 : value.length + 1);
           answer.writeBytes(length);

@@ -47,6 +47,8 @@ final class FakeWorkers {
   final List<byte[]> parcels = new ArrayList<>();
   Placement placement;
   int questions;
+  int longestAnswer;
+  Output.Format format = Output.Format.TEXT;
   String partSuffix = ".txt";
   int writingRound;
 
@@ -80,7 +82,7 @@ final class FakeWorkers {
       shares.add(
           new TableShare(
               new Workshop(job, placement, worker, _ -> new Thirds()),
-              new Parts(files, Output.Format.TEXT, null, written, 1 << 20)));
+              new Parts(files, format, null, written, 1 << 20)));
     }
   }
 
@@ -191,7 +193,9 @@ final class FakeWorkers {
     @Override
     public CompletableFuture<byte[]> ask(int worker, byte[] question) {
       questions++;
-      return CompletableFuture.completedFuture(shares.get(worker).answer(question));
+      byte[] answer = shares.get(worker).answer(question);
+      longestAnswer = Math.max(longestAnswer, answer.length);
+      return CompletableFuture.completedFuture(answer);
     }
 
     @Override

@@ -13,9 +13,13 @@ import tessera.engine.port.FileStore;
 final class OutputFiles implements FileStore {
   final Map<String, String> committed = new TreeMap<>();
   boolean full;
+  boolean down;
 
   @Override
-  public Writer create(String location) {
+  public Writer create(String location) throws IOException {
+    if (down) {
+      throw new IOException("no route to the store");
+    }
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     return new Writer() {
       @Override

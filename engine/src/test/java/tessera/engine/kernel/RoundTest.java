@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Aggregate;
 import tessera.api.Codec;
@@ -151,6 +152,33 @@ class RoundTest {
     assertThat(workers.questions).isEqualTo(2);
   }
 
+  /** An answer goes in one frame, which a few hundred large values would not fit. */
+  @Test
+  void prefetchedValuesComeInAnswersOfBoundedSize() {
+    workers.startEpoch(2);
+    List<String> keys = IntStream.range(0, 40).mapToObj(Integer::toString).toList();
+    String padding = "x".repeat(200_000);
+    workers.round(
+        p -> {
+          if (p.index() == 0) {
+            keys.forEach(key -> p.of(longest).update(key, key + padding));
+          }
+        });
+
+    workers.round(
+        p -> {
+          if (p.index() == 0) {
+            p.of(longest).prefetch(keys);
+            int asked = workers.questions;
+            assertThat(keys)
+                .allMatch(key -> p.of(longest).get(key).orElseThrow().equals(key + padding));
+            assertThat(workers.questions).isEqualTo(asked);
+          }
+        });
+
+    assertThat(workers.longestAnswer).isLessThan(2 << 20);
+  }
+
   @Test
   void valuesLongerThanAParcelArriveWhole() {
     double[] vector = new Random(1).ints(WIDE).asDoubleStream().toArray();
@@ -211,6 +239,35 @@ class RoundTest {
     Failure swallowed =
         failureOf(p -> catchThrowable(() -> p.of(OUTPUT).add("x".repeat(1 << 20)).endLine()));
     assertThat(swallowed.kind()).isEqualTo(Failure.Kind.STORAGE);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aKernelCannotHideThatItsFileCouldNotBeMade(Output.Format format) {
+    workers.format = format;
+    workers.files.down = true;
+    workers.startEpoch(1);
+
+    Failure swallowed = failureOf(p -> catchThrowable(() -> p.of(OUTPUT).add(1).endLine()));
+
+    assertThat(swallowed.kind()).isEqualTo(Failure.Kind.STORAGE);
+  }
+
+  @Test
+  void anAggregateWhoseMergeReturnsNullDoesNotStartAfresh() {
+    workers =
+        new FakeWorkers(
+            1, tables -> product = tables.aggregate("product", Codec.LONG, (_, _) -> null));
+
+    Failure failure =
+        failureOf(
+            p -> {
+              if (p.index() == 0) {
+                LongStream.of(2, 3, 5).forEach(factor -> p.update(product, factor));
+              }
+            });
+
+    assertThat(failure.message()).contains("the merge of \"product\" returned null");
   }
 
   @Test

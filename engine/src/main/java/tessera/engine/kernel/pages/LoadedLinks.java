@@ -65,7 +65,7 @@ public final class LoadedLinks {
   }
 
   /** Whether the table's waves hold doubles that are yet to be weighed, and not a merge's bits. */
-  boolean weighs(Table table) {
+  private boolean weighs(Table table) {
     return links.links().input().weighted() && table instanceof DoubleTable;
   }
 
@@ -126,7 +126,7 @@ public final class LoadedLinks {
   }
 
   private Weir newWeir(int table) {
-    Fold fold = ((NumberTable) tables.all().get(table)).fold();
+    Fold fold = numbers(table).fold();
     return new Weir(links, placement, worker, fold.identity(), fold::apply, header(table));
   }
 
@@ -138,8 +138,11 @@ public final class LoadedLinks {
 
   /** Takes a parcel of values, from just after the header that all parcels have. */
   public void receive(ByteBuffer parcel) {
-    List<?> all = tables.all();
-    NumberTable table = (NumberTable) all.get(Parcels.readBelow(parcel, all.size()));
-    Wave.receive(links, parcel, new Arrivals(table));
+    int table = Parcels.readBelow(parcel, tables.all().size());
+    Wave.receive(links, parcel, new Arrivals(numbers(table)));
+  }
+
+  private NumberTable numbers(int table) {
+    return (NumberTable) tables.all().get(table);
   }
 }

@@ -84,7 +84,7 @@ final class PageCursor implements Links.Page, AutoCloseable {
       throw new IllegalArgumentException(
           "table \"%s\" is not keyed by the pages of \"%s\"".formatted(table.name(), links.name()));
     }
-    PageValues values = new PageValues(run.tables().numbers(table), run.partition());
+    PageValues values = new PageValues(run.tables().numbers(table), run);
     byTable[table.index()] = values;
     return values;
   }

@@ -1,5 +1,6 @@
 package tessera.engine.kernel.pages;
 
+import tessera.engine.kernel.view.KernelRun;
 import tessera.engine.table.NumberTable;
 import tessera.engine.table.dense.DensePartition;
 import tessera.engine.table.primitive.Fold;
@@ -8,6 +9,7 @@ import tessera.engine.table.primitive.Fold;
 final class PageValues {
   private static final int BATCH = 256;
 
+  private final KernelRun run;
   private final NumberTable table;
   private final DensePartition dense;
   private final Fold fold;
@@ -16,9 +18,10 @@ final class PageValues {
   private long[] updates = new long[0];
   private int batched;
 
-  PageValues(NumberTable table, int partition) {
+  PageValues(NumberTable table, KernelRun run) {
+    this.run = run;
     this.table = table;
-    dense = table.dense(partition);
+    dense = table.dense(run.partition());
     fold = table.fold();
     frozen = dense.frozen();
   }
@@ -45,12 +48,14 @@ final class PageValues {
 
   void flush() {
     long magnitude = 0;
+    run.beginHandover();
     synchronized (dense) {
       for (int i = 0; i < batched; i++) {
         dense.mergeAt(pages[i], updates[i]);
         magnitude = Fold.addMagnitudes(magnitude, Math.abs(updates[i]));
       }
     }
+    run.endHandover();
     batched = 0;
     addMagnitude(magnitude);
   }

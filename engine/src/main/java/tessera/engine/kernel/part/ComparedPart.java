@@ -1,5 +1,6 @@
 package tessera.engine.kernel.part;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -15,7 +16,7 @@ import tessera.engine.step.Lane;
  * kernels being deterministic, or on the tables being bit for bit what they were. The order of
  * lines does not count, because a restored table visits its keys in another.
  */
-public final class ComparedPart implements Part {
+public final class ComparedPart implements Output.Lines, Closeable {
   private static final byte SIGNED = 0;
   private static final byte UNSIGNED = 1;
   private static final byte DOUBLE = 2;
@@ -23,7 +24,7 @@ public final class ComparedPart implements Part {
   private static final byte END = 4;
   private static final int LINES_A_CHECK = 4096;
 
-  private final Part file;
+  private final PartFile file;
   private final Lane lane;
   private final Optional<Print> earlier;
   private @Nullable ByteBuffer held;
@@ -32,7 +33,7 @@ public final class ComparedPart implements Part {
   private long bytes;
   private long heldLines;
 
-  ComparedPart(Part file, Lane lane, Optional<Print> earlier) {
+  ComparedPart(PartFile file, Lane lane, Optional<Print> earlier) {
     this.file = file;
     this.lane = lane;
     this.earlier = earlier;
@@ -100,7 +101,7 @@ public final class ComparedPart implements Part {
     }
   }
 
-  @Override
+  /** Makes the file durable, unless the earlier one stands in for it. Says whether there is one. */
   public boolean commit() {
     if (held != null && earlier.equals(Optional.of(print()))) {
       return true;
@@ -109,7 +110,7 @@ public final class ComparedPart implements Part {
     return file.commit();
   }
 
-  @Override
+  /** What the store threw, whatever the kernel did about it. */
   public Optional<IOException> failure() {
     return file.failure();
   }

@@ -1,20 +1,15 @@
 package tessera.engine.kernel.part;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import tessera.api.Output;
 import tessera.engine.port.FileStore;
 import tessera.engine.step.Lane;
 
 /** A part as text. */
-final class PartLines implements Part {
+final class PartLines extends PartFile {
   private static final int FLUSH_CHARS = 128 << 10;
 
-  private final FileStore files;
-  private final String location;
   private final Lane lane;
 
   /** It formats a double in place, with the fewest digits that read back exactly. */
@@ -23,12 +18,9 @@ final class PartLines implements Part {
   private char[] chars = {};
   private byte[] bytes = {};
   private boolean inLine;
-  private FileStore.@Nullable Writer writer;
-  private @Nullable IOException failure;
 
   PartLines(FileStore files, String location, Lane lane) {
-    this.files = files;
-    this.location = location;
+    super(files, location);
     this.lane = lane;
   }
 
@@ -72,53 +64,26 @@ final class PartLines implements Part {
     text.append('\n');
     inLine = false;
     if (text.length() >= FLUSH_CHARS) {
-      flush(false);
+      flush();
     }
   }
 
   @Override
-  public boolean commit() {
+  void finish() {
     if (inLine) {
       endLine();
     }
-    boolean written = writer != null || !text.isEmpty();
-    if (written) {
-      flush(true);
+    if (!text.isEmpty()) {
+      flush();
     }
-    return written;
   }
 
-  @Override
-  public Optional<IOException> failure() {
-    return Optional.ofNullable(failure);
-  }
-
-  private void flush(boolean last) {
-    if (failure != null) {
-      throw new UncheckedIOException(failure);
-    }
+  private void flush() {
     lane.checkAborted();
-    try {
-      if (writer == null) {
-        writer = files.create(location);
-      }
-      writeText(writer);
-      if (last) {
-        writer.commit();
-        writer = null;
-      }
-    } catch (IOException e) {
-      throw failed(e);
-    } catch (UncheckedIOException e) {
-      throw failed(e.getCause());
-    }
+    write(this::writeText);
   }
 
-  private UncheckedIOException failed(@Nullable IOException cause) {
-    failure = cause == null ? new IOException("the output store failed") : cause;
-    return new UncheckedIOException(failure);
-  }
-
+  /** Most output is ASCII, which needs no encoder and no copy as a string. */
   private void writeText(FileStore.Writer out) throws IOException {
     int length = text.length();
     if (chars.length < length) {
@@ -137,12 +102,5 @@ final class PartLines implements Part {
       out.write(text.toString().getBytes(StandardCharsets.UTF_8));
     }
     text.setLength(0);
-  }
-
-  @Override
-  public void close() throws IOException {
-    if (writer != null) {
-      writer.close();
-    }
   }
 }

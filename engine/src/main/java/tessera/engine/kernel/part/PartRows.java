@@ -1,11 +1,9 @@
 package tessera.engine.kernel.part;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Output;
 import tessera.engine.port.ColumnFormat;
@@ -14,11 +12,9 @@ import tessera.engine.port.FileStore;
 import tessera.engine.step.Lane;
 
 /** A part in typed columns. Its first line decides what they are. */
-final class PartRows implements Part {
+final class PartRows extends PartFile {
   private static final int ROWS_A_CHECK = 4096;
 
-  private final FileStore files;
-  private final String location;
   private final Lane lane;
   private final ColumnFormat format;
   private final List<ColumnType> columns = new ArrayList<>();
@@ -26,13 +22,14 @@ final class PartRows implements Part {
   private String[] texts = {};
   private int fields;
   private long rows;
-  private FileStore.@Nullable Writer writer;
+
   private ColumnFormat.@Nullable Encoder encoder;
-  private @Nullable IOException failure;
+
+  /** Made once, so that a row allocates nothing. */
+  private final Writing addRow = file -> encoder(file).add(numbers, texts);
 
   PartRows(FileStore files, String location, Lane lane, ColumnFormat format) {
-    this.files = files;
-    this.location = location;
+    super(files, location);
     this.lane = lane;
     this.format = format;
   }
@@ -79,55 +76,24 @@ final class PartRows implements Part {
     if (rows++ % ROWS_A_CHECK == 0) {
       lane.checkAborted();
     }
-    try {
-      encoder().add(numbers, texts);
-    } catch (IOException e) {
-      throw failed(e);
-    }
+    write(addRow);
   }
 
   @Override
-  public boolean commit() {
+  void finish() {
     if (fields > 0) {
       endLine();
     }
-    try {
-      if (writer != null) {
-        encoder().finish();
-        writer.commit();
-      }
-      return writer != null;
-    } catch (IOException e) {
-      throw failed(e);
+    if (rows > 0) {
+      write(file -> encoder(file).finish());
     }
   }
 
-  @Override
-  public Optional<IOException> failure() {
-    return Optional.ofNullable(failure);
-  }
-
-  @Override
-  public void close() throws IOException {
-    if (writer != null) {
-      writer.close();
-    }
-  }
-
-  private ColumnFormat.Encoder encoder() throws IOException {
-    if (failure != null) {
-      throw failure;
-    }
+  private ColumnFormat.Encoder encoder(FileStore.Writer file) throws IOException {
     if (encoder == null) {
-      writer = files.create(location);
-      encoder = format.begin(writer, List.copyOf(columns));
+      encoder = format.begin(file, List.copyOf(columns));
     }
     return encoder;
-  }
-
-  private UncheckedIOException failed(IOException cause) {
-    failure = cause;
-    return new UncheckedIOException(cause);
   }
 
   private IllegalStateException unlikeTheFirst() {

@@ -41,7 +41,7 @@ public record Parts(
     return Optional.empty();
   }
 
-  private Part fresh(RoundOrder order, int partition, Lane lane) {
+  private PartFile fresh(RoundOrder order, int partition, Lane lane) {
     String location = order.partPrefix() + RoundOrder.digitsOf(partition) + order.partSuffix();
     return switch (format) {
       case TEXT -> new PartLines(files, location, lane);

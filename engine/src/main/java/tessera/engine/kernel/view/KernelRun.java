@@ -10,6 +10,7 @@ public final class KernelRun {
   private final Lane lane;
   private final HeldTables tables;
   private final Workbench bench;
+  private int unfinishedHandovers;
   private boolean ended;
 
   /** The bench is the lane's own. */
@@ -35,6 +36,26 @@ public final class KernelRun {
 
   Workbench bench() {
     return bench;
+  }
+
+  /**
+   * Begins to pass on values in a way that may throw into the kernel half done. A kernel that
+   * caught that would lose some in silence, or send those of the round before.
+   */
+  public void beginHandover() {
+    unfinishedHandovers++;
+  }
+
+  public void endHandover() {
+    unfinishedHandovers--;
+  }
+
+  /** Called once the kernel has returned. */
+  public void checkHandedOver() {
+    if (unfinishedHandovers > 0) {
+      throw new IllegalStateException(
+          "a kernel caught an exception that left its pages' updates half sent, and went on");
+    }
   }
 
   public void end() {

@@ -63,13 +63,19 @@ public final class ObjectReads<K, V> implements TableAccess {
         byOwner.computeIfAbsent(owner, _ -> new ArrayList<>()).add(encoded);
       }
     }
-    byOwner.forEach(
-        (owner, list) -> {
-          for (int from = 0; from < list.size(); from += MAX_KEYS_ASKED) {
-            ask(owner, list.subList(from, Math.min(list.size(), from + MAX_KEYS_ASKED)));
-          }
-        });
-    questions.awaitAll();
+    // An owner answers only the first few keys of a question if their values are large.
+    while (!byOwner.isEmpty()) {
+      byOwner.forEach(this::askAll);
+      questions.awaitAll();
+      byOwner.values().forEach(asked -> asked.removeIf(cache::containsKey));
+      byOwner.values().removeIf(List::isEmpty);
+    }
+  }
+
+  private void askAll(int owner, List<EncodedKey> keys) {
+    for (int from = 0; from < keys.size(); from += MAX_KEYS_ASKED) {
+      ask(owner, keys.subList(from, Math.min(keys.size(), from + MAX_KEYS_ASKED)));
+    }
   }
 
   private void ask(int owner, List<EncodedKey> keys) {
@@ -77,7 +83,15 @@ public final class ObjectReads<K, V> implements TableAccess {
         keys.stream().mapToInt(key -> EncodedTable.ENTRY_HEADER_BYTES + key.bytes.length).sum();
     ByteBuffer question = OpenQuestions.about(table, length);
     keys.forEach(key -> EncodedTable.writeEntry(question, key.partition, key.bytes, NO_VALUE));
-    questions.ask(owner, question, answer -> keys.forEach(key -> remember(key, answer)));
+    questions.ask(owner, question, answer -> rememberAll(keys, answer));
+  }
+
+  /** An answer has at least one value, so asking again makes headway. */
+  private void rememberAll(List<EncodedKey> keys, ByteBuffer answer) {
+    int next = 0;
+    do {
+      remember(keys.get(next++), answer);
+    } while (next < keys.size() && answer.hasRemaining());
   }
 
   private void remember(EncodedKey key, ByteBuffer answer) {

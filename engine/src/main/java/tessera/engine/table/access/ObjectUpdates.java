@@ -71,10 +71,11 @@ public final class ObjectUpdates<K, V> implements TableAccess {
     Entry earlier = updates.putIfAbsent(entry.key, entry);
     if (earlier != null) {
       V before = earlier.merged == null ? codec.decode(earlier.encoded) : earlier.merged;
-      earlier.merged = table.declared().merge().apply(before, codec.decode(entry.encoded));
-      if (earlier.merged == null) {
+      V merged = table.declared().merge().apply(before, codec.decode(entry.encoded));
+      if (merged == null) {
         throw new NullPointerException("the merge of \"" + table.name() + "\" returned null");
       }
+      earlier.merged = merged;
     }
     held(earlier == null ? EncodedKey.OVERHEAD_BYTES + entry.bytes() : entry.encoded.length);
   }

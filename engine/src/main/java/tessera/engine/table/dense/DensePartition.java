@@ -18,6 +18,7 @@ import tessera.engine.table.primitive.Fold;
  */
 public final class DensePartition implements NumberPartition {
   private static final int BATCH = 256;
+  private static final int MAX_ELEMENTS = Integer.MAX_VALUE - Long.SIZE;
 
   private final String table;
   private final Pages pages;
@@ -46,7 +47,12 @@ public final class DensePartition implements NumberPartition {
     this.fold = fold;
     this.width = width;
     this.lifetime = lifetime;
-    int elements = Math.multiplyExact(pages.count(), width);
+    if ((long) pages.count() * width > MAX_ELEMENTS) {
+      throw new IllegalArgumentException(
+          "table \"%s\" has %d pages of %d elements in one partition, which no array holds; use more workers or shorter vectors"
+              .formatted(table, pages.count(), width));
+    }
+    int elements = pages.count() * width;
     frozen = identities(new long[elements]);
     pending = identities(new long[elements]);
     touched = new long[Math.ceilDiv(elements, Long.SIZE)];
