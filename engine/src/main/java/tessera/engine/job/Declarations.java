@@ -1,67 +1,33 @@
 package tessera.engine.job;
 
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.BinaryOperator;
-import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import tessera.api.Aggregate;
-import tessera.api.Codec;
-import tessera.api.Derived;
 import tessera.api.DoubleAggregate;
-import tessera.api.DoubleTable;
 import tessera.api.Job;
 import tessera.api.Kernel;
-import tessera.api.Keys;
-import tessera.api.Lifetime;
-import tessera.api.LinkInput;
 import tessera.api.Links;
 import tessera.api.LongAggregate;
-import tessera.api.LongTable;
-import tessera.api.Merge;
-import tessera.api.ObjectTable;
-import tessera.api.Options;
 import tessera.api.Output;
-import tessera.api.Partition;
-import tessera.api.Partitioner;
 import tessera.api.Points;
 import tessera.api.Program;
 import tessera.api.Service;
 import tessera.api.Shared;
 import tessera.api.Table;
-import tessera.api.Tables;
 import tessera.api.Values;
-import tessera.api.VectorTable;
 import tessera.engine.port.JobLoader;
 import tessera.engine.wire.JobSpec;
 
 /** What a job declared. A handle's index is its place in the list of its kind. */
-public final class Declarations implements Tables {
-  private final Options options;
-  private final Set<String> names = new HashSet<>();
-  private final List<Table> tables = new ArrayList<>();
-  private final List<Links> links = new ArrayList<>();
-  private final List<Points> points = new ArrayList<>();
-  private final List<Values> values = new ArrayList<>();
-  private final List<LongAggregate> longAggregates = new ArrayList<>();
-  private final List<DoubleAggregate> doubleAggregates = new ArrayList<>();
-  private final List<Aggregate<?>> aggregates = new ArrayList<>();
-  private final List<Shared<?>> shared = new ArrayList<>();
-  private final List<Derived<?>> derived = new ArrayList<>();
-  private final List<Kernel<?>> kernels = new ArrayList<>();
-  private final List<Service<?, ?>> services = new ArrayList<>();
+public final class Declarations {
+  private final Declarer declared;
   private final Program program;
-  private Optional<Output> output = Optional.empty();
-  private boolean closed;
 
   /** Runs the job's declarations, and refuses options that it does not take. */
   public Declarations(Job job, Arguments arguments) {
-    options = arguments;
-    program = job.declare(this, arguments);
-    closed = true;
+    declared = new Declarer(arguments);
+    program = job.declare(declared, arguments);
+    declared.close();
     arguments.refuseUnused();
   }
 
@@ -76,194 +42,60 @@ public final class Declarations implements Tables {
   }
 
   public Output.Format outputFormat() {
-    return output.map(Output::format).orElse(Output.Format.TEXT);
+    return declared.declaredOutput().map(Output::format).orElse(Output.Format.TEXT);
   }
 
   public List<Table> allTables() {
-    return tables;
+    return declared.tables;
   }
 
   public List<Links> allLinks() {
-    return links;
+    return declared.links;
   }
 
   public List<Points> allPoints() {
-    return points;
+    return declared.points;
   }
 
   /** The place of a table of points among the job's inputs, which start with its links. */
   public int inputOf(Points handle) {
-    return links.size() + handle.index();
+    return declared.links.size() + handle.index();
   }
 
   public List<Values> allValues() {
-    return values;
+    return declared.values;
   }
 
   /** The same for values, which come last. */
   public int inputOf(Values handle) {
-    return links.size() + points.size() + handle.index();
+    return declared.links.size() + declared.points.size() + handle.index();
   }
 
   public List<LongAggregate> allLongAggregates() {
-    return longAggregates;
+    return declared.longAggregates;
   }
 
   public List<DoubleAggregate> allDoubleAggregates() {
-    return doubleAggregates;
+    return declared.doubleAggregates;
   }
 
   public List<Aggregate<?>> allAggregates() {
-    return aggregates;
+    return declared.aggregates;
   }
 
   public List<Shared<?>> allShared() {
-    return shared;
+    return declared.shared;
   }
 
   public List<Kernel<?>> allKernels() {
-    return kernels;
+    return declared.kernels;
   }
 
   public List<Service<?, ?>> allServices() {
-    return services;
+    return declared.services;
   }
 
   public Optional<Output> declaredOutput() {
-    return output;
-  }
-
-  @Override
-  public LongTable longs(String name, Keys keys, Merge.OfLongs merge, Lifetime lifetime) {
-    return add(tables, name, new LongTable(tables.size(), name, keys, merge, lifetime));
-  }
-
-  @Override
-  public DoubleTable doubles(String name, Keys keys, Merge.OfDoubles merge, Lifetime lifetime) {
-    return add(tables, name, new DoubleTable(tables.size(), name, keys, merge, lifetime));
-  }
-
-  @Override
-  public VectorTable vectors(
-      String name, Keys keys, int length, Merge.OfDoubles merge, Lifetime lifetime) {
-    if (length < 1) {
-      throw new IllegalArgumentException("table " + name + " needs vectors of at least 1 element");
-    }
-    return add(tables, name, new VectorTable(tables.size(), name, keys, length, merge, lifetime));
-  }
-
-  @Override
-  public <K, V> ObjectTable<K, V> objects(
-      String name,
-      Codec<K> keyCodec,
-      Codec<V> valueCodec,
-      ToLongFunction<K> placement,
-      Partitioner partitioner,
-      BinaryOperator<V> merge,
-      Lifetime lifetime) {
-    return add(
-        tables,
-        name,
-        new ObjectTable<>(
-            tables.size(), name, keyCodec, valueCodec, placement, partitioner, merge, lifetime));
-  }
-
-  @Override
-  public <V> ObjectTable<Long, V> objects(
-      String name, Keys keys, Codec<V> valueCodec, BinaryOperator<V> merge, Lifetime lifetime) {
-    return add(
-        tables,
-        name,
-        new ObjectTable<>(
-            tables.size(), name, Codec.LONG, valueCodec, Long::longValue, keys, merge, lifetime));
-  }
-
-  @Override
-  public Links links(String name, LinkInput input) {
-    return add(links, name, new Links(links.size(), name, input));
-  }
-
-  @Override
-  public Points points(String name, String location) {
-    return add(points, name, new Points(points.size(), name, location));
-  }
-
-  @Override
-  public Values values(String name, String location) {
-    return add(values, name, new Values(values.size(), name, location));
-  }
-
-  @Override
-  public LongAggregate longAggregate(String name, Merge.OfLongs merge) {
-    return add(longAggregates, name, new LongAggregate(longAggregates.size(), name, merge));
-  }
-
-  @Override
-  public DoubleAggregate doubleAggregate(String name, Merge.OfDoubles merge) {
-    return add(doubleAggregates, name, new DoubleAggregate(doubleAggregates.size(), name, merge));
-  }
-
-  @Override
-  public <T> Aggregate<T> aggregate(String name, Codec<T> codec, BinaryOperator<T> merge) {
-    return add(aggregates, name, new Aggregate<>(aggregates.size(), name, codec, merge));
-  }
-
-  @Override
-  public <T> Shared<T> shared(String name, Codec<T> codec) {
-    return add(shared, name, new Shared<>(shared.size(), name, codec));
-  }
-
-  @Override
-  public <T> Derived<T> derived(String name, Function<Partition, T> build) {
-    return add(derived, name, new Derived<>(derived.size(), name, build));
-  }
-
-  @Override
-  public <A> Kernel<A> kernel(String name, Codec<A> argument, Kernel.Body<A> body) {
-    return add(kernels, name, new Kernel<>(kernels.size(), name, argument, body));
-  }
-
-  @Override
-  public <Q, R> Service<Q, R> service(
-      String name,
-      Codec<Q> requestCodec,
-      Codec<R> replyCodec,
-      ToLongFunction<Q> placement,
-      Partitioner partitioner,
-      Service.Handler<Q, R> handler) {
-    return add(
-        services,
-        name,
-        new Service<>(
-            services.size(), name, requestCodec, replyCodec, placement, partitioner, handler));
-  }
-
-  @Override
-  public Output output() {
-    if (output.isEmpty()) {
-      checkOpen("the output");
-      output =
-          Optional.of(
-              new Output(
-                  options.location("--output"),
-                  options.flag("--overwrite"),
-                  Output.Format.from(options)));
-    }
-    return output.get();
-  }
-
-  private <T> T add(List<? super T> kind, String name, T handle) {
-    checkOpen(name);
-    if (!names.add(name)) {
-      throw new IllegalArgumentException("the name \"" + name + "\" is declared twice");
-    }
-    kind.add(handle);
-    return handle;
-  }
-
-  private void checkOpen(String name) {
-    if (closed) {
-      throw new IllegalStateException(name + " must be declared in declare(), not later");
-    }
+    return declared.declaredOutput();
   }
 }

@@ -22,11 +22,13 @@ import tessera.engine.step.Snapshot;
 import tessera.engine.step.Step;
 import tessera.engine.table.HeldTable;
 import tessera.engine.table.Parcels;
+import tessera.engine.table.partition.TablePartition;
 import tessera.engine.wire.Wire;
 
 /** A worker's share of a job's tables, and the rounds that change them, for one epoch. */
 public final class TableShare implements Share {
-  private static final int HEAP_PER_HELD_BYTE = 32;
+  /** Output that is held back for comparing takes at most this fraction of the heap. */
+  private static final int HEAP_FRACTION = 32;
 
   private final Workshop workshop;
   private final Parts parts;
@@ -56,12 +58,12 @@ public final class TableShare implements Share {
   }
 
   private static long mostHeldBytes(Placement.Machine machine) {
-    return Math.min(1 << 30, machine.heapBytes() / HEAP_PER_HELD_BYTE / machine.lanes());
+    return Math.min(1 << 30, machine.heapBytes() / HEAP_FRACTION / machine.lanes());
   }
 
   @Override
   public void restore(int table, int partition, InputStream segment) throws IOException {
-    workshop.tables().all().get(table).partition(partition).restore(segment);
+    partition(table, partition).restore(segment);
   }
 
   @Override
@@ -93,12 +95,11 @@ public final class TableShare implements Share {
 
   @Override
   public Snapshot renew(int table, int partition, int position) {
-    return workshop
-        .tables()
-        .all()
-        .get(table)
-        .partition(partition)
-        .renew(table, partition, position);
+    return partition(table, partition).renew(table, partition, position);
+  }
+
+  private TablePartition partition(int table, int partition) {
+    return workshop.tables().all().get(table).partition(partition);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package tessera.engine.values;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -107,9 +106,6 @@ public final class ValueTable implements InputTable {
   private static final class NothingMore implements Step {
     @Override
     public void send(Lanes lanes) {}
-
-    @Override
-    public void receive(ByteBuffer parcel) {}
 
     @Override
     public byte[] finish(Lanes lanes) {

@@ -18,8 +18,7 @@ final class KeyBlocks {
   /** Enough for locality, and about a core's own cache. */
   private static final int LOCAL_KEYS = 1 << 18;
 
-  // Sweeping a block out costs about what these many misses did, which bounds the loss to
-  // thrashing.
+  // Sweeping a block out costs about as much as these many misses, so thrashing loses little.
   private static final int MISSES_TO_CLAIM = 8;
   private static final int MISSES_TO_EVICT = 120;
 

@@ -21,7 +21,7 @@ final class Outbox {
   private int receiver;
   private int serial;
 
-  /** The slot is the index of the lane that fills it. */
+  /** The slot is the index of the lane that fills it, though any lane may send what is left. */
   Outbox(Placement placement, int worker, int slot) {
     this.placement = placement;
     this.worker = worker;

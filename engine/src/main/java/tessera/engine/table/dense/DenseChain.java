@@ -25,6 +25,8 @@ final class DenseChain {
   private final long[] unsaved;
   private int segments;
   private long deltaElements;
+
+  /** Whether the newest segment names changes, which a quiet round must then take back. */
   private boolean savedChanges;
 
   // What the segment in flight reads, while rounds go on changing the originals.

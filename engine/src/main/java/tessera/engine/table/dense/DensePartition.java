@@ -7,8 +7,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Lifetime;
 import tessera.engine.links.bundle.Pages;
+import tessera.engine.step.Snapshot;
 import tessera.engine.table.partition.NumberPartition;
-import tessera.engine.table.partition.Segment;
 import tessera.engine.table.primitive.Bytes;
 import tessera.engine.table.primitive.Fold;
 
@@ -20,7 +20,7 @@ public final class DensePartition implements NumberPartition {
   private static final int BATCH = 256;
   private static final int MAX_ELEMENTS = Integer.MAX_VALUE - Long.SIZE;
 
-  private final String table;
+  private final String name;
   private final Pages pages;
   private final Fold fold;
   private final int width;
@@ -41,8 +41,8 @@ public final class DensePartition implements NumberPartition {
   private AtomicBoolean frozenPinned = new AtomicBoolean();
   private long @Nullable [] spare;
 
-  public DensePartition(String table, Pages pages, Fold fold, int width, Lifetime lifetime) {
-    this.table = table;
+  public DensePartition(String name, Pages pages, Fold fold, int width, Lifetime lifetime) {
+    this.name = name;
     this.pages = pages;
     this.fold = fold;
     this.width = width;
@@ -50,7 +50,7 @@ public final class DensePartition implements NumberPartition {
     if ((long) pages.count() * width > MAX_ELEMENTS) {
       throw new IllegalArgumentException(
           "table \"%s\" has %d pages of %d elements in one partition, which no array holds; use more workers or shorter vectors"
-              .formatted(table, pages.count(), width));
+              .formatted(name, pages.count(), width));
     }
     int elements = pages.count() * width;
     frozen = identities(new long[elements]);
@@ -155,7 +155,7 @@ public final class DensePartition implements NumberPartition {
     if (page < 0) {
       throw new IllegalArgumentException(
           "table \"%s\" holds only pages, and %s is not one"
-              .formatted(table, Long.toUnsignedString(wanted[place])));
+              .formatted(name, Long.toUnsignedString(wanted[place])));
     }
     return page;
   }
@@ -212,6 +212,10 @@ public final class DensePartition implements NumberPartition {
     return withinBound;
   }
 
+  /**
+   * A pinned array must not be written. It waits as the spare until another is pinned, which is
+   * only once its own segment has been written.
+   */
   private void swapVersions() {
     long[] stale = frozen;
     long[] staleElements = changed;
@@ -234,13 +238,13 @@ public final class DensePartition implements NumberPartition {
   }
 
   @Override
-  public synchronized Segment snapshot() {
+  public synchronized Snapshot snapshot(int table, int partition) {
     if (lifetime == Lifetime.JOB) {
-      return chain.next(frozen, changed);
+      return chain.next(frozen, changed).asSnapshot(table, partition);
     }
     AtomicBoolean pin = new AtomicBoolean(true);
     frozenPinned = pin;
-    return chain.replaceWith(frozen, changed, () -> pin.set(false));
+    return chain.replaceWith(frozen, changed, () -> pin.set(false)).asSnapshot(table, partition);
   }
 
   @Override

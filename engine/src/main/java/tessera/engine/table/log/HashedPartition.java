@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import tessera.api.Lifetime;
+import tessera.engine.step.Snapshot;
 import tessera.engine.table.partition.NumberPartition;
-import tessera.engine.table.partition.Segment;
 import tessera.engine.table.primitive.Bytes;
 import tessera.engine.table.primitive.Fold;
 import tessera.engine.table.primitive.LongList;
@@ -152,8 +152,8 @@ public final class HashedPartition implements NumberPartition {
   }
 
   @Override
-  public synchronized Segment snapshot() {
-    return chain.next(changed.toArray());
+  public synchronized Snapshot snapshot(int table, int partition) {
+    return chain.next(changed.toArray()).asSnapshot(table, partition);
   }
 
   @Override

@@ -29,6 +29,8 @@ final class LogChain {
   private final List<Stretch> stretches = new ArrayList<>();
   private long savedTo;
   private long savedBytes;
+
+  /** Whether the newest segment lists changed keys, which a quiet round must then take back. */
   private boolean savedChanges;
 
   LogChain(LogMap map) {

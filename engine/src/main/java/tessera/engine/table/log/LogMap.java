@@ -21,7 +21,10 @@ final class LogMap {
   private final Log log = new Log();
   private final LogIndex index = new LogIndex(log);
   private final LongList justReplaced = new LongList();
+
+  /** Negative until the first snapshot, and until then a removal needs no record. */
   private long seal = -1;
+
   private long size;
   private long liveBytes;
   private long appendedBytes;

@@ -3,14 +3,12 @@ package tessera.engine.table.log;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Codec;
 import tessera.api.Lifetime;
 import tessera.api.ObjectTable;
 import tessera.engine.step.Snapshot;
-import tessera.engine.table.partition.Segment;
 import tessera.engine.table.partition.TablePartition;
 
 /** A partition of any keys and values. They stay encoded, except while two values merge. */
@@ -130,8 +128,8 @@ public final class ObjectPartition<K, V> implements TablePartition {
   }
 
   @Override
-  public synchronized Segment snapshot() {
-    return chain.next(new long[0]);
+  public synchronized Snapshot snapshot(int table, int partition) {
+    return chain.next(new long[0]).asLastingSnapshot(table, partition);
   }
 
   @Override
@@ -140,13 +138,8 @@ public final class ObjectPartition<K, V> implements TablePartition {
   }
 
   @Override
-  public Snapshot snapshot(int table, int partition) {
-    return snapshot().of(table, partition, true, Optional.empty());
-  }
-
-  @Override
   public synchronized Snapshot renew(int table, int partition, int position) {
-    return chain.again(position).of(table, partition, true, Optional.of(position));
+    return chain.again(position).asRenewal(table, partition, position);
   }
 
   @Override

@@ -16,8 +16,19 @@ public record Segment(int dropsOldest, int dropsNewest, Content content, Runnabl
     void writeTo(OutputStream out) throws IOException;
   }
 
-  public Snapshot of(int table, int partition, boolean lasting, Optional<Integer> renews) {
-    return new Named(table, partition, lasting, renews, dropsOldest, dropsNewest, this);
+  /** For a chain that starts empty in each epoch. */
+  public Snapshot asSnapshot(int table, int partition) {
+    return new Named(table, partition, false, Optional.empty(), dropsOldest, dropsNewest, this);
+  }
+
+  /** For a chain that goes on from one epoch to the next. */
+  public Snapshot asLastingSnapshot(int table, int partition) {
+    return new Named(table, partition, true, Optional.empty(), dropsOldest, dropsNewest, this);
+  }
+
+  /** As a stand-in for the segment at a position in a lasting chain. */
+  public Snapshot asRenewal(int table, int partition, int position) {
+    return new Named(table, partition, true, Optional.of(position), dropsOldest, dropsNewest, this);
   }
 
   private record Named(

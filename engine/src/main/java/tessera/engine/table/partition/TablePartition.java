@@ -2,7 +2,6 @@ package tessera.engine.table.partition;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Optional;
 import tessera.engine.step.Snapshot;
 
 /**
@@ -20,19 +19,17 @@ public interface TablePartition {
    */
   boolean commit();
 
-  /** Pins the frozen version. The previous snapshot must have been written. */
-  Segment snapshot();
+  /**
+   * Pins the frozen version, under this partition's numbers. The previous snapshot must have been
+   * written.
+   */
+  Snapshot snapshot(int table, int partition);
 
   /** Applies a segment that a snapshot wrote, or throws if it is malformed. */
   void restore(InputStream segment) throws IOException;
 
   /** Roughly; callable from any thread. */
   long bytes();
-
-  /** Names a segment as the snapshot of this partition of a table. */
-  default Snapshot snapshot(int table, int partition) {
-    return snapshot().of(table, partition, false, Optional.empty());
-  }
 
   /** See {@link tessera.engine.step.Share#renew}. */
   default Snapshot renew(int table, int partition, int position) {
