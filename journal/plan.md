@@ -30,3 +30,9 @@ The last misses the target of 25%: with no order among the ids, the rest of a la
 that were never crawled. Only generated graphs were tried, and none on more than 8 workers. The margin for lost
 workers (a third more, and at least two) is judgement, not measurement. `PlanIT` fails if the layout drifts from the
 forecast by more than 25%; its components case is 18% low, from buffers of updates that are not counted.
+
+**Relays.** Above 80 workers, [relays combine](relays.md) values, and at first the plan left their memory out. It now
+adds 4 bytes for each key that leaves a worker, and 12 for each that is distinct within a row of the grid. For 40B
+`web` links on 600 workers that is 39 MB each. It errs high, since it takes every such key as relayed and every relay as
+combining, and no run has checked it. The heap that `plan` names did not change for 40B links of either shape, because
+the peak of loading is higher still.

@@ -40,7 +40,7 @@ almost nothing, the round took 0.099 s either way and the ranks were identical.
 
 A relay decides for each partition, from the keys: it forwards if combining would save under a tenth. It forwards
 everything if combining would take over a twelfth of its heap. By arithmetic it takes about 55 MB at Larkspur's load;
-`tessera plan` does not count that. **Plain updates and the links of the shuffle are only forwarded.** Links have
+`tessera plan` [makes its own estimate](plan.md). **Plain updates and the links of the shuffle are only forwarded.** Links have
 nothing to merge, and updates would need a hash table at the relay, at 20 to 40 ns each; that was not tried.
 
 **Wrong guess: that cheaper forwarding would be worth more.** With 100 processes and the 400-byte parcels that 1,000

@@ -25,8 +25,13 @@ public final class Census {
   private final double sources;
   private final double packedBytes;
   private final int idBits;
+
+  /** Whether links come source by source. */
   private final boolean grouped;
+
+  /** Whether their sources ascend, so that nearby targets stay on their worker. */
   private final boolean sorted;
+
   private final Variety elsewhere;
 
   /** How many sampled links each source has, ascending. */
@@ -51,12 +56,7 @@ public final class Census {
     double span = 1.0 + extremes.getMax() - extremes.getMin();
     sorted = stretches.stream().mapToLong(Stretch::descents).sum() < allSources.length / 1000.0;
     grouped = stretches.stream().mapToLong(Stretch::repeats).sum() >= allSources.length / 3;
-    if (!grouped) {
-      inDegreesNearby = new int[0];
-      elsewhere = Variety.of(allTargets);
-      sources = Variety.of(allSources).among((double) links);
-      pages = Math.min(span, Variety.of(allIds).among(2.0 * links));
-    } else {
+    if (grouped) {
       Neighbourhoods found = new Neighbourhoods();
       if (sorted) {
         stretches.forEach(stretch -> found.addSorted(stretch, span));
@@ -68,18 +68,28 @@ public final class Census {
       long[] others = found.elsewhere.build().toArray();
       elsewhere = Variety.of(others);
       sources = scale * found.sources;
-      Counts own = Counts.of(found.pages.build().toArray());
-      // Targets elsewhere are the pages of other stretches as often as sampled ones turn up among
-      // them. The rest are pages that no stretch would count, such as those never crawled.
-      long recaptured =
-          Arrays.stream(Counts.of(others).ids()).filter(id -> own.timesOf(id) > 0).count();
-      double strangers =
-          Math.max(0, 1 - scale * recaptured / Math.max(1, elsewhere.distinct()))
-              * elsewhere.among(linksElsewhere());
-      double natives = scale * own.ids().length;
-      // Without an order, the rest of a large site passes for strangers, and would count twice.
-      pages = Math.min(span, sorted ? natives + strangers : Math.max(natives, strangers));
+      pages = Math.min(span, pagesOfGrouped(Counts.of(found.pages.build().toArray()), others));
+    } else {
+      inDegreesNearby = new int[0];
+      elsewhere = Variety.of(allTargets);
+      sources = Variety.of(allSources).among((double) links);
+      pages = Math.min(span, Variety.of(allIds).among(2.0 * links));
     }
+  }
+
+  /**
+   * Targets elsewhere are the pages of other stretches as often as sampled ones turn up among them.
+   * The rest are strangers that no stretch would count, such as pages that were never crawled.
+   */
+  private double pagesOfGrouped(Counts own, long[] targetsElsewhere) {
+    long recaptured =
+        Arrays.stream(Counts.of(targetsElsewhere).ids()).filter(id -> own.timesOf(id) > 0).count();
+    double strangers =
+        Math.max(0, 1 - scale * recaptured / Math.max(1, elsewhere.distinct()))
+            * elsewhere.among(linksElsewhere());
+    double natives = scale * own.ids().length;
+    // Without an order, the rest of a large site passes for strangers, and would count twice.
+    return sorted ? natives + strangers : Math.max(natives, strangers);
   }
 
   public static Census take(LinkSource source, LinkInput input) throws IOException {
@@ -137,6 +147,13 @@ public final class Census {
                 .sum();
     return Math.min(
         workers * pages, scale * nearby + workers * elsewhere.among(linksElsewhere() / workers));
+  }
+
+  /** Those of the {@link #keys} that other workers own. */
+  double remoteKeys(int workers) {
+    return sorted
+        ? Math.min(keys(workers), workers * elsewhere.among(linksElsewhere() / workers))
+        : keys(workers);
   }
 
   private double linksElsewhere() {

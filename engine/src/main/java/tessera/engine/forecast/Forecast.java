@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.api.DoubleTable;
 import tessera.api.Keys;
@@ -15,6 +16,7 @@ import tessera.api.LongTable;
 import tessera.api.Points;
 import tessera.api.Table;
 import tessera.api.VectorTable;
+import tessera.engine.exchange.Tuning;
 import tessera.engine.job.Declarations;
 import tessera.engine.port.FileStore;
 import tessera.engine.port.LinkSource;
@@ -44,6 +46,12 @@ public final class Forecast {
 
   /** A source's id, degree and slot, and its place in the tally that numbers it. */
   private static final int LOADING_SOURCE_BYTES = 24;
+
+  /** For each key that passes a relay, its place among the totals. */
+  private static final int PASSING_KEY_BYTES = 4;
+
+  /** For each distinct one, a total on the relay and a page on the receiver. */
+  private static final int COMBINED_KEY_BYTES = 12;
 
   private final Declarations job;
   private final List<Census> censuses = new ArrayList<>();
@@ -131,7 +139,7 @@ public final class Forecast {
     double bytes =
         pages
             + orders(input, census)
-            + keys(input, census, workers) * (KEY_BYTES + packedKeyBytes(census));
+            + keys(input, census::keys, workers) * (KEY_BYTES + packedKeyBytes(census));
     if (input.use() != LinkInput.Use.FOLLOW) {
       double sources = input.undirected() ? census.pages() : census.sources();
       double ferried =
@@ -140,9 +148,23 @@ public final class Forecast {
               : 0;
       bytes +=
           ferried * Character.BYTES
-              + (sources + Math.min(ferried, LANDED_A_SOURCE * sources)) * Long.BYTES;
+              + (sources + Math.min(ferried, LANDED_A_SOURCE * sources)) * Long.BYTES
+              + relayed(input, census, workers);
     }
     return bytes;
+  }
+
+  /**
+   * What relays hold to combine the values that pass them. A row's relays see its workers' keys
+   * between them, so the distinct ones are those that the row would have as one worker.
+   */
+  private static double relayed(LinkInput input, Census census, int workers) {
+    int columns = Tuning.DEFAULT.columns(workers, workers);
+    if (columns == 1) {
+      return 0;
+    }
+    return keys(input, census::remoteKeys, workers) * PASSING_KEY_BYTES
+        + keys(input, census::remoteKeys, Math.ceilDiv(workers, columns)) * COMBINED_KEY_BYTES;
   }
 
   /** The packed links are let go only once they have all been put in order. */
@@ -151,7 +173,7 @@ public final class Forecast {
     return packed
         + orders(input, census)
         + census.sources() * LOADING_SOURCE_BYTES
-        + keys(input, census, workers) * (Character.BYTES + packedKeyBytes(census));
+        + keys(input, census::keys, workers) * (Character.BYTES + packedKeyBytes(census));
   }
 
   /** The links themselves, by target for sending along them and by source for following them. */
@@ -168,8 +190,10 @@ public final class Forecast {
     return (double) census.links() * ways(input) * each;
   }
 
-  private static double keys(LinkInput input, Census census, int workers) {
-    return census.keys(Math.max(1, workers / ways(input))) * Math.min(workers, ways(input));
+  /** With undirected links a worker has twice as many, as if there were half as many workers. */
+  private static double keys(LinkInput input, IntToDoubleFunction ofWorkers, int workers) {
+    return ofWorkers.applyAsDouble(Math.max(1, workers / ways(input)))
+        * Math.min(workers, ways(input));
   }
 
   /** Ascending ids are packed by how far they are from the first of a few hundred. */
