@@ -85,3 +85,6 @@ nothing changed. On the VMs a round took 795 and 752 ms, against 841 and 792 wit
 *Failed:* the kernel takes 13 ns a page. Without the engine's branch on pages that have no links it took 8 in about a
 third of the processes and 13 in the rest, for a reason in the compiler that we did not find; a round waits for the
 slowest. Removing the job's own branch changed nothing, and splitting the loop in two made it 14.
+
+*Not kept:* one loop for weighted and unweighted links, to save the repetition in `LinksView`. On one thread of a busy
+machine the quickest round was 1 to 3% slower with it and the median no different, so the two loops stay.

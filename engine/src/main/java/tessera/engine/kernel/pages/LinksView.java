@@ -95,16 +95,17 @@ final class LinksView implements Links.View {
   public void sendAlong(DoubleTable table, ToDoubleFunction<Links.Page> value) {
     try (PageCursor cursor = cursor()) {
       PageValues target = cursor.values(table, table.keys());
+      Fold fold = target.fold();
       long[] values = waveValues(table);
       fillAll(
-          (from, to) -> target.addMagnitude(fill(cursor, value, target.fold(), values, from, to)));
+          links.input().weighted()
+              ? (from, to) ->
+                  target.addMagnitude(fillWeighed(cursor, value, fold, values, from, to))
+              : (from, to) -> target.addMagnitude(fill(cursor, value, fold, values, from, to)));
     }
   }
 
-  /**
-   * Returns the summed magnitudes of what the pages' links will carry, for an exact sum. On
-   * weighted links, values stay doubles until they have met their weights.
-   */
+  /** Returns the summed magnitudes of what the pages' links will carry, for an exact sum. */
   private long fill(
       PageCursor cursor,
       ToDoubleFunction<Links.Page> value,
@@ -114,15 +115,40 @@ final class LinksView implements Links.View {
       int to) {
     int[] slots = member.slots();
     int firstSlot = member.firstSlot();
-    boolean weighted = links.input().weighted();
     long magnitude = 0;
     for (int page = from; page < to; page++) {
       double sent = value.applyAsDouble(cursor.at(page));
       long degree = pages.outDegree(page);
       if (degree > 0) {
-        long bits = fold.toBits(weighted ? sent * pages.outWeight(page) : sent);
-        values[firstSlot + slots[page]] = weighted ? Double.doubleToLongBits(sent) : bits;
-        magnitude = Fold.addMagnitudes(magnitude, times(Math.abs(bits), weighted ? 1 : degree));
+        long bits = fold.toBits(sent);
+        values[firstSlot + slots[page]] = bits;
+        magnitude = Fold.addMagnitudes(magnitude, times(Math.abs(bits), degree));
+      }
+    }
+    return magnitude;
+  }
+
+  /**
+   * As {@link #fill}, but values stay doubles until they have met their weights. It is a loop of
+   * its own because {@link #fill} is most of a PageRank kernel, and a branch there seemed to cost
+   * time.
+   */
+  private long fillWeighed(
+      PageCursor cursor,
+      ToDoubleFunction<Links.Page> value,
+      Fold fold,
+      long[] values,
+      int from,
+      int to) {
+    int[] slots = member.slots();
+    int firstSlot = member.firstSlot();
+    long magnitude = 0;
+    for (int page = from; page < to; page++) {
+      double sent = value.applyAsDouble(cursor.at(page));
+      if (pages.outDegree(page) > 0) {
+        values[firstSlot + slots[page]] = Double.doubleToLongBits(sent);
+        long bits = fold.toBits(sent * pages.outWeight(page));
+        magnitude = Fold.addMagnitudes(magnitude, Math.abs(bits));
       }
     }
     return magnitude;
