@@ -61,13 +61,14 @@ public final class Arguments implements Options {
     return text.map(location -> resolve(directory, location));
   }
 
-  /** A URI as it is, or a path made absolute; neither ends with a slash. */
+  /** A URI as it is, or a path made absolute; only a root ends with a slash. */
   public static String resolve(String directory, String location) {
-    if (location.matches("(?s)([a-z][a-z0-9]*://|generated:).*")
+    // Hadoop writes hdfs:/path and file:/path too, which must not pass for relative paths.
+    if (location.matches("(?s)([a-z][a-z0-9]*://|(hdfs|s3a?):/|generated:).*")
         && !location.startsWith("file://")) {
-      return location.replaceFirst("/+$", "");
+      return location.replaceFirst("(?<=[^:/])/+$", "");
     }
-    String path = location.replaceFirst("^file://", "");
+    String path = location.replaceFirst("^file:(//|(?=/))", "");
     return Path.of(directory).resolve(path).normalize().toString();
   }
 
