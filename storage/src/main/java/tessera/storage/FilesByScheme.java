@@ -16,7 +16,7 @@ import tessera.storage.optional.OptionalLibraries;
 final class FilesByScheme implements FileStore {
   private final FileStore local = new LocalFiles();
   private final FileStore generated = new GeneratedVectors();
-  private volatile Company company = Company.NONE;
+  private volatile Company company = Company.Workers.NONE;
 
   private static String scheme(String location) {
     int colon = location.startsWith("/") ? -1 : location.indexOf(":/");

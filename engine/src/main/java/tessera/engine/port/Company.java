@@ -9,8 +9,6 @@ import java.util.Set;
  * never does.
  */
 public sealed interface Company {
-  Company NONE = new Workers(List.of(), Set.of(), Set.of());
-
   /** From this size a job leaves out a worker that cannot use its store, and carries on. */
   int WORKERS_WITH_ONE_TO_SPARE = 32;
 
@@ -28,7 +26,10 @@ public sealed interface Company {
    * @param all those that take part, and so are alive
    */
   record Workers(List<List<String>> circles, Set<String> neighbours, Set<String> all)
-      implements Company {}
+      implements Company {
+    /** Before any job has begun. */
+    public static final Workers NONE = new Workers(List.of(), Set.of(), Set.of());
+  }
 
   /** Processes that each write one of some equal parts, and do not know each other. */
   record Writers(int part, int parts) implements Company {}

@@ -34,7 +34,7 @@ public final class HdfsFiles implements FileStore {
   private static final Duration BETWEEN_GIVING_UP = Duration.ofMinutes(15);
 
   private final Map<String, Connection> connections = new HashMap<>();
-  private volatile Company company = Company.NONE;
+  private volatile Company company = Company.Workers.NONE;
   private volatile long mayGiveUpAtNanos = System.nanoTime();
 
   @Override

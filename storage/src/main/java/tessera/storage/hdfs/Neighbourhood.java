@@ -137,7 +137,8 @@ final class Neighbourhood {
     }
     Arrays.sort(
         nodes,
-        Comparator.comparing(DatanodeInfo::getHostName).thenComparing(DatanodeInfo::getXferPort));
+        Comparator.comparing(DatanodeInfo::getHostName)
+            .thenComparingInt(DatanodeInfo::getXferPort));
     int[] local = IntStream.range(0, nodes.length).filter(at -> isHere(nodes[at])).toArray();
     int own =
         local.length == 1

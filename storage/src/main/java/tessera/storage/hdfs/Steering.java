@@ -32,7 +32,7 @@ final class Steering implements InvocationHandler {
   private final Suspects suspects;
   private final BlockPlacer placer;
   private final Map<Long, Pipeline> pipelinesByFile = new ConcurrentHashMap<>();
-  private volatile Neighbourhood neighbourhood = new Neighbourhood(Company.NONE);
+  private volatile Neighbourhood neighbourhood = new Neighbourhood(Company.Workers.NONE);
 
   Steering(ClientProtocol nameNode, Suspects suspects) {
     this.nameNode = nameNode;
@@ -40,6 +40,7 @@ final class Steering implements InvocationHandler {
     placer = new BlockPlacer(nameNode);
   }
 
+  @SuppressWarnings("ReferenceEquality") // Called for each operation, and a company can be large.
   void keep(Company company) {
     if (company != neighbourhood.company()) {
       neighbourhood = new Neighbourhood(company);
