@@ -1,1 +1,1 @@
-"""Checks a running Tessera from outside, against the promises listed in ../README.md."""
+"""Checks a running Tessera from outside, against the promises listed in ../promises.md."""

@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 
+from .batch import BatchJob
 from .commands import Commands
 from .disks import OwnDisk, SharedDisk
 from .network import Network
@@ -77,6 +78,7 @@ class Cluster:
         self.workers = [self._worker(i, rack_size) for i in range(workers)]
         self.machines = self.controllers + self.workers
         self.leader = self.controllers[0]
+        self._last_absent = []
         self.addresses = [
             f"{machine.host}:{first_port + i * PORTS_FOR_EACH}"
             for i, machine in enumerate(self.controllers)
@@ -118,12 +120,19 @@ class Cluster:
                 self.leader = next(m for m in self.controllers if m.name == entry["id"])
         return status
 
+    def followers(self):
+        return [machine for machine in self.controllers if machine is not self.leader]
+
+    def batch_job(self, files, name, reference):
+        """One for this cluster, not yet started."""
+        return BatchJob(self.commands, self.recorder, files, self.logs, name, reference)
+
     def _absent(self):
         for machine in self.machines:
             if machine.process.poll() is not None:
                 self._replace(machine)
-        self.status = self.find_leader()
-        listed = {entry.get("pid") for entry in self.status["controllers"] + self.status["workers"]}
+        status = self.find_leader()
+        listed = {entry.get("pid") for entry in status["controllers"] + status["workers"]}
         self._last_absent = [m for m in self.machines if m.process.pid not in listed]
         return self._last_absent
 

@@ -31,7 +31,7 @@ class Episodes:
         episodes += [self.lost_controller_disk, self.blackout, self.harmless_pause]
         episodes += [self.leaders_in_turn, self.most_workers]
         if self._cluster.network:
-            episodes += [self.split, self._lagging_majority]
+            episodes += [self.split, self.lagging_majority]
         self._deal("episodes", episodes)()
 
     def play_short(self):
@@ -123,9 +123,9 @@ class Episodes:
         paths = both_ways(paths_between(side, rest))
         hold(self.faults.cut("split", side, paths), self._draw.uniform(5, 9))
 
-    def _lagging_majority(self):
+    def lagging_majority(self):
         """A controller that has forgotten meets one that never knew, while the third is away."""
-        lagging, other = self._followers()
+        lagging, other = self._cluster.followers()
         forgetful, keeper = self._draw.sample([self._cluster.leader, other], 2)
         with self._fault("isolation", lagging):
             time.sleep(3)
@@ -179,13 +179,8 @@ class Episodes:
     def _kill(self, machines, damage=None):
         return self.faults.kill(machines, random.Random(self._draw.random()), damage)
 
-    def _followers(self):
-        return [
-            machine for machine in self._cluster.controllers if machine is not self._cluster.leader
-        ]
-
     def _leader_or_follower(self):
-        return self._draw.choice([self._cluster.leader] * 3 + self._followers())
+        return self._draw.choice([self._cluster.leader] * 3 + self._cluster.followers())
 
     def _deal(self, deck, cards):
         """Draws without replacement, so that a run of some length meets every card."""

@@ -8,9 +8,11 @@ import threading
 from pathlib import Path
 
 from .batch import BatchJob, Events
-from .other_references import Components, KMeans, Paths
 from .record import in_background, now, wait_until
-from .references import Ledger, PageRank
+from .references.graphs import Components, Paths
+from .references.kmeans import KMeans
+from .references.ledger import Ledger
+from .references.pagerank import PageRank
 
 CLIENTS = Path(__file__).parent.parent / "clients" / "Clients.java"
 SECONDS_TO_FINISH = 120
@@ -31,6 +33,8 @@ class Load:
         self._jobs = []
         self._services = []
         self._threads = []
+        self._clients = None
+        self._job_options = ()
 
     def start(self, frontier_hosts, frontier_port, credentials=None, job_options=(), others=False):
         """With others, k-means, components and paths take turns beside the rest."""
@@ -87,7 +91,7 @@ class Load:
         self._stopping.set()
         for process, _ in self._services:
             process.kill()
-        if hasattr(self, "_clients"):
+        if self._clients:
             self._clients.kill()
 
     def _spawn(self, action, *arguments):

@@ -8,9 +8,12 @@ import threading
 import unittest
 
 from . import ports
-from .other_references import Components, KMeans, Paths
 from .record import by_field
-from .references import Ledger, PageRank, mix
+from .references.graphs import Components, Paths
+from .references.kmeans import KMeans
+from .references.ledger import Ledger
+from .references.pagerank import PageRank
+from .references.words import mix
 from .verdict import violations
 
 URL = "http://host/1"
@@ -151,16 +154,16 @@ class References(unittest.TestCase):
 
     def test_ranks_with_a_line_lost_or_doubled_or_slightly_off_differ(self):
         pagerank = PageRank(seed=1, pages=50, links=200, iterations=5)
-        self.assertAlmostEqual(sum(pagerank.ranks.values()), 1)
-        lines = [f"{page} {rank}" for page, rank in pagerank.ranks.items()]
-        off = [f"{page} {rank * (1 + 1e-8)}" for page, rank in pagerank.ranks.items()]
+        self.assertAlmostEqual(sum(pagerank.values.values()), 1)
+        lines = [f"{page} {rank}" for page, rank in pagerank.values.items()]
+        off = [f"{page} {rank * (1 + 1e-8)}" for page, rank in pagerank.values.items()]
         self.assertFalse(pagerank.differences(lines))
         for wrong in (lines[1:], lines + lines[:1], off[:1] + lines[1:]):
             self.assertTrue(pagerank.differences(wrong))
 
     def test_ranks_that_are_a_round_short_differ(self):
         short, right = (PageRank(seed=1, pages=800, links=5000, iterations=n) for n in (39, 40))
-        self.assertTrue(right.differences(f"{page} {rank}" for page, rank in short.ranks.items()))
+        self.assertTrue(right.differences(f"{page} {rank}" for page, rank in short.values.items()))
 
     def test_the_other_jobs_with_a_line_lost_doubled_or_changed_differ(self):
         for reference in (Components(1), Paths(1), KMeans(1)):

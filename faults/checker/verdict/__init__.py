@@ -1,4 +1,4 @@
-"""Judges a record. Each check yields (promise, what went wrong); the promises are in README.md."""
+"""Judges a record. Each check yields (promise, what went wrong); promises.md has the names."""
 
 from . import counters, frontier, jobs, machines
 

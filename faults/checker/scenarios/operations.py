@@ -7,21 +7,20 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from .batch import BatchJob
-from .commands import shell
-from .faults import Faults, hold
-from .record import in_background, wait_until
-from .references import Generated, Ledger
-from .sums import Counters
+from .. import ports
+from ..commands import Commands, shell
+from ..counters import Counters
+from ..faults import Faults, hold
+from ..record import in_background, wait_until
+from ..references.ledger import Ledger
+from ..references.pagerank import Generated
 
-FRAGILE = Path(__file__).parent.parent / "jobs" / "Fragile.java"
+FRAGILE = Path(__file__).parents[2] / "jobs" / "Fragile.java"
 
 
 def _long_ledger(cluster, files, name="ledger", rounds=150):
     """It is left running, with its third checkpoint saved."""
-    job = BatchJob(
-        cluster.commands, cluster.recorder, files, cluster.logs, name, Ledger(rounds, 6, 40, 300)
-    )
+    job = cluster.batch_job(files, name, Ledger(rounds, 6, 40, 300))
     job.start("--checkpoint-every", 5)
     job.wait(lambda: len(job.events.of("checkpoint")) >= 3)
     return job
@@ -118,10 +117,7 @@ def slow_from_the_start(setting):
 
 def _after_a_calm_run(cluster, files, reference):
     """Returns a second job, not yet started, whose bits the verdict compares with the first's."""
-    calm, second = (
-        BatchJob(cluster.commands, cluster.recorder, files, cluster.logs, name, reference)
-        for name in ("calm", "slowed")
-    )
+    calm, second = (cluster.batch_job(files, name, reference) for name in ("calm", "slowed"))
     calm.start("--partitions", 7)
     calm.finish()
     return second
@@ -243,3 +239,22 @@ def _compile(commands, directory):
     shell(tools / "javac", "-cp", f"{commands.package}/lib/*", "-d", classes, FRAGILE)
     shell(tools / "jar", "--create", "--file", directory / "fragile.jar", "-C", classes, ".")
     return directory / "fragile.jar"
+
+
+def down_and_up(setting):
+    commands, recorder = Commands(setting.package, setting.directory / "cluster"), setting.recorder
+    up = commands.line("cluster", "up", commands.cluster, "--workers", 3, "--controllers", 3)
+    down = commands.line("cluster", "down", commands.cluster)
+    try:
+        shell(*up, "--threads", 1, capture_output=True)
+        counters = Counters(commands, recorder)
+        status = commands.status()
+        for process in status["controllers"] + status["workers"]:
+            addresses = [address for address, _ in ports.listening(process["pid"])]
+            local = addresses and all(address.is_loopback for address in addresses)
+            recorder.claim("loopback", local, f"{process['id']} listens on loopback only")
+        shell(*down, capture_output=True)
+        shell(*up, "--threads", 1, capture_output=True)
+        counters.expect_right("acknowledged-is-saved", "after cluster down and up")
+    finally:
+        shell(*down, capture_output=True)

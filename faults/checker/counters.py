@@ -8,11 +8,11 @@ BAD_USAGE = 2
 class Counters:
     """A counters job, with acknowledged updates whose sums are known."""
 
-    def __init__(self, commands, recorder, *options):
+    def __init__(self, commands, recorder):
         self._commands = commands
         self._recorder = recorder
         self._times = 0
-        commands.run("run", "counters", "--detach", *options)
+        self._commands.run("run", "counters", "--detach")
         self.add()
 
     def add(self):

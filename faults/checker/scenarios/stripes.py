@@ -2,10 +2,9 @@
 
 import random
 
-from .batch import BatchJob
-from .episodes import DAMAGES
-from .faults import Faults, hold
-from .references import Generated
+from ..episodes import DAMAGES
+from ..faults import Faults, hold
+from ..references.pagerank import Generated
 
 SMALLEST_STRIPED = 512 * 1024
 ROUNDS = 60
@@ -31,7 +30,7 @@ def _lose_pairs(setting, count, size, jobs):
         def start(name):
             cluster.expect_everyone()
             files = setting.files()
-            job = BatchJob(cluster.commands, cluster.recorder, files, cluster.logs, name, reference)
+            job = cluster.batch_job(files, name, reference)
             job.start("--checkpoint-every", 3)
             return job
 

@@ -1,12 +1,12 @@
-"""The scenarios that stay within what is tolerated, and what each of them needs."""
+"""The scenarios, each on a cluster of its own, and what each of them needs."""
 
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import aimed, operations, stripes, variations
-from .cluster import Cluster
-from .files import Directory
-from .record import Recorder
+from . import aimed, beyond, operations, stripes, variations
+from ..cluster import Cluster
+from ..files import Directory
+from ..record import Recorder
 
 # The longest come first. A need is an option of the check that must be set.
 NEEDS = {
@@ -18,6 +18,7 @@ NEEDS = {
     aimed.phases_on_s3: ("s3",),
     aimed.dead_datanodes: ("isolated", "hdfs"),
     aimed.output_loses_power: ("isolated",),
+    beyond.restart_after_long_silence: (),
     stripes.large_pieces: ("isolated",),
     stripes.large_pieces_on_racks: ("isolated",),
     operations.drain: (),
@@ -29,6 +30,15 @@ NEEDS = {
     operations.full_disks: ("isolated",),
     operations.commands: (),
     operations.buggy_jobs: (),
+    beyond.no_good_copy: (),
+    beyond.absent_holders: (),
+    beyond.restart_after_short_silence: (),
+    beyond.two_lost_together: (),
+    beyond.two_lost_in_turn: (),
+    beyond.old_controllers: (),
+    beyond.erased_controllers: (),
+    beyond.changed_input: (),
+    operations.down_and_up: (),
 }
 SCENARIOS = {scenario.__name__: scenario for scenario in NEEDS}
 

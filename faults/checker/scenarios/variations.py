@@ -5,12 +5,12 @@ import subprocess
 import time
 from functools import partial
 
-from . import local, servers
-from .commands import shell
-from .episodes import SECONDS_TO_ROUTE_AROUND, Episodes
-from .faults import both_ways, hold, paths_between
-from .network import CLIENT
-from .record import now
+from .. import local, servers
+from ..commands import shell
+from ..episodes import SECONDS_TO_ROUTE_AROUND, Episodes
+from ..faults import both_ways, hold, paths_between
+from ..network import CLIENT
+from ..record import now
 
 # Enough for a grid of two hops, and for a tree of several levels.
 MANY_WORKERS = 90
@@ -27,7 +27,7 @@ def five_controllers(setting):
             )
 
         def two_lost(fault):
-            follower = draw.choice([m for m in cluster.controllers if m is not cluster.leader])
+            follower = draw.choice(cluster.followers())
             with fault([cluster.leader, follower]):
                 time.sleep(1)
                 cluster.recorder.expect_progress(SECONDS_TO_ROUTE_AROUND, "with two of five lost")

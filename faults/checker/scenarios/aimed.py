@@ -4,13 +4,12 @@ import itertools
 import random
 import time
 
-from . import servers
-from .batch import BatchJob
-from .disks import OwnDisk
-from .faults import Faults, hold
-from .files import Directory
-from .listings import Listings
-from .references import PageRank
+from .. import servers
+from ..disks import OwnDisk
+from ..faults import Faults, hold
+from ..files import Directory
+from ..listings import Listings
+from ..references.pagerank import PageRank
 
 ITERATIONS = 3
 TRIES = 4
@@ -45,9 +44,7 @@ class Aimed:
         cluster, name = self._cluster, f"pagerank-{self._count}"
         self._count += 1
         cluster.expect_everyone()
-        job = BatchJob(
-            cluster.commands, cluster.recorder, self._files, cluster.logs, name, self._reference
-        )
+        job = cluster.batch_job(self._files, name, self._reference)
         if self._draw.random() < 0.5:
             job.leave_old_output()
         self.listings = Listings(cluster.recorder, self._files, name)

@@ -1,18 +1,28 @@
 """Faults beyond those tolerated, where Tessera must wait, stop or recompute, and say so."""
 
+import functools
 import time
 
-from . import ports
-from .batch import BatchJob
-from .cluster import Cluster
-from .commands import Commands, shell
-from .files import Directory
-from .record import now, wait_until
-from .references import Ledger, PageRank
-from .sums import Counters
+from ..counters import Counters
+from ..record import now, wait_until
+from ..references.ledger import Ledger
+from ..references.pagerank import PageRank
 
 # The documented minute, and the time that it takes to notice a silence.
 SECONDS_UNTIL_GIVEN_UP = 60 + 5
+
+
+def _beyond_tolerance(scenario):
+    """Gives it a cluster of four workers, and tells the verdict that jobs may fail there."""
+
+    @functools.wraps(scenario)
+    def run(setting):
+        setting.recorder.add("beyond", scenario=scenario.__name__)
+        with setting.cluster(workers=4) as cluster:
+            cluster.expect_everyone()
+            scenario(cluster, setting.files())
+
+    return run
 
 
 def _restart(machines, change=lambda disk: None):
@@ -26,7 +36,7 @@ def _restart(machines, change=lambda disk: None):
 
 
 def _started_job(cluster, files, reference, event):
-    job = BatchJob(cluster.commands, cluster.recorder, files, cluster.logs, "batch", reference)
+    job = cluster.batch_job(files, "batch", reference)
     job.start("--checkpoint-every", 2)
     deadline = now() + 120
     running = job.follow(lambda: event in job.events.seen or now() > deadline)
@@ -34,6 +44,7 @@ def _started_job(cluster, files, reference, event):
     return job
 
 
+@_beyond_tolerance
 def no_good_copy(cluster, files):
     counters = Counters(cluster.commands, cluster.recorder)
     job = _started_job(cluster, files, Ledger(60, 6, 200, 300), "checkpoint")
@@ -50,6 +61,7 @@ def no_good_copy(cluster, files):
     counters.expect_right("no-good-copy", "with the copies put back and the job resumed")
 
 
+@_beyond_tolerance
 def absent_holders(cluster, files):
     counters = Counters(cluster.commands, cluster.recorder)
     for machine in cluster.workers[1:]:
@@ -62,13 +74,10 @@ def absent_holders(cluster, files):
     counters.expect_right("no-good-copy", "once the holders are back")
 
 
-def _followers(cluster):
-    return [machine for machine in cluster.controllers if machine is not cluster.leader]
-
-
+@_beyond_tolerance
 def two_lost_together(cluster, files):
     counters = Counters(cluster.commands, cluster.recorder)
-    first, second = _followers(cluster)
+    first, second = cluster.followers()
     first.process.kill()
     second.kill()
     first.kill()
@@ -81,9 +90,10 @@ def two_lost_together(cluster, files):
     counters.expect_working("no-majority", "once all three are running")
 
 
+@_beyond_tolerance
 def two_lost_in_turn(cluster, files):
     counters = Counters(cluster.commands, cluster.recorder)
-    earlier, later = _followers(cluster)
+    earlier, later = cluster.followers()
     earlier.kill()
     counters.add()
     later.kill()
@@ -92,9 +102,10 @@ def two_lost_in_turn(cluster, files):
     counters.expect_working("no-majority", "once the later one is back")
 
 
+@_beyond_tolerance
 def restart_after_long_silence(cluster, files):
     counters = Counters(cluster.commands, cluster.recorder)
-    silent, restarted = _followers(cluster)
+    silent, restarted = cluster.followers()
     silent.pause()
     time.sleep(SECONDS_UNTIL_GIVEN_UP)
     counters.add()
@@ -102,9 +113,10 @@ def restart_after_long_silence(cluster, files):
     counters.expect_working("no-majority", "after a restart beside a long-silent controller")
 
 
+@_beyond_tolerance
 def restart_after_short_silence(cluster, files):
     counters = Counters(cluster.commands, cluster.recorder)
-    silent, restarted = _followers(cluster)
+    silent, restarted = cluster.followers()
     silent.pause()
     counters.add()
     _restart([restarted])
@@ -130,14 +142,17 @@ def _controllers_forget(cluster, change):
     cluster.recorder.claim("controllers-forget", wait_until(complaints, 30), "a leader says so")
 
 
+@_beyond_tolerance
 def old_controllers(cluster, files):
     _controllers_forget(cluster, lambda disk: disk.make_old())
 
 
+@_beyond_tolerance
 def erased_controllers(cluster, files):
     _controllers_forget(cluster, lambda disk: disk.make_empty())
 
 
+@_beyond_tolerance
 def changed_input(cluster, files):
     reference = PageRank(seed=1, pages=500, links=3000, iterations=600)
     reference.write_input(files, "links")
@@ -151,49 +166,3 @@ def changed_input(cluster, files):
     cluster.recorder.claim(
         "changed-input", refused, "the job fails, and says that its input changed"
     )
-
-
-def down_and_up(package, directory, recorder):
-    commands = Commands(package, directory / "cluster")
-    up = commands.line("cluster", "up", commands.cluster, "--workers", 3, "--controllers", 3)
-    down = commands.line("cluster", "down", commands.cluster)
-    try:
-        shell(*up, "--threads", 1, capture_output=True)
-        counters = Counters(commands, recorder)
-        status = commands.status()
-        for process in status["controllers"] + status["workers"]:
-            addresses = [address for address, _ in ports.listening(process["pid"])]
-            local = addresses and all(address.is_loopback for address in addresses)
-            recorder.claim("loopback", local, f"{process['id']} listens on loopback only")
-        shell(*down, capture_output=True)
-        shell(*up, "--threads", 1, capture_output=True)
-        counters.expect_right("acknowledged-is-saved", "after cluster down and up")
-    finally:
-        shell(*down, capture_output=True)
-
-
-def run(package, directory, recorder, name):
-    recorder.add("beyond", scenario=name)
-    if name == "down_and_up":
-        down_and_up(package, directory, recorder)
-        return
-    with Cluster(package, directory, recorder, workers=4, isolated=False) as cluster:
-        cluster.expect_everyone()
-        SCENARIOS[name](cluster, Directory(directory / "files"))
-
-
-SCENARIOS = {
-    scenario.__name__: scenario
-    for scenario in (
-        restart_after_long_silence,
-        no_good_copy,
-        absent_holders,
-        restart_after_short_silence,
-        two_lost_together,
-        two_lost_in_turn,
-        old_controllers,
-        erased_controllers,
-        changed_input,
-        down_and_up,
-    )
-}

@@ -1,0 +1,1 @@
+"""Right answers, worked out from the documents' definitions alone."""

@@ -1,0 +1,30 @@
+"""What every reference offers."""
+
+
+class Reference:
+    """A job's code and options, and the differences of some lines from its right output."""
+
+    def write_input(self, files, directory):
+        pass
+
+    def lines_of(self, name, content):
+        return content.decode().splitlines()
+
+
+class Values(Reference):
+    """An output of "key value" lines. The right ones are in values."""
+
+    def agrees(self, key, text, expected):
+        return int(text) == expected
+
+    def differences(self, lines):
+        left = dict(self.values)
+        wrong = []
+        for line in lines:
+            try:
+                key, text = line.split()
+                if not self.agrees(key, text, expected := left.pop(key)):
+                    wrong.append(f"{line}, not {expected}")
+            except (KeyError, ValueError):
+                wrong.append(f"unexpected: {line}")
+        return wrong + [f"missing: {key}" for key in left]
