@@ -100,6 +100,13 @@ DOCTORED = {
         {"recovery": {"event": "checkpoint_lost"}},
         "saved-means-saved",
     ),
+    "a checkpoint lost to damage from before it was written": (
+        {
+            "blackout": {"start": -20, "end": -19, "damage": "empty"},
+            "recovery": {"event": "checkpoint_lost"},
+        },
+        "saved-means-saved",
+    ),
     "a partly merged read": ({"recovery": {"event": "violation"}}, "whole-rounds"),
     "a failed job": ({"job": {"status": 1}}, "tolerated"),
     "a job that hangs": ({"job": {"status": None}}, "progress"),
@@ -116,6 +123,7 @@ DOCTORED = {
         {"recovery": {"end": 6}, "paused": {"but": ["worker-12"]}},
         "nobody-evicted",
     ),
+    "causes that name nobody": ({"recovery": {"cause": "a fault"}}, "check"),
     "an open port": ({"port": {"admitted": ["no certificate"]}}, "mutual-tls"),
     "a blind probe": ({"port": {"admits_own": False}}, "check"),
     "a worker that stays away": ({"everyone": {"held": False}}, "rejoin"),
@@ -134,6 +142,10 @@ def broken_promises(changes):
 class Verdict(unittest.TestCase):
     def test_a_good_record_passes(self):
         self.assertEqual(broken_promises({}), set())
+
+    def test_three_lost_disks_excuse_a_lost_checkpoint(self):
+        lost = {"blackout": {"damage": "empty"}, "recovery": {"event": "checkpoint_lost"}}
+        self.assertEqual(broken_promises({**lost, "paused": None}), set())
 
     def test_each_doctored_record_fails(self):
         for name, (changes, promise) in DOCTORED.items():

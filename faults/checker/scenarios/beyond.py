@@ -1,6 +1,7 @@
 """Faults beyond those tolerated, where Tessera must wait, stop or recompute, and say so."""
 
 import functools
+import re
 import time
 
 from ..counters import Counters
@@ -136,8 +137,9 @@ def _controllers_forget(cluster, change):
     counters.expect_no_saving("controllers-forget", "with every controller behind")
 
     def complaints():
-        said = [machine.last_words().lower() for machine in cluster.controllers]
-        return [words for words in said if any(w in words for w in ("behind", "older", "erased"))]
+        # Whole words: a log also names "holders", and this scenario's folder.
+        said = " ".join(machine.last_words().lower() for machine in cluster.controllers)
+        return re.search(r"\b(behind|older|erased)\b", said)
 
     cluster.recorder.claim("controllers-forget", wait_until(complaints, 30), "a leader says so")
 
@@ -162,7 +164,8 @@ def changed_input(cluster, files):
     turned = "".join(f"{target} {source}\n" for source, target in links)
     files.write("links/part-1", turned.encode())
     _restart(cluster.workers[:1])
-    refused = job.finish() in (1, 2) and "changed" in job.said()
+    # A whole word: every path here has this scenario's name in it.
+    refused = job.finish() in (1, 2) and re.search(r"\bchanged\b", job.said())
     cluster.recorder.claim(
         "changed-input", refused, "the job fails, and says that its input changed"
     )

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import random
+import re
 import time
 from collections import Counter
 from pathlib import Path
@@ -145,7 +146,7 @@ def full_disks(setting):
             time.sleep(1)
             counters.expect_no_saving("full-disk", "with every disk full")
             said = cluster.commands.job("counters")
-            why = any(words in str(said).lower() for words in ("space", "full"))
+            why = re.search(r"\b(space|full)\b", str(said).lower())
             cluster.recorder.claim("full-disk", why, f"status says why: {said}")
             hold(faults.power_loss([cluster.leader]), 1)
             counters.expect_nothing_wrong("full-disk", "with every disk full")
@@ -165,7 +166,7 @@ def commands(setting):
         job.finish()
         events = [json.loads(line) for line in again.read_text().splitlines()]
         first = events[: len(job.events.copied)]
-        told = first[:1] == job.events.copied[:1] and events[-1]["event"] == "done"
+        told = first == job.events.copied and events[-1]["event"] == "done"
         claim("resume", told, f"resume starts with the earlier events: {first[:1]}")
 
         words = ("run", "ledger", *Ledger(1, 1, 1, 1).options, "--output", files.location("ledger"))
@@ -180,10 +181,10 @@ def commands(setting):
         claim("bad-input", named, f"a bad line is named: {result.stderr[-200:]}")
         claim("output-untouched", "_SUCCESS" not in files.names("ranks"), "and leaves no _SUCCESS")
 
-        job = _long_ledger(cluster, files, "cancelled")
+        job = _long_ledger(cluster, files, "cancelled", rounds=1000)
         held = _bytes_of_pieces(cluster)
         job.cancel()
-        job.finish()
+        claim("cancel", job.finish() == 1, "a job that is cancelled stops")
         freed = held and wait_until(lambda: not _bytes_of_pieces(cluster), 60, interval=0.5)
         claim("pieces-removed", freed, f"{held} bytes of pieces go once no job needs them")
 
@@ -206,7 +207,7 @@ def buggy_jobs(setting):
         (flags / "throw").touch()
         words = ("--flags", flags, "--output", files.location("sums"), "--checkpoint-every", 10)
         result = cluster.commands.run("run", "--jar", jar, "Fragile", "--name", "fragile", *words)
-        told = all(text in result.stderr for text in ("a planted bug", "150", "Fragile.java"))
+        told = all(text in result.stderr for text in ("a planted bug", "round 150", "Fragile.java"))
         claim(
             "bug", result.returncode == 1 and told, f"a bug fails its job: {result.stderr[-400:]}"
         )
@@ -231,7 +232,7 @@ def buggy_jobs(setting):
         claim("bug", result.returncode == 0 and right, f"resumed, it ends right: {lines}")
         told = map(json.loads, events.read_text().splitlines())
         times = Counter(event["round"] for event in told if event["event"] == "round")
-        claim("bug", max(times[number] for number in range(saved + 1)) <= 1, "from its checkpoint")
+        claim("bug", all(times[number + 1] == 1 for number in range(saved)), "from its checkpoint")
 
 
 def _compile(commands, directory):

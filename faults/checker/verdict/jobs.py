@@ -25,7 +25,7 @@ def check(record):
 
 
 def _check_events(events, faults, beyond):
-    saved, survives = 0, 2
+    saved, survives, saved_at = 0, 2, -math.inf
     for event in events:
         match event["event"]:
             case "violation":
@@ -35,8 +35,11 @@ def _check_events(events, faults, beyond):
             case "checkpoint":
                 # With --checkpoints there is no such figure: no worker's disk matters.
                 saved, survives = event["round"], event.get("survives_lost_disks", math.inf)
+                saved_at = event["end"]
             case "checkpoint_lost":
-                if not beyond and len(_workers_away(faults, event["end"])) <= survives:
+                # What was over before a checkpoint was written is no excuse for losing it.
+                since = [each for each in faults if each["end"] > saved_at - SECONDS_TO_START_AGAIN]
+                if not beyond and len(_workers_away(since, event["end"])) <= survives:
                     yield "saved-means-saved", f"it should survive {survives} lost disks: {event}"
                 saved = 0
             case "recovery" if event["from_round"] < saved:

@@ -14,19 +14,27 @@ def check(record):
     for expected, delays in zip(record["expect_progress"], delays_until_progress(record)):
         if late := [sign for sign, delay in delays.items() if delay > expected["seconds"]]:
             yield "progress", f"no {', '.join(late)} in time: {expected}"
-    for calm in record["expect_no_eviction"]:
-        for event in record["event"]:
-            if calm["start"] < event["end"] < calm["end"] and event["event"] in (
-                "recovery",
-                "fault",
-            ):
-                if set(re.findall(r"worker-\d*", event["cause"])) - set(calm.get("but", [])):
-                    yield "nobody-evicted", f"after a {calm['when']}: {event}"
+    yield from _check_evictions(record)
     for port in record["port"]:
         if port["admitted"] and not port["open_by_design"]:
             yield "mutual-tls", f"a port answered a stranger: {port}"
     if record["port"] and not any(port["admits_own"] for port in record["port"]):
         yield "check", "no port admitted the cluster's own credentials, so the probe proves nothing"
+
+
+def _check_evictions(record):
+    blaming = [event for event in record["event"] if event["event"] in ("recovery", "fault")]
+    for calm in record["expect_no_eviction"]:
+        for event in blaming:
+            if calm["start"] < event["end"] < calm["end"]:
+                if _blamed(event) - set(calm.get("but", [])):
+                    yield "nobody-evicted", f"after a {calm['when']}: {event}"
+    if record["expect_no_eviction"] and blaming and not any(map(_blamed, blaming)):
+        yield "check", "no event ever blames a worker by name, so an eviction would go unseen"
+
+
+def _blamed(event):
+    return set(re.findall(r"worker-\d*", event["cause"]))
 
 
 def signs_of_progress(record):
