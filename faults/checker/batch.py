@@ -60,7 +60,8 @@ class BatchJob:
 
     def leave_old_output(self):
         self._overwrites = True
-        self._files.write(f"{self._output}/{OLD_PART}", b"old\n")
+        old = "".join(f"{line}\n" for line in self._reference.old_lines)
+        self._files.write(f"{self._output}/{OLD_PART}", old.encode())
         self._files.write(f"{self._output}/_SUCCESS", b"")
 
     def successor(self, name):
@@ -72,12 +73,12 @@ class BatchJob:
 
     def start(self, *options):
         options += ("--overwrite",) if self._overwrites else ()
+        output = self._files.location(self._output)
         self._start = now()
         self._process = self._commands.start(
             self._log,
-            *("run", self._reference.code, *self._reference.options, *options),
-            *("--name", self.name, "--events", self.events.path),
-            *("--output", self._files.location(self._output)),
+            *("run", *self._reference.words(output), *options),
+            *("--name", self.name, "--events", self.events.path, "--output", output),
         )
 
     def follow(self, until=lambda: False):
@@ -114,6 +115,10 @@ class BatchJob:
         again.unlink(missing_ok=True)
         self._process = self._commands.start(self._log, "resume", self.name, "--events", again)
         return again
+
+    def status(self):
+        """The exit status, or None while it runs."""
+        return self._process.poll()
 
     def said(self):
         return self._log.read_text()
@@ -157,7 +162,7 @@ class BatchJob:
             when=when,
             success="_SUCCESS" in names,
             untouched=(
-                (lines == ["old"] and "_SUCCESS" in names)
+                (lines == self._reference.old_lines and "_SUCCESS" in names)
                 if self._overwrites
                 else "_SUCCESS" not in names
             ),

@@ -52,8 +52,24 @@ class Machine:
     def wake(self):
         self.process.send_signal(signal.SIGCONT)
 
+    def keep_copy(self):
+        """Copies the disk of a process that has been told to pause."""
+        wait_until(self._stopped, 5, interval=0.005)
+        self.disk.keep_copy()
+
     def last_words(self):
         return self.log.read_text(errors="replace").rpartition("--- started")[2][-600:]
+
+    def _stopped(self):
+        tasks = f"/proc/{self.process.pid}/task"
+        for task in os.listdir(tasks):
+            try:
+                with open(f"{tasks}/{task}/stat") as file:
+                    if file.read().rpartition(")")[2].split()[0] != "T":
+                        return False
+            except OSError:
+                continue
+        return True
 
 
 class Cluster:

@@ -5,6 +5,8 @@ import os
 import subprocess
 from pathlib import Path
 
+JOBS = Path(__file__).parent.parent / "jobs"
+
 
 def shell(*words, **options):
     return subprocess.run([str(word) for word in words], check=True, **options)
@@ -56,6 +58,26 @@ class Commands:
         home = shell("bash", "-c", script, capture_output=True, text=True).stdout.strip()
         return os.path.join(home, "bin", "java")
 
+    def own_jar(self, directory):
+        """Compiles the check's own jobs into a jar in that directory."""
+        tools, classes, jar = Path(self.java()).parent, directory / "classes", directory / "own.jar"
+        shell(tools / "javac", "-cp", f"{self.package}/lib/*", "-d", classes, *JOBS.glob("*.java"))
+        shell(tools / "jar", "--create", "--file", jar, "-C", classes, ".")
+        return jar
+
+    def start_client(self, source, logs, *arguments):
+        """Runs a Java source file on the package's libraries, with pipes to and from it."""
+        line = [self.java(), "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"]
+        line += ["--enable-native-access=ALL-UNNAMED", "-cp", f"{self.package}/lib/*"]
+        with open(logs / "clients.log", "w") as log:
+            return subprocess.Popen(
+                map(str, [*line, source, *arguments]),
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                stderr=log,
+                text=True,
+            )
+
 
 def make_frontier_credentials(directory):
     """One self-signed certificate, for the frontier and its crawlers alike."""
@@ -66,3 +88,8 @@ def make_frontier_credentials(directory):
         *("-keyout", directory / "key.pem", "-out", directory / "certificate.pem"),
         capture_output=True,
     )
+
+
+def frontier_options(credentials):
+    certificate, key = credentials / "certificate.pem", credentials / "key.pem"
+    return ["--tls-certificate", certificate, "--tls-key", key, "--tls-clients", certificate]

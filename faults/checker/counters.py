@@ -12,7 +12,7 @@ class Counters:
         self._commands = commands
         self._recorder = recorder
         self._times = 0
-        self._commands.run("run", "counters", "--detach")
+        self._commands.run("run", "counters", "--name", "counters", "--detach")
         self.add()
 
     def add(self):

@@ -3,18 +3,19 @@
 import itertools
 import json
 import random
-import subprocess
 import threading
 from pathlib import Path
 
 from .batch import BatchJob, Events
+from .commands import frontier_options
 from .record import in_background, now, wait_until
 from .references.graphs import Components, Paths
 from .references.kmeans import KMeans
 from .references.ledger import Ledger
+from .references.medley import Medley
 from .references.pagerank import PageRank
 
-CLIENTS = Path(__file__).parent.parent / "clients" / "Clients.java"
+CLIENTS = Path(__file__).parent.parent / "clients"
 SECONDS_TO_FINISH = 120
 FIRST_COMMAND_LINE_KEY = 10**9
 SLOTS = 30
@@ -37,13 +38,9 @@ class Load:
         self._job_options = ()
 
     def start(self, frontier_hosts, frontier_port, credentials=None, job_options=(), others=False):
-        """With others, k-means, components and paths take turns beside the rest."""
+        """With others, our own job runs too, and k-means, components and paths take turns."""
         self._job_options = job_options
-        tls = []
-        if credentials:
-            certificate = credentials / "certificate.pem"
-            tls = ["--tls-certificate", certificate, "--tls-key", credentials / "key.pem"]
-            tls += ["--tls-clients", certificate]
+        tls = frontier_options(credentials) if credentials else []
         self._serve("counters")
         self._serve("frontier", "--port", frontier_port, *tls)
         draw = random.Random(self._seed)
@@ -108,13 +105,10 @@ class Load:
                 events.copy(leaving_out=("round", "checkpoint"))
 
     def _start_clients(self, *arguments):
-        line = [self._commands.java(), "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"]
-        line += ["--enable-native-access=ALL-UNNAMED", "-cp", f"{self._commands.package}/lib/*"]
-        line += [CLIENTS, self._commands.cluster, self._seed, *arguments]
-        with open(self._logs / "clients.log", "w") as log:
-            self._clients = subprocess.Popen(
-                map(str, line), stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log
-            )
+        arguments = self._commands.cluster, self._seed, *arguments
+        self._clients = self._commands.start_client(
+            CLIENTS / "Clients.java", self._logs, *arguments
+        )
         self._spawn(self._copy_history)
 
     def _copy_history(self):
@@ -127,6 +121,7 @@ class Load:
         for reference in references:
             reference.write_input(self._files, f"{reference.code}-input")
         self._spawn(self._run_batches, *references)
+        self._spawn(self._run_batches, Medley(self._commands.own_jar(self._logs.parent)))
 
     def _run_batches(self, *references):
         draw = random.Random(f"{self._seed} {references[0].code}")

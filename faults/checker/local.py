@@ -1,7 +1,6 @@
 """One cluster on this machine, under load and faults."""
 
 import ctypes
-import os
 import stat
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,7 +10,6 @@ from .commands import make_frontier_credentials
 from .episodes import Episodes
 from .files import Directory
 from .load import Load
-from .record import wait_until
 
 SECONDS_TO_START = 180
 SECONDS_TO_RESUME = 60
@@ -59,21 +57,8 @@ def _start(cluster, load, directory, job_options, others):
     cluster.recorder.expect_progress(SECONDS_TO_START, "before any fault")
     for machine in cluster.machines:
         machine.pause()
-        wait_until(lambda: _stopped(machine), 5, interval=0.005)
-        machine.disk.keep_copy()
+        machine.keep_copy()
         machine.wake()
-
-
-def _stopped(machine):
-    tasks = f"/proc/{machine.process.pid}/task"
-    for task in os.listdir(tasks):
-        try:
-            with open(f"{tasks}/{task}/stat") as file:
-                if file.read().rpartition(")")[2].split()[0] != "T":
-                    return False
-        except OSError:
-            continue
-    return True
 
 
 def _recovers(cluster):

@@ -60,7 +60,7 @@ def probe(pid, host, own, foreign, dashboards, plain=(), enter=None):
         control = speaks_tls and _admits(target, own, ssl.TLSVersion.TLSv1_3)
         result = {"host": host, "port": port, "admitted": admitted, "admits_own": control}
         if port in dashboards:
-            result["pages"] = {page: _status_of(target, page) for page in DASHBOARD_PAGES}
+            result["pages"] = {page: status_of(target, page) for page in DASHBOARD_PAGES}
         refuses = "pages" in result and set(result["pages"].values()) <= {401, 403}
         documented = port in dashboards or port in plain
         return {**result, "open_by_design": refuses or (documented and address.is_loopback)}
@@ -69,7 +69,7 @@ def probe(pid, host, own, foreign, dashboards, plain=(), enter=None):
         return list(pool.map(try_port, listening(pid)))
 
 
-def _status_of(target, page):
+def status_of(target, page):
     with contextlib.closing(http.client.HTTPConnection(*target, timeout=30)) as connection:
         connection.request("GET", page)
         return connection.getresponse().status

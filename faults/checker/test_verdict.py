@@ -6,13 +6,15 @@ Run in faults/ as "python3 -m unittest checker.test_verdict".
 import socket
 import threading
 import unittest
+from unittest import mock
 
 from . import ports
 from .record import by_field
 from .references.graphs import Components, Paths
 from .references.kmeans import KMeans
 from .references.ledger import Ledger
-from .references.pagerank import PageRank
+from .references.medley import Medley, Table
+from .references.pagerank import Continued, PageRank
 from .references.words import mix
 from .verdict import violations
 
@@ -178,12 +180,37 @@ class References(unittest.TestCase):
         self.assertTrue(right.differences(f"{page} {rank}" for page, rank in short.values.items()))
 
     def test_the_other_jobs_with_a_line_lost_doubled_or_changed_differ(self):
-        for reference in (Components(1), Paths(1), KMeans(1)):
+        for reference in (Components(1), Paths(1), KMeans(1), Medley(None)):
             lines = [f"{key} {value}" for key, value in reference.values.items()]
             self.assertFalse(reference.differences(lines))
             changed = [f"{lines[0].split()[0]} 12345"] + lines[1:]
             for wrong in (lines[1:], lines + lines[:1], changed):
                 self.assertTrue(reference.differences(wrong))
+
+    def test_ranks_that_ignore_their_start_differ(self):
+        fresh, right = (
+            kind(1, pages=50, links=200, iterations=3) for kind in (PageRank, Continued)
+        )
+        self.assertTrue(right.differences(f"{page} {rank}" for page, rank in fresh.values.items()))
+
+    def test_a_medley_with_one_update_lost_mostly_differs(self):
+        send, sent = Table.send, []
+
+        def medley_without(lost):
+            def unless_lost(table, key, value):
+                sent.append(key)
+                if len(sent) != lost:
+                    send(table, key, value)
+
+            sent.clear()
+            with mock.patch.object(Table, "send", unless_lost):
+                return Medley(None)
+
+        with mock.patch("checker.references.medley.BULK", 200):
+            right = medley_without(None)
+            noticed = [medley_without(lost).values != right.values for lost in range(1000, 1080)]
+        # An update that is never read, or that loses a merge, can leave no trace.
+        self.assertGreater(sum(noticed), 50)
 
 
 class Probe(unittest.TestCase):

@@ -78,6 +78,12 @@ final class Gateways {
     return answers;
   }
 
+  /** Otherwise gRPC waits ever longer before it tries a controller that was down. */
+  void reconnect(int gateway) {
+    channels.get(gateway).resetConnectBackoff();
+    Loops.rest(200);
+  }
+
   /**
    * Makes a call that a gateway answers by itself, and records it if that was slow. A URL that
    * arrived during such a stall may have left the controller much earlier.
@@ -89,8 +95,7 @@ final class Gateways {
       at(gateway).listNodes(Empty.getDefaultInstance());
     } catch (StatusRuntimeException e) {
       if (e.getStatus().getCode() == Status.Code.UNAVAILABLE) {
-        channels.get(gateway).resetConnectBackoff();
-        Loops.rest(200);
+        reconnect(gateway);
       }
     }
     if (History.now() - start > 0.4) {

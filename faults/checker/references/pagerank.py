@@ -1,5 +1,6 @@
 """PageRank, as a plain loop of doubles."""
 
+import gzip
 import random
 from collections import Counter
 
@@ -34,7 +35,7 @@ class PageRank(Values):
     def _iterate(self, iterations):
         pages = {page for link in self.links for page in link}
         degrees = Counter(source for source, _ in self.links)
-        ranks = dict.fromkeys(pages, 1 / len(pages))
+        ranks = self._first_ranks(pages)
         for _ in range(iterations):
             stranded = sum(ranks[page] for page in pages if page not in degrees)
             shares = {page: self.DAMPING * ranks[page] / n for page, n in degrees.items()}
@@ -42,6 +43,9 @@ class PageRank(Values):
             for source, target in self.links:
                 ranks[target] += shares[source]
         return ranks
+
+    def _first_ranks(self, pages):
+        return dict.fromkeys(pages, 1 / len(pages))
 
     def write_input(self, files, directory):
         for part in range(3):
@@ -51,6 +55,28 @@ class PageRank(Values):
 
     def agrees(self, key, text, expected):
         return abs(float(text) - expected) <= self.RELATIVE_TOLERANCE * expected
+
+
+class Continued(PageRank):
+    """It starts from the ranks that it replaces, so it must never start again from its own."""
+
+    needs_old_output = True
+
+    def _first_ranks(self, pages):
+        """A tenth of the pages are new, and one has gone."""
+        draw = random.Random(len(pages))
+        old = {page: draw.uniform(0.1, 2) / len(pages) for page in pages if draw.random() < 0.9}
+        self.old_lines = [f"{page} {rank}" for page, rank in old.items()] + ["12345 0.01"]
+        ranks = {page: old.get(page, 1 / len(pages)) for page in pages}
+        total = sum(ranks.values())
+        return {page: rank / total for page, rank in ranks.items()}
+
+    def write_input(self, files, directory):
+        super().write_input(files, directory)
+        files.write(f"{directory}/part-0", gzip.compress(files.read(f"{directory}/part-0")))
+
+    def words(self, output):
+        return [*super().words(output), "--start", output]
 
 
 class Generated(Reference):

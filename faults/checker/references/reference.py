@@ -4,6 +4,14 @@
 class Reference:
     """A job's code and options, and the differences of some lines from its right output."""
 
+    # What the output holds beforehand, if it is to be overwritten, and whether it must be.
+    old_lines = ["old"]
+    needs_old_output = False
+
+    def words(self, output):
+        """What follows "run", for an output at that location."""
+        return [self.code, *self.options]
+
     def write_input(self, files, directory):
         pass
 

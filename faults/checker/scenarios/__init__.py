@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import aimed, beyond, operations, stripes, variations
+from . import acknowledged, aimed, beyond, operations, own_jobs, stripes, variations
 from ..cluster import Cluster
 from ..files import Directory
 from ..record import Recorder
@@ -18,6 +18,11 @@ NEEDS = {
     aimed.phases_on_s3: ("s3",),
     aimed.dead_datanodes: ("isolated", "hdfs"),
     aimed.output_loses_power: ("isolated",),
+    aimed.ranks_replaced_in_place: (),
+    aimed.store_refuses: ("isolated",),
+    acknowledged.steered_frontier: ("isolated",),
+    acknowledged.submitted_and_cancelled: ("isolated",),
+    own_jobs.whole_model: ("isolated",),
     beyond.restart_after_long_silence: (),
     stripes.large_pieces: ("isolated",),
     stripes.large_pieces_on_racks: ("isolated",),
@@ -29,7 +34,7 @@ NEEDS = {
     operations.slow_from_the_start: (),
     operations.full_disks: ("isolated",),
     operations.commands: (),
-    operations.buggy_jobs: (),
+    own_jobs.buggy_jobs: (),
     beyond.no_good_copy: (),
     beyond.absent_holders: (),
     beyond.restart_after_short_silence: (),

@@ -5,30 +5,33 @@ import random
 import time
 
 from .. import servers
+from ..commands import shell
 from ..disks import OwnDisk
 from ..faults import Faults, hold
 from ..files import Directory
 from ..listings import Listings
-from ..references.pagerank import PageRank
+from ..references.pagerank import Continued, PageRank
 
 ITERATIONS = 3
 TRIES = 4
 SECONDS_FOR_THE_STALE = 2
 # Less than the minute that Hadoop itself takes.
 SECONDS_WITH_A_SILENT_DATANODE = 50
+# Well over the 20 s after which a job gives up.
+SECONDS_WITH_A_REFUSING_STORE = 90
 PHASES = ("loading", "output", "publishing")
 
 
 class Aimed:
     """Runs one job for each fault. A fault that misses its phase is judged too, and tried again."""
 
-    def __init__(self, cluster, files, seed, *job_options):
+    def __init__(self, cluster, files, seed, *job_options, kind=PageRank):
         self.faults = Faults(cluster)
         self._cluster = cluster
         self._files = files
         self._draw = random.Random(seed)
         self._options = job_options
-        self._reference = PageRank(seed, pages=150_000, links=400_000, iterations=ITERATIONS)
+        self._reference = kind(seed, pages=150_000, links=400_000, iterations=ITERATIONS)
         self._reference.write_input(files, "links")
         self._count = 0
         self._output_seconds = 0
@@ -45,7 +48,7 @@ class Aimed:
         self._count += 1
         cluster.expect_everyone()
         job = cluster.batch_job(self._files, name, self._reference)
-        if self._draw.random() < 0.5:
+        if self._draw.random() < 0.5 or self._reference.needs_old_output:
             job.leave_old_output()
         self.listings = Listings(cluster.recorder, self._files, name)
         partitions = self._draw.choice([24, 37, 64])
@@ -71,7 +74,9 @@ class Aimed:
     def _await_output(self, job):
         job.wait(lambda: any(each["round"] == ITERATIONS for each in job.events.of("round")))
         running = job.wait(seconds=self._output_seconds * self._draw.uniform(0.1, 0.8))
-        if not (hit := running and "pass" not in job.events.seen):
+        kinds = [event["event"] for event in job.events.copied]
+        since_last_round = itertools.takewhile(lambda kind: kind != "round", reversed(kinds))
+        if not (hit := running and "pass" not in since_last_round):
             self._output_seconds /= 2
         return hit
 
@@ -146,6 +151,47 @@ def phases_on_files(setting):
         # The job starts again from its input, so parts that survivors keep may no longer fit.
         for fault in (aimed.killed_worker, aimed.workers_in_turn, aimed.killed_leader):
             aimed.strike("output", fault, checkpoint_every=0)
+
+
+def ranks_replaced_in_place(setting):
+    """The old ranks cannot be made again, and are the job's input until they are replaced."""
+    with setting.cluster(workers=4) as cluster:
+        aimed = Aimed(cluster, setting.files(), setting.seed, kind=Continued)
+        aimed.strike("output", aimed.killed_worker, checkpoint_every=0)
+        aimed.strike("output", aimed.everyone_killed, checkpoint_every=0)
+        aimed.strike("publishing", aimed.killed_leader, checkpoint_every=0)
+        aimed.strike("publishing", aimed.everyone_killed, checkpoint_every=0)
+        aimed.strike("publishing", aimed.stale_leader)
+
+
+def store_refuses(setting):
+    """The output's directory takes no change for longer than is tolerated. Then it is resumed."""
+    setting.recorder.add("beyond", scenario="store_refuses")
+    disk = OwnDisk(setting.directory / "shared")
+    files, failures = Directory(disk.root), []
+    try:
+        with setting.cluster(workers=3, isolated=True) as cluster:
+            aimed = Aimed(cluster, files, setting.seed, kind=Continued)
+
+            def refusal(job):
+                cluster.leader.pause()
+                shell("chattr", "+i", files.location(job.name))
+                cluster.leader.wake()
+                job.wait(seconds=SECONDS_WITH_A_REFUSING_STORE)
+                shell("chattr", "-i", files.location(job.name))
+                cluster.recorder.claim("store-down", job.status() in (0, 1), f"{job.name} ends")
+                # If it ended well, the refusal came too late, and its output is judged as any.
+                if job.status():
+                    failures.append(job.name)
+                    job.attach_again()
+                    job.wait()
+                    cluster.recorder.claim("store-down", job.status() == 0, "resume finishes it")
+
+            for phase in PHASES[1:]:
+                aimed.strike(phase, refusal)
+            cluster.recorder.claim("check", failures, f"the refusals failed a job: {failures}")
+    finally:
+        disk.discard()
 
 
 def phases_on_s3(setting):

@@ -4,6 +4,7 @@ import functools
 import re
 import time
 
+from .. import ports
 from ..counters import Counters
 from ..record import now, wait_until
 from ..references.ledger import Ledger
@@ -83,12 +84,26 @@ def two_lost_together(cluster, files):
     second.kill()
     first.kill()
     counters.expect_no_saving("no-majority", "with only the leader left")
+    _expect_health(cluster, cluster.leader, 503)
     first.start()
     counters.expect_nothing_wrong("no-majority", "with one of the two back")
+    awaited = rf"waiting.*\b{cluster.controllers.index(second)}\b"
+    named = wait_until(lambda: re.search(awaited, first.last_words()), 30)
+    cluster.recorder.claim("no-majority", named, f"it says whom it awaits: {first.last_words()}")
     # It is gone for good, and is replaced as the documents say.
     second.disk.make_empty()
     second.start()
     counters.expect_working("no-majority", "once all three are running")
+    _expect_health(cluster, first, 200)
+
+
+def _expect_health(cluster, controller, expected):
+    address = controller.host, cluster.dashboard_ports[cluster.controllers.index(controller)]
+    held = wait_until(lambda: ports.status_of(address, "/health") == expected, 30, interval=0.5)
+    live = ports.status_of(address, "/health/live") == 200
+    cluster.recorder.claim(
+        "health", held and live, f"{controller.name} is live, and says {expected}"
+    )
 
 
 @_beyond_tolerance

@@ -5,8 +5,6 @@ import json
 import random
 import re
 import time
-from collections import Counter
-from pathlib import Path
 
 from .. import ports
 from ..commands import Commands, shell
@@ -15,8 +13,6 @@ from ..faults import Faults, hold
 from ..record import in_background, wait_until
 from ..references.ledger import Ledger
 from ..references.pagerank import Generated
-
-FRAGILE = Path(__file__).parents[2] / "jobs" / "Fragile.java"
 
 
 def _long_ledger(cluster, files, name="ledger", rounds=150):
@@ -196,50 +192,6 @@ def _bytes_of_pieces(cluster):
             paths = (worker.disk.state / "pieces").rglob("*")
             total += sum(path.stat().st_size for path in paths if path.is_file())
     return total
-
-
-def buggy_jobs(setting):
-    with setting.cluster(workers=3) as cluster:
-        cluster.expect_everyone()
-        claim, files = cluster.recorder.claim, setting.files()
-        (flags := setting.directory / "flags").mkdir()
-        jar = _compile(cluster.commands, setting.directory)
-        (flags / "throw").touch()
-        words = ("--flags", flags, "--output", files.location("sums"), "--checkpoint-every", 10)
-        result = cluster.commands.run("run", "--jar", jar, "Fragile", "--name", "fragile", *words)
-        told = all(text in result.stderr for text in ("a planted bug", "round 150", "Fragile.java"))
-        claim(
-            "bug", result.returncode == 1 and told, f"a bug fails its job: {result.stderr[-400:]}"
-        )
-        saved = cluster.commands.job("fragile").get("saved_round")
-        claim("bug", saved and "_SUCCESS" not in files.names("sums"), "it keeps its checkpoint")
-
-        hold(Faults(cluster).kill(cluster.machines, random.Random(setting.seed)), 0)
-        cluster.expect_everyone()
-        (flags / "throw").rename(flags / "diverge")
-        result = cluster.commands.run("resume", "fragile")
-        told = result.returncode == 1 and "not deterministic" in result.stderr
-        claim("bug", told, f"a diverging replay fails: {result.stderr[-300:]}")
-
-        (flags / "diverge").unlink()
-        events = setting.directory / "events"
-        result = cluster.commands.run("resume", "fragile", "--events", events)
-        parts = [name for name in files.names("sums") if name.startswith("part")]
-        lines = [
-            line for name in parts for line in files.read(f"sums/{name}").decode().splitlines()
-        ]
-        right = sorted(lines) == [f"{key} {sum(range(201))}" for key in range(10)]
-        claim("bug", result.returncode == 0 and right, f"resumed, it ends right: {lines}")
-        told = map(json.loads, events.read_text().splitlines())
-        times = Counter(event["round"] for event in told if event["event"] == "round")
-        claim("bug", all(times[number + 1] == 1 for number in range(saved)), "from its checkpoint")
-
-
-def _compile(commands, directory):
-    tools, classes = Path(commands.java()).parent, directory / "classes"
-    shell(tools / "javac", "-cp", f"{commands.package}/lib/*", "-d", classes, FRAGILE)
-    shell(tools / "jar", "--create", "--file", directory / "fragile.jar", "-C", classes, ".")
-    return directory / "fragile.jar"
 
 
 def down_and_up(setting):

@@ -1,4 +1,4 @@
-"""The whole load again, with k-means, components and paths, on clusters that are set up otherwise."""
+"""The whole load again, with more kinds of job, on clusters that are set up otherwise."""
 
 import random
 import subprocess
