@@ -32,6 +32,7 @@ class Load:
         self._stopping = threading.Event()
         self._deadline = float("inf")
         self._jobs = []
+        self._other_turns = []
         self._services = []
         self._threads = []
         self._clients = None
@@ -58,6 +59,13 @@ class Load:
             self._start_others()
         self._spawn(self._use_command_line)
         self._spawn(self._follow_services)
+
+    def expect_others_to_move(self, since, seconds):
+        """Until a job has recovered it has not made its lost copies again, and can lose no more."""
+        for in_turn in self._other_turns:
+            codes = [reference.code for reference in in_turn]
+            held = wait_until(lambda: any(self._recorder.moved(c, since) for c in codes), seconds)
+            self._recorder.claim("progress", held, f"one of {codes} moves after the faults")
 
     def expect_all_copies(self, seconds):
         def survive():
@@ -120,8 +128,9 @@ class Load:
         references = [kind(self._seed) for kind in (KMeans, Components, Paths)]
         for reference in references:
             reference.write_input(self._files, f"{reference.code}-input")
-        self._spawn(self._run_batches, *references)
-        self._spawn(self._run_batches, Medley(self._commands.own_jar(self._logs.parent)))
+        self._other_turns = [references, [Medley(self._commands.own_jar(self._logs.parent))]]
+        for in_turn in self._other_turns:
+            self._spawn(self._run_batches, *in_turn)
 
     def _run_batches(self, *references):
         draw = random.Random(f"{self._seed} {references[0].code}")

@@ -10,6 +10,7 @@ from .commands import make_frontier_credentials
 from .episodes import Episodes
 from .files import Directory
 from .load import Load
+from .record import now
 
 SECONDS_TO_START = 180
 SECONDS_TO_RESUME = 60
@@ -32,7 +33,7 @@ def play(cluster, seed, steps, job_options, others=False):
         _try_ports(cluster, cluster.directory)
         for step in steps:
             step()
-            if not _recovers(cluster):
+            if not _recovers(cluster, load):
                 break
             if "--checkpoints" not in job_options:
                 load.expect_all_copies(SECONDS_TO_RESUME)
@@ -61,9 +62,12 @@ def _start(cluster, load, directory, job_options, others):
         machine.wake()
 
 
-def _recovers(cluster):
+def _recovers(cluster, load):
     everyone = cluster.expect_everyone()
-    return cluster.recorder.expect_progress(SECONDS_TO_RESUME, "after the faults") and everyone
+    healed = now()
+    moved = cluster.recorder.expect_progress(SECONDS_TO_RESUME, "after the faults")
+    load.expect_others_to_move(healed, SECONDS_TO_RESUME)
+    return moved and everyone
 
 
 def _try_ports(cluster, directory):

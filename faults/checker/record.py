@@ -44,9 +44,10 @@ class Recorder:
         """Records that all of the load must move within this time, and waits for that."""
         start = now()
         self.add("expect_progress", start, seconds=seconds, when=when)
-        return wait_until(
-            lambda: all(self._latest[sign] >= start for sign in SIGNS_OF_PROGRESS), seconds
-        )
+        return wait_until(lambda: all(self.moved(s, start) for s in SIGNS_OF_PROGRESS), seconds)
+
+    def moved(self, sign, since):
+        return self._latest[sign] >= since
 
 
 def read(path):
