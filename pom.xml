@@ -196,6 +196,7 @@
             <includes>
               <include>src/*/java/**/*.java</include>
               <include>bench/**/*.java</include>
+              <include>faults/**/*.java</include>
             </includes>
             <googleJavaFormat>
               <version>1.36.1</version>
