@@ -8,8 +8,22 @@ import java.util.concurrent.CompletionException;
 import tessera.api.BadInputException;
 import tessera.api.Violation;
 
-/** Why a job, or one epoch of it, could not go on. The stack may be empty. */
+/**
+ * Why a job, or one epoch of it, could not go on. The stack may be empty.
+ *
+ * <p>Both texts are a job's own, of any length, and yet ride on every heartbeat and go into the
+ * record. So a very long one loses its middle.
+ */
 public record Failure(Kind kind, String message, String stack) {
+  private static final int MOST_MESSAGE_CHARS = 16 << 10;
+  private static final int MOST_STACK_CHARS = 64 << 10;
+  private static final String GAP = " [...] ";
+
+  public Failure {
+    message = shortened(message, MOST_MESSAGE_CHARS);
+    stack = shortened(stack, MOST_STACK_CHARS);
+  }
+
   /** What follows from a failure. */
   public enum Kind {
     /** The job stops, and its command exits with 2. */
@@ -64,5 +78,12 @@ public record Failure(Kind kind, String message, String stack) {
       case OutOfMemoryError _ -> new Failure(Kind.MEMORY, thrown.toString(), stack.toString());
       default -> new Failure(Kind.ERROR, thrown.toString(), stack.toString());
     };
+  }
+
+  private static String shortened(String text, int mostChars) {
+    int each = (mostChars - GAP.length()) / 2;
+    return text.length() <= mostChars
+        ? text
+        : text.substring(0, each) + GAP + text.substring(text.length() - each);
   }
 }
