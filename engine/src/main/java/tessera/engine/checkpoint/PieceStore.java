@@ -62,11 +62,7 @@ public final class PieceStore {
 
   public void received(Connection from, Message.Fetch fetch) {
     if (fetch.onward().isEmpty()) {
-      reads.add(
-          _ -> {
-            Optional<Payload> bytes = read(fetch);
-            scope.post(() -> answer(from, fetch, bytes));
-          });
+      reads.add(_ -> serve(from, fetch));
     } else {
       // Silence is passed on as silence: "not found" would condemn a copy that may be good.
       var _ =
@@ -100,6 +96,18 @@ public final class PieceStore {
             scope.post(() -> sweeping = false);
           }
         });
+  }
+
+  /** On a task. It must not throw, since its queue would lose a slot for as long as it lives. */
+  private void serve(Connection asker, Message.Fetch fetch) {
+    try {
+      Optional<Payload> bytes = read(fetch);
+      scope.post(() -> answer(asker, fetch, bytes));
+    } catch (OutOfMemoryError _) {
+      // Some job's kernel has filled the heap. The asker times out, and tries another way.
+    } catch (RuntimeException e) {
+      scope.fail(e);
+    }
   }
 
   private static void answer(Connection asker, Message.Fetch fetch, Optional<Payload> bytes) {
