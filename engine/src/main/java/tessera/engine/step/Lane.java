@@ -12,7 +12,7 @@ public interface Lane {
   int index();
 
   /**
-   * Begins a parcel for a worker, perhaps this one. Write at most {@code maxBytes} from the
+   * Begins a parcel for a worker, perhaps this one. Write from 1 to {@code maxBytes} bytes at the
    * buffer's position, leave the position at the end, and call {@link #send} before beginning
    * another. May wait for the receiver to catch up, so hold no lock.
    *
