@@ -39,6 +39,11 @@ asking it cost more. On 600 machines, two of the three runs in fresh processes m
 of the two that found their connections open did. So workers now keep their connections in use between jobs, and a
 new job takes the seats of the last.
 
+**Three places deal with bad paths, and they were not merged.** `Peers` alone looked enough, but it sees only dials. It
+takes a stream's missing acknowledgements to show that an open connection is silent, or that a detour leads nowhere. A
+restore has no streams, since a holder need not be in the epoch, and it starts along the grid so as not to wait for a
+dial at all. This was reasoned, not tried: the timings were tuned on 600 machines, and were left as they were.
+
 **Heartbeats go to every controller, and not up the tree**, where a dead inner worker would silence all
 beneath it. So a standby already knows every worker when it takes over. On a large cluster they go through
 [go-betweens](go-betweens.md).
