@@ -60,28 +60,15 @@ final class Conclusion {
       return;
     }
     stopping = true;
-    Field seconds = Field.seconds("seconds", record.events.elapsedNanos());
-    failure
-        .filter(each -> each.kind() == Failure.Kind.VIOLATION)
-        .ifPresent(each -> record.events.add("violation", Field.of("message", each.message())));
-    record.events.add(
-        state.name().toLowerCase(Locale.ROOT),
-        failure
-            .map(
-                each ->
-                    List.of(
-                        seconds,
-                        Field.of("message", each.message()),
-                        Field.of("stack", each.stack())))
-            .orElse(List.of(seconds)));
+    announce(state, failure);
     Term.Changes changes = new Term.Changes();
     record.ending.set(new JobRecord.Ending(state, failure), changes);
-    boolean resumable = state == JobState.FAILED;
     List<String> directories = new ArrayList<>();
     if (state == JobState.CANCELLED) {
       // First, or a deposed leader could put the mark beside whichever parts were still there.
       record.publication.get().map(output()::stagedMark).ifPresent(directories::add);
     }
+    boolean resumable = state == JobState.FAILED;
     if (!resumable) {
       record.strip(changes);
     }
@@ -89,10 +76,16 @@ final class Conclusion {
       directories.add(output().staging());
     }
     if (!resumable) {
-      PieceDirectory.shared(cluster.ports().files(), record.spec())
-          .ifPresent(pieces -> directories.add(pieces.location()));
+      sharedPieces(cluster, record).ifPresent(directories::add);
     }
-    cluster.leftovers().removeAfter(record.events.flush(changes), directories, onStopped);
+    record.events.flush(changes);
+    cluster.term().write(changes, cluster.leftovers().list(changes, directories, onStopped));
+  }
+
+  /** The directory of the job's checkpoints, if they go to shared storage. */
+  static Optional<String> sharedPieces(Cluster cluster, JobRecord record) {
+    return PieceDirectory.shared(cluster.ports().files(), record.spec())
+        .map(PieceDirectory::location);
   }
 
   /** Whether going on with the job would need files that it has staged. */
@@ -111,6 +104,20 @@ final class Conclusion {
 
   void close() {
     scope.abort();
+  }
+
+  private void announce(JobState state, Optional<Failure> failure) {
+    List<Field> fields = new ArrayList<>();
+    fields.add(Field.seconds("seconds", record.events.elapsedNanos()));
+    if (failure.isPresent()) {
+      Field message = Field.of("message", failure.get().message());
+      if (failure.get().kind() == Failure.Kind.VIOLATION) {
+        record.events.add("violation", message);
+      }
+      fields.add(message);
+      fields.add(Field.of("stack", failure.get().stack()));
+    }
+    record.events.add(state.name().toLowerCase(Locale.ROOT), fields);
   }
 
   private void publishPatiently(Publication publication) throws IOException {

@@ -12,6 +12,7 @@ import tessera.engine.output.Publication;
 import tessera.engine.port.Network.Connection;
 import tessera.engine.program.Calls;
 import tessera.engine.record.JobRecord;
+import tessera.engine.record.Term;
 import tessera.engine.wire.Failure;
 import tessera.engine.wire.JobState;
 import tessera.engine.wire.Member;
@@ -122,6 +123,18 @@ public final class JobRun {
     if (conclusion == null && mayRunAgain()) {
       conclude().stop(JobState.CANCELLED, Optional.empty());
     }
+  }
+
+  /**
+   * Adds to a write the erasing of this job, which has stopped, and returns what to run once that
+   * is done. If it failed, its checkpoint in shared storage goes too: nobody could free that later.
+   */
+  public Runnable erase(Term.Changes changes) {
+    record.erase(changes);
+    Optional<String> pieces = Conclusion.sharedPieces(cluster, record);
+    return state() == JobState.FAILED && pieces.isPresent()
+        ? cluster.leftovers().list(changes, List.of(pieces.get()), () -> {})
+        : () -> {};
   }
 
   /** The leader's term is over. */

@@ -44,14 +44,15 @@ public final class Leftovers {
   }
 
   /**
-   * Writes the changes, and then removes directories that nothing will ever use again.
+   * Adds to a write some directories that nothing will ever use again.
    *
-   * @param tried runs after the first attempt, whether or not that worked
+   * @param tried runs after the first attempt to remove them, whether or not that worked
+   * @return what to run once the write is done
    */
-  void removeAfter(Term.Changes changes, List<String> directories, Runnable tried) {
+  Runnable list(Term.Changes changes, List<String> directories, Runnable tried) {
     String key = KEY + term.nextStamp();
     changes.put(key, Listed.class, new Listed(directories));
-    term.write(changes, () -> remove(key, directories, tried));
+    return () -> remove(key, directories, tried);
   }
 
   public void close() {

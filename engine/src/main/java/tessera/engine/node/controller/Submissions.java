@@ -112,7 +112,8 @@ final class Submissions {
                 () ->
                     rivalry(job)
                         .ifPresentOrElse(why -> refuse(spec, why, client), () -> then.accept(job)));
-          } catch (RuntimeException | LinkageError | AssertionError | VirtualMachineError thrown) {
+          } catch (Throwable thrown) {
+            // The job's own code ran. Whatever it threw, the client is told and the name is freed.
             scope.post(() -> refuse(spec, Failure.of(thrown), client));
           }
         });
@@ -143,9 +144,10 @@ final class Submissions {
     Term.Changes changes = new Term.Changes();
     record.submitted.set(submitted, changes);
     List<JobRun> forgotten = displacedBy(submitted.spec().name());
+    List<Runnable> tidying = new ArrayList<>();
     for (JobRun job : forgotten) {
       reserved.add(job.name());
-      job.record().erase(changes);
+      tidying.add(job.erase(changes));
     }
     recording.add(submitted);
     cluster
@@ -157,6 +159,7 @@ final class Submissions {
                 jobs.forget(job);
                 reserved.remove(job.name());
               }
+              tidying.forEach(Runnable::run);
               start(record, client);
             });
   }
