@@ -23,7 +23,7 @@ public final class Calls {
   private static final long MOST_OPEN_BYTES = 96 << 20;
   private static final long MOST_ROUND_BYTES = 8 << 20;
 
-  /** One client's call. Its reply is set by the task that runs its round. */
+  /** One client's call. It gets its reply when its round reaches the barrier. */
   public static final class Call {
     private final Request.Call request;
     private final Consumer<Reply> client;
@@ -43,9 +43,12 @@ public final class Calls {
 
   private final List<Call> open = new ArrayList<>();
   private long openBytes;
+
+  // How many of the open calls, from the first, have come at least so far.
   private int taken;
   private int handled;
   private int covered;
+
   private @Nullable CompletableFuture<List<Call>> taker;
 
   public void add(Request.Call request, Consumer<Reply> client) {

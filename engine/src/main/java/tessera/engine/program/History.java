@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tessera.engine.job.RoundReport;
 import tessera.engine.wire.Wire;
@@ -27,7 +28,21 @@ public final class History {
    * @param parts each final name, and the staged file that gets it
    * @param files the program's own, by name
    */
-  record Products(int writingRounds, Map<String, String> parts, Map<String, byte[]> files) {}
+  record Products(int writingRounds, Map<String, String> parts, Map<String, byte[]> files) {
+    static final Products NONE = new Products(0, Map.of(), Map.of());
+
+    Products withRound(Map<String, String> written) {
+      Map<String, String> all = new TreeMap<>(parts);
+      all.putAll(written);
+      return new Products(writingRounds + 1, all, files);
+    }
+
+    Products withFile(String name, byte[] content) {
+      Map<String, byte[]> all = new TreeMap<>(files);
+      all.put(name, content);
+      return new Products(writingRounds, parts, all);
+    }
+  }
 
   private record Entries(List<Entry> entries) {}
 

@@ -32,13 +32,19 @@ public final class ProgramRun implements Controller {
 
   private final Declarations job;
   private final Rounds rounds;
+
+  /** What is left of the recorded history. Once it is empty, rounds are real. */
   private final Deque<History.Entry> replay;
+
   private final Map<Integer, byte[]> shared = new TreeMap<>();
+
+  /** The shared values that this epoch's workers have not been sent yet. */
   private final Map<Integer, byte[]> unsent = new TreeMap<>();
-  private final long[] sharedPrints;
+
+  private final long[] sharedChecksums;
   private final RoundReport.Outcome nothing;
   private History history = History.EMPTY;
-  private Products products = new Products(0, Map.of(), Map.of());
+  private Products products = Products.NONE;
   private RoundReport.Outcome last;
   private long round;
 
@@ -46,7 +52,7 @@ public final class ProgramRun implements Controller {
     this.job = job;
     this.rounds = rounds;
     replay = recorded.entries();
-    sharedPrints = new long[job.allShared().size()];
+    sharedChecksums = new long[job.allShared().size()];
     nothing = Outcomes.empty(job);
     last = nothing;
   }
@@ -157,9 +163,7 @@ public final class ProgramRun implements Controller {
       throw new IllegalArgumentException(
           "\"" + fileName + "\" is not a plain file name, or is a part's");
     }
-    Map<String, byte[]> files = new TreeMap<>(products.files());
-    files.put(fileName, content.clone());
-    products = new Products(products.writingRounds(), products.parts(), files);
+    products = products.withFile(fileName, content.clone());
   }
 
   @Override
@@ -169,27 +173,15 @@ public final class ProgramRun implements Controller {
     }
   }
 
+  /** Runs a round or a pass, unless the history already says what came of it. */
   private void step(String name, int kernel, byte[] argument, boolean numbered) {
     round += numbered ? 1 : 0;
-    long fingerprint = Partitioner.mix(Partitioner.mix(round) + kernel) + checksum(argument);
-    for (long print : sharedPrints) {
-      fingerprint = Partitioner.mix(fingerprint) + print;
-    }
+    long fingerprint = fingerprint(kernel, argument);
     if (replay.isEmpty()) {
-      String suffix = rounds.nextPartSuffix();
-      RoundReport.Outcome outcome =
-          rounds.run(
-              new RoundOrder(
-                  round,
-                  kernel,
-                  argument,
-                  unsent,
-                  rounds.staging() + "/" + PART,
-                  suffix,
-                  products.writingRounds()),
-              numbered);
+      RoundOrder order = order(kernel, argument);
+      RoundReport.Outcome outcome = rounds.run(order, numbered);
       unsent.clear();
-      observe(new Ran(fingerprint, outcome, outcome.parts().length == 0 ? "" : suffix));
+      observe(new Ran(fingerprint, outcome, outcome.parts().length == 0 ? "" : order.partSuffix()));
       rounds.reached(round, numbered, history);
     } else if (replay.remove() instanceof Ran ran && ran.fingerprint() == fingerprint) {
       observe(ran);
@@ -198,21 +190,45 @@ public final class ProgramRun implements Controller {
     }
   }
 
+  private long fingerprint(int kernel, byte[] argument) {
+    long fingerprint = Partitioner.mix(Partitioner.mix(round) + kernel) + checksum(argument);
+    for (long checksum : sharedChecksums) {
+      fingerprint = Partitioner.mix(fingerprint) + checksum;
+    }
+    return fingerprint;
+  }
+
+  private RoundOrder order(int kernel, byte[] argument) {
+    return new RoundOrder(
+        round,
+        kernel,
+        argument,
+        unsent,
+        rounds.staging() + "/" + PART,
+        rounds.nextPartSuffix(),
+        products.writingRounds());
+  }
+
   private void observe(Ran ran) {
     history = history.then(ran);
     last = ran.outcome();
     if (last.parts().length > 0) {
-      int earlier = products.writingRounds();
-      Map<String, String> parts = new TreeMap<>(products.parts());
-      for (int partition : last.parts()) {
-        String part = PART + RoundOrder.digitsOf(partition);
-        String name = earlier == 0 ? part : part + "-" + earlier;
-        parts.put(
-            name + job.outputFormat().extension(),
-            part + last.keptParts().getOrDefault(partition, ran.partSuffix()));
-      }
-      products = new Products(earlier + 1, parts, products.files());
+      products = products.withRound(partsOf(ran));
     }
+  }
+
+  /** The final and staged names of what a round wrote. Only the first to write has plain names. */
+  private Map<String, String> partsOf(Ran ran) {
+    int earlier = products.writingRounds();
+    Map<String, String> parts = new TreeMap<>();
+    for (int partition : ran.outcome().parts()) {
+      String part = PART + RoundOrder.digitsOf(partition);
+      String name = earlier == 0 ? part : part + "-" + earlier;
+      parts.put(
+          name + job.outputFormat().extension(),
+          part + ran.outcome().keptParts().getOrDefault(partition, ran.partSuffix()));
+    }
+    return parts;
   }
 
   /** Takes up the recorded start of a loop's latest step, and returns its encoded state. */
@@ -229,7 +245,7 @@ public final class ProgramRun implements Controller {
   private void share(int index, byte[] value) {
     shared.put(index, value);
     unsent.put(index, value);
-    sharedPrints[index] = checksum(value);
+    sharedChecksums[index] = checksum(value);
   }
 
   private static long checksum(byte[] bytes) {
