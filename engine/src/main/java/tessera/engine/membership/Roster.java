@@ -2,12 +2,15 @@ package tessera.engine.membership;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.engine.task.Ticks;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
@@ -29,6 +32,7 @@ import tessera.engine.wire.Message.Heartbeat;
  * process.
  */
 public final class Roster {
+  private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
   private static final int SILENT_TICKS = 3 * Ticks.PER_SECOND;
 
   /** Larger clusters beat more slowly, so that a controller's load hardly grows. */
@@ -50,6 +54,7 @@ public final class Roster {
 
   private static final class Entry {
     final Ways ways = new Ways();
+    final Set<Member> namesakes = new HashSet<>();
     Heartbeat heartbeat;
     final long joinedTick;
     long heardTick;
@@ -101,6 +106,7 @@ public final class Roster {
     Entry entry = byName.get(worker.name());
     if (entry == null || entry.heartbeat.worker().incarnation() != worker.incarnation()) {
       if (entry != null && !isAt(entry, worker.address())) {
+        warnOfNamesake(entry, worker);
         return false;
       }
       remove(other -> isAt(other, worker.address()), IN_FLIGHT_TICKS);
@@ -207,6 +213,16 @@ public final class Roster {
     }
     return !byName.containsKey(worker.name())
         && byName.values().stream().noneMatch(entry -> isAt(entry, worker.address()));
+  }
+
+  private static void warnOfNamesake(Entry entry, Member namesake) {
+    if (entry.namesakes.add(namesake)) {
+      LOG.warn(
+          "the worker at {} is ignored for as long as the one at {} answers, because both are named {}",
+          namesake.address(),
+          entry.heartbeat.worker().address(),
+          namesake.name());
+    }
   }
 
   private Entry add(Heartbeat heartbeat) {
