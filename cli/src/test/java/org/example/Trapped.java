@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import tessera.api.Job;
 import tessera.api.Kernel;
@@ -37,14 +36,14 @@ public final class Trapped implements Job {
     Trap trap = Trap.valueOf(options.text("--trap"));
     String kernel = options.text("--kernel");
     Path bait = Path.of(options.location("--bait"));
-    AtomicLong left = new AtomicLong(options.integer("--after", 1, 1000));
+    long after = options.integer("--after", 1, 1000);
     InvocationHandler trapping =
         (proxy, method, arguments) -> {
           if (method.isDefault()) {
             return InvocationHandler.invokeDefault(proxy, method, arguments);
           }
           if (method.getName().equals("kernel") && arguments[0].equals(kernel)) {
-            arguments[2] = trapped((Kernel.Body<?>) arguments[2], left, () -> spring(trap, bait));
+            arguments[2] = trapped((Kernel.Body<?>) arguments[2], () -> spring(trap, bait, after));
           }
           return method.invoke(tables, arguments);
         };
@@ -59,20 +58,30 @@ public final class Trapped implements Job {
     }
   }
 
-  private static <A> Kernel.Body<A> trapped(Kernel.Body<A> body, AtomicLong left, Runnable trap) {
+  private static <A> Kernel.Body<A> trapped(Kernel.Body<A> body, Runnable trap) {
     return (partition, argument) -> {
       body.run(partition, argument);
-      if (partition.index() == 1 && left.decrementAndGet() <= 0) {
+      if (partition.index() == 1) {
         trap.run();
       }
     };
   }
 
-  private static void spring(Trap trap, Path bait) {
+  /** Counts beside the bait, since partition 1 may be moved off a slow worker at any barrier. */
+  private static long countRun(Path bait) throws IOException {
+    Path runs = bait.resolveSibling(bait.getFileName() + ".runs");
+    Files.write(runs, new byte[1], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    return Files.size(runs);
+  }
+
+  private static void spring(Trap trap, Path bait, long after) {
     if (!Files.exists(bait)) {
       return;
     }
     try {
+      if (countRun(bait) < after) {
+        return;
+      }
       switch (trap) {
         case THROW -> throw new IllegalStateException("the trap has sprung");
         case EXHAUST_MEMORY -> {

@@ -41,7 +41,7 @@ class PlanIT {
   })
   void thePlanIsWithinAQuarterOfWhatTablesThenHold(String job, String kernel, String options)
       throws Exception {
-    Path bait = Files.createFile(work.resolve("bait"));
+    Path bait = Files.createTempFile(work, "bait", "");
     List<Object> words = new ArrayList<>(UserJar.held("tessera.jobs." + job, kernel, 2, bait));
     words.addAll(List.of(options.split(" ")));
     JsonNode plan =

@@ -70,7 +70,7 @@ class ThrowawayClusterIT {
   /** The cluster's directory and any staging directory. */
   private List<String> leftovers() throws Exception {
     return Results.names(work).stream()
-        .filter(name -> !name.matches("std(out|err)\\d+|user.jar|bait|out"))
+        .filter(name -> !name.matches("std(out|err)\\d+|user.jar|bait|bait.runs|out"))
         .toList();
   }
 }
