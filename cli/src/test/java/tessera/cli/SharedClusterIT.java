@@ -115,6 +115,7 @@ class SharedClusterIT {
     Files.delete(bait);
     assertThat(run.exitsWith(1).err()).contains("cancelled");
     assertThat(Results.names(output)).isEmpty();
+    assertThat(cluster.start("resume", name, "--detach").exitsWith(1).err()).contains("cancelled");
     assertThat(cluster.start("cancel", "nothing").exitsWith(2).err()).contains("nothing");
   }
 
@@ -127,6 +128,7 @@ class SharedClusterIT {
     Files.delete(bait);
 
     cluster.start("resume", name).succeeds();
+    cluster.start("resume", name, "--detach").succeeds();
     assertThat(Results.lines(output)).containsExactly("red 10");
   }
 

@@ -1,13 +1,18 @@
 package tessera.cli.run;
 
 import java.io.IOException;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
+import tessera.cli.command.CommandFailure;
 import tessera.client.Client;
+import tessera.engine.wire.Failure;
+import tessera.engine.wire.JobState;
+import tessera.engine.wire.Reply;
 import tessera.node.cluster.ClusterDirectory;
 
 /** {@code tessera resume}. */
@@ -31,9 +36,27 @@ public final class ResumeCommand implements Action {
     events.open();
     try (Client client = Client.connect(directory)) {
       client.resume(job);
-      if (!detach) {
+      if (detach) {
+        requireResumable(client);
+      } else {
         Attachment.followNamed(directory, client, client.specification(job), events);
       }
+    }
+  }
+
+  /** The leader leaves a job that has ended for good as it is, and counts on us to say so. */
+  private void requireResumable(Client client) {
+    if (client.jobs().stream()
+        .noneMatch(each -> each.name().equals(job) && each.state().stopped())) {
+      return;
+    }
+    Reply.Progress end = client.watch(job, Long.MAX_VALUE);
+    if (end.state() == JobState.CANCELLED) {
+      throw new CommandFailure(job + " was cancelled; run it anew");
+    }
+    Optional<Failure> violation = end.failure().filter(why -> why.kind() == Failure.Kind.VIOLATION);
+    if (violation.isPresent()) {
+      throw new CommandFailure(job + " failed for good: " + violation.get().message());
     }
   }
 }
