@@ -10,7 +10,9 @@ import java.util.function.ToLongFunction;
  * reflects every request that was answered before this one was sent. A client that gets no reply
  * sends its request again: a request that must count once needs an id, kept in a table.
  *
- * <p>All of a round's replies together may take 48 MiB. More fail the job.
+ * <p>A round carries 40 MiB of replies. The clients of those that do not fit send their requests
+ * again, although they were handled. A call whose own replies are larger fails, and the job goes
+ * on.
  */
 public record Service<Q, R>(
     int index,

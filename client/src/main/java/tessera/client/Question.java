@@ -69,6 +69,11 @@ final class Question {
   void settle(Reply answer) {
     if (answer instanceof Reply.Refused refused) {
       refuse(refused.failure());
+    } else if (answer instanceof Reply.Oversized) {
+      fail(
+          Reason.OUTCOME_UNKNOWN,
+          "the call was handled, but its replies are over %d MiB and cannot be sent; ask for less at once"
+              .formatted(Reply.Served.MOST_BYTES >> 20));
     } else {
       reply.complete(answer);
     }

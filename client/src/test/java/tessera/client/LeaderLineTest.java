@@ -91,6 +91,13 @@ class LeaderLineTest {
   }
 
   @Test
+  void aCallWhoseRepliesAreTooLargeIsNotRepeatedAndMayHaveCounted() {
+    cluster.leads("a", _ -> Optional.of(new Reply.Oversized()));
+    assertThat(reason(ask(Duration.ofSeconds(1)))).isEqualTo(Reason.OUTCOME_UNKNOWN);
+    assertThat(cluster.deliveries).hasSize(1);
+  }
+
+  @Test
   void closingFailsWhatIsUnansweredAndWhatIsAskedLater() {
     cluster.leads("a", _ -> Optional.empty());
     CompletableFuture<Reply> reply = ask(Duration.ofSeconds(1));

@@ -5,7 +5,8 @@ import java.util.Map;
 /**
  * What came of a round.
  *
- * @param replies encoded, by {@link RoundOrder.Call#id}
+ * @param replies encoded, by {@link RoundOrder.Call#id}; without the last ones if they do not all
+ *     fit
  * @param magnitudes whatever the tables need to check exact sums against their bounds
  */
 public record RoundReport(Outcome outcome, Map<Integer, byte[]> replies, long[] magnitudes) {

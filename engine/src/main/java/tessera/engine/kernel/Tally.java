@@ -12,6 +12,7 @@ import tessera.api.LongAggregate;
 import tessera.engine.job.Declarations;
 import tessera.engine.job.RoundReport;
 import tessera.engine.table.primitive.Fold;
+import tessera.engine.wire.Reply;
 import tessera.engine.wire.WireException;
 
 /**
@@ -146,8 +147,28 @@ final class Tally {
             encoded,
             parts.stream().mapToInt(Integer::intValue).toArray(),
             keptParts),
-        replies,
+        repliesThatFit(),
         Arrays.copyOf(magnitudes, magnitudeCount));
+  }
+
+  /**
+   * Outside clients decide how much is asked of a round, so too much must not fail it. The earliest
+   * replies are kept at every level of the tree, so the first call loses none to the others.
+   */
+  private Map<Integer, byte[]> repliesThatFit() {
+    long room = Reply.Served.MOST_BYTES;
+    if (replies.values().stream().mapToLong(Reply.Served::bytesOf).sum() <= room) {
+      return replies;
+    }
+    Map<Integer, byte[]> kept = new HashMap<>();
+    for (Map.Entry<Integer, byte[]> reply : new TreeMap<>(replies).entrySet()) {
+      room -= Reply.Served.bytesOf(reply.getValue());
+      if (room < 0) {
+        break;
+      }
+      kept.put(reply.getKey(), reply.getValue());
+    }
+    return kept;
   }
 
   private <T> byte[] encode(Aggregate<T> aggregate) {

@@ -23,6 +23,9 @@ public final class Calls {
   private static final long MOST_OPEN_BYTES = 96 << 20;
   private static final long MOST_ROUND_BYTES = 8 << 20;
 
+  /** No round begins while this much is held back, or a slow checkpoint could fill the heap. */
+  private static final long MOST_HELD_REPLY_BYTES = 64 << 20;
+
   /** One client's call. It gets its reply when its round reaches the barrier. */
   public static final class Call {
     private final Request.Call request;
@@ -43,6 +46,7 @@ public final class Calls {
 
   private final List<Call> open = new ArrayList<>();
   private long openBytes;
+  private long heldReplyBytes;
 
   // How many of the open calls, from the first, have come at least so far.
   private int taken;
@@ -76,6 +80,7 @@ public final class Calls {
   public void handled(List<Reply> replies) {
     for (Reply reply : replies) {
       open.get(handled++).reply = reply;
+      heldReplyBytes += bytesOf(reply);
     }
   }
 
@@ -94,9 +99,11 @@ public final class Calls {
     List<Call> settled = List.copyOf(open.subList(0, covered));
     open.subList(0, covered).clear();
     settled.forEach(call -> openBytes -= call.bytes);
+    settled.forEach(call -> heldReplyBytes -= bytesOf(call.reply));
     taken -= covered;
     handled -= covered;
     covered = 0;
+    offer();
     return () -> settled.forEach(call -> call.client.accept(call.reply));
   }
 
@@ -105,6 +112,7 @@ public final class Calls {
     taken = 0;
     handled = 0;
     covered = 0;
+    heldReplyBytes = 0;
     taker = null;
   }
 
@@ -116,8 +124,14 @@ public final class Calls {
     openBytes = 0;
   }
 
+  private static long bytesOf(Reply reply) {
+    return reply instanceof Reply.Served(List<byte[]> replies)
+        ? replies.stream().mapToLong(Reply.Served::bytesOf).sum()
+        : 0;
+  }
+
   private void offer() {
-    if (taker == null || taken == open.size()) {
+    if (taker == null || taken == open.size() || heldReplyBytes >= MOST_HELD_REPLY_BYTES) {
       return;
     }
     int from = taken;

@@ -65,15 +65,26 @@ public final class Dispatch {
     for (int i = 0; i < calls.size(); i++) {
       Reply reply = refusals.get(i);
       if (reply == null) {
-        List<byte[]> served = new ArrayList<>();
-        for (int left = calls.get(i).request().requests().size(); left > 0; left--) {
-          served.add(Objects.requireNonNull(report.replies().get(id++), "a request got no reply"));
-        }
-        reply = new Reply.Served(served);
+        int from = id;
+        id += calls.get(i).request().requests().size();
+        reply = replyTo(from, id, report);
       }
       replies.add(reply);
     }
     return replies;
+  }
+
+  /** A call whose replies did not all fit is sent again, unless it had all the room there is. */
+  private static Reply replyTo(int fromId, int toId, RoundReport report) {
+    List<byte[]> served = new ArrayList<>();
+    for (int id = fromId; id < toId; id++) {
+      byte[] reply = report.replies().get(id);
+      if (reply == null) {
+        return fromId == 0 ? new Reply.Oversized() : new Reply.Busy();
+      }
+      served.add(reply);
+    }
+    return new Reply.Served(served);
   }
 
   private static Service<?, ?> serviceOf(Declarations job, Request.Call call) {

@@ -27,7 +27,18 @@ public sealed interface Reply {
   record Specified(JobSpec spec) implements Reply {}
 
   /** One encoded reply for each request of a call. */
-  record Served(List<byte[]> replies) implements Reply {}
+  record Served(List<byte[]> replies) implements Reply {
+    /** The most that a round's replies take together, which leaves its aggregates room too. */
+    public static final int MOST_BYTES = 40 << 20;
+
+    /** What one reply takes, with its number and its length. */
+    public static long bytesOf(byte[] reply) {
+      return 8L + reply.length;
+    }
+  }
+
+  /** The call was handled and saved, but its replies alone are over {@link Served#MOST_BYTES}. */
+  record Oversized() implements Reply {}
 
   /** The jobs, without their events or what they wait for. */
   record Listed(List<Status.Job> jobs) implements Reply {}

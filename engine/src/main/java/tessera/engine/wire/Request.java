@@ -29,8 +29,9 @@ public sealed interface Request {
   record Specify(String job) implements Request {}
 
   /**
-   * Encoded requests to one of a job's services. Answered by {@link Reply.Served} once all are
-   * saved, or by {@link Reply.Busy}. A refusal means that this copy of the call changed nothing.
+   * Encoded requests to one of a job's services. Answered by {@link Reply.Served} or {@link
+   * Reply.Oversized} once all are saved, or by {@link Reply.Busy}, which does not say whether they
+   * were handled. A refusal means that this copy of the call changed nothing.
    */
   record Call(String job, String service, List<byte[]> requests) implements Request {
     /** The leader refuses a call of more {@link #bytes}. */
