@@ -53,3 +53,19 @@ the clock of the controller that carried the repeat, and another with a later cl
 is asked: a known repeat with a date never ends one, and only sets when the URL is due if the term runs out. The first
 try made every expired lease wait for its URL's stored date; the model test refused that, because an expired lease must
 be due at once even when the clock has stepped back.
+
+## Answers that outgrow a round
+
+**Problem.** A round's replies travel in one frame, and more than 48 MiB failed the job. Each partition kept to a share of 12 MiB but
+went over by one answer, so 220 of the largest URLs on 4,000 partitions were enough. By the same arithmetic so are a few
+full pages of `ListQueues` with long keys in one round, or a renewal whose URLs' metadata has grown. The first was found by reading and then
+reproduced, as was a long filter, which became too large a call once it was copied for 4,000 partitions.
+
+- Limit the partitions, or the size of a URL by their number: refuses honest data, and leaves other serving jobs as they were.
+- Ask only 40 partitions at a time: 100 rounds for one `GetURLs`, and many crawlers still meet in one round.
+- Chosen, in the engine: a round keeps its earliest 40 MiB of replies, and the other calls are sent again, which every
+  service must bear anyway. A call that is too large by itself fails alone. The leader also begins no round while it holds 64 MiB of replies for a
+  checkpoint; before, only the requests were bounded.
+- Chosen, in the frontier, so that one call always fits: a partition looks at a URL before it leases it and never goes over its room. If
+  the first does not fit it says what that takes, and the gateway asks again for up to 12 MiB of those. The URL keeps its turn
+  meanwhile, or small ones would starve it. Leasing it first and sending it later would have locked all that the gateway then had no room for.

@@ -3,6 +3,7 @@ package tessera.gateway;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,12 @@ import tessera.jobs.frontier.protocol.Url;
 final class Leasing {
   static final long FIRST_GRACE_MILLIS = 500;
 
+  /** How much one call may take in URLs that are each larger than their partition's share. */
+  private static final int LARGE_URL_BYTES = 12 << 20;
+
+  /** What one partition is asked for. */
+  private record Share(int queues, int roomBytes) {}
+
   private final SecureRandom tokens = new SecureRandom();
   private final AtomicInteger turn = new AtomicInteger();
   private final Partitions partitions;
@@ -41,31 +48,55 @@ final class Leasing {
 
   /**
    * Shares the number of queues among the partitions, and then what they left unused among those
-   * that have more.
+   * that have more, or that need more room for their next URL.
    */
   void lease(Wanted wanted, int queues, BooleanSupplier cancelled, Consumer<Url> crawler) {
     List<Integer> candidates = candidates(wanted);
+    Map<Integer, Integer> rooms = new HashMap<>();
+    int spareBytes = LARGE_URL_BYTES;
     int left = queues;
     while (left > 0 && !candidates.isEmpty()) {
-      Map<Integer, Integer> shares = new LinkedHashMap<>();
-      for (int at = 0; at < candidates.size(); at++) {
-        int extra = at < left % candidates.size() ? 1 : 0;
-        shares.put(candidates.get(at), left / candidates.size() + extra);
-      }
-      Map<Integer, Leased> answers = leaseInTime(wanted, shares, cancelled);
-      for (Leased answer : answers.values()) {
+      Map<Integer, Leased> answers =
+          leaseInTime(wanted, shares(left, candidates, rooms), cancelled);
+      List<Integer> again = new ArrayList<>();
+      for (int partition : candidates) {
+        Leased answer = answers.get(partition);
+        if (answer == null) {
+          return;
+        }
         answer.urls().forEach(crawler);
         left -= answer.queues();
+        if (!answer.urls().isEmpty()) {
+          rooms.remove(partition);
+        }
+        if (answer.neededBytes() > 0 && answer.neededBytes() <= spareBytes) {
+          spareBytes -= answer.neededBytes();
+          rooms.put(partition, answer.neededBytes());
+          again.add(partition);
+        } else if (answer.more()) {
+          again.add(partition);
+        }
       }
-      candidates.removeIf(
-          partition -> !answers.containsKey(partition) || !answers.get(partition).more());
+      candidates = again;
     }
+  }
+
+  private static Map<Integer, Share> shares(
+      int queues, List<Integer> candidates, Map<Integer, Integer> rooms) {
+    Map<Integer, Share> shares = new LinkedHashMap<>();
+    for (int partition : candidates) {
+      int extra = shares.size() < queues % candidates.size() ? 1 : 0;
+      shares.put(
+          partition,
+          new Share(queues / candidates.size() + extra, rooms.getOrDefault(partition, 0)));
+    }
+    return shares;
   }
 
   private List<Integer> candidates(Wanted wanted) {
     if (wanted.key().isPresent()) {
       QueueName queue = new QueueName(wanted.crawl().orElseThrow(), wanted.key().get());
-      return new ArrayList<>(List.of(partitions.of(queue)));
+      return List.of(partitions.of(queue));
     }
     List<Integer> all = new ArrayList<>(IntStream.range(0, partitions.count()).boxed().toList());
     Collections.rotate(all, turn.getAndIncrement());
@@ -73,16 +104,23 @@ final class Leasing {
   }
 
   private Map<Integer, Leased> leaseInTime(
-      Wanted wanted, Map<Integer, Integer> shares, BooleanSupplier cancelled) {
+      Wanted wanted, Map<Integer, Share> shares, BooleanSupplier cancelled) {
     long token = tokens.nextLong();
     Map<Integer, Leased> answers = new LinkedHashMap<>();
     for (long grace = FIRST_GRACE_MILLIS; !cancelled.getAsBoolean(); grace *= 2) {
       Map<Integer, Lease> leases = new LinkedHashMap<>();
-      for (Map.Entry<Integer, Integer> share : shares.entrySet()) {
+      for (Map.Entry<Integer, Share> share : shares.entrySet()) {
         Leased late = answers.get(share.getKey());
         if (late == null || !late.urls().isEmpty()) {
           leases.put(
-              share.getKey(), new Lease(token, wanted, share.getValue(), grace, Dates.today()));
+              share.getKey(),
+              new Lease(
+                  token,
+                  wanted,
+                  share.getValue().queues,
+                  grace,
+                  Dates.today(),
+                  share.getValue().roomBytes));
         }
       }
       long start = nanoTime.getAsLong();

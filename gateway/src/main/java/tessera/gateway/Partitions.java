@@ -1,12 +1,16 @@
 package tessera.gateway;
 
 import io.grpc.Status;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import tessera.engine.wire.Request;
 import tessera.jobs.frontier.protocol.Answer;
 import tessera.jobs.frontier.protocol.Command;
 import tessera.jobs.frontier.protocol.Envelope;
@@ -14,6 +18,9 @@ import tessera.jobs.frontier.protocol.QueueName;
 
 /** A frontier's partitions. Every method waits for saved answers, or throws gRPC's UNAVAILABLE. */
 final class Partitions {
+  /** A call takes commands until it holds this much, so that the last cannot make it too large. */
+  private static final long CALL_BYTES = 3 << 20;
+
   private final FrontierJob job;
   private volatile int count;
 
@@ -36,25 +43,40 @@ final class Partitions {
 
   /** Gives each partition its command, and returns the answers in the order of the partitions. */
   <A extends Answer> Map<Integer, A> ask(Map<Integer, ? extends Command> commands, Class<A> kind) {
-    List<Envelope> unanswered = new ArrayList<>();
-    commands.forEach(
-        (partition, command) -> unanswered.add(Envelope.of(partition, count(), command)));
+    Deque<Integer> unanswered = new ArrayDeque<>(commands.keySet());
     Map<Integer, A> answers = new TreeMap<>();
     while (!unanswered.isEmpty()) {
-      Iterator<Envelope> asked = unanswered.iterator();
-      for (Answer answer : job.call(List.copyOf(unanswered))) {
+      List<Envelope> call = takeCall(unanswered, commands);
+      Iterator<Envelope> asked = call.iterator();
+      for (Answer answer : job.call(call)) {
         int partition = asked.next().partition();
         if (kind.isInstance(answer)) {
           answers.put(partition, kind.cast(answer));
-        } else if (!(answer instanceof Answer.Later)) {
+        } else if (answer instanceof Answer.Later) {
+          unanswered.add(partition);
+        } else if (answer instanceof Answer.Full) {
+          throw Status.RESOURCE_EXHAUSTED
+              .withDescription("partition " + partition + " can hold no more queues; delete some")
+              .asRuntimeException();
+        } else {
           throw Status.UNAVAILABLE
               .withDescription("another job has taken this frontier's name: " + answer)
               .asRuntimeException();
         }
       }
-      unanswered.removeIf(envelope -> answers.containsKey(envelope.partition()));
     }
     return answers;
+  }
+
+  private List<Envelope> takeCall(
+      Deque<Integer> unanswered, Map<Integer, ? extends Command> commands) {
+    List<Envelope> call = new ArrayList<>();
+    for (long bytes = 0; bytes < CALL_BYTES && !unanswered.isEmpty(); ) {
+      int partition = unanswered.remove();
+      call.add(Envelope.of(partition, count(), Objects.requireNonNull(commands.get(partition))));
+      bytes += Request.Call.bytesOf(call.getLast().command());
+    }
+    return call;
   }
 
   <A extends Answer> A ask(int partition, Command command, Class<A> kind) {

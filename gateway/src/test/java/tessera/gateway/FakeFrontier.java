@@ -5,10 +5,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tessera.api.Derived;
 import tessera.api.ObjectTable;
@@ -58,18 +60,16 @@ final class FakeFrontier implements FrontierJob {
 
   @Override
   public synchronized List<Answer> call(List<Envelope> envelopes) {
+    Map<Integer, List<Integer>> byPartition =
+        IntStream.range(0, envelopes.size())
+            .boxed()
+            .collect(Collectors.groupingBy(at -> envelopes.get(at).partition()));
     Answer[] answers = new Answer[envelopes.size()];
-    for (int index : IntStream.range(0, partitions).toArray()) {
-      int[] mine =
-          IntStream.range(0, answers.length)
-              .filter(at -> envelopes.get(at).partition() == index)
-              .toArray();
-      List<Envelope> requests = IntStream.of(mine).mapToObj(envelopes::get).toList();
-      List<Answer> replies =
-          mine.length == 0 ? List.of() : service.handler().handle(partition(index), requests);
-      for (int at = 0; at < mine.length; at++) {
-        answers[mine[at]] =
-            service.replyCodec().decode(service.replyCodec().encode(replies.get(at)));
+    for (Map.Entry<Integer, List<Integer>> own : byPartition.entrySet()) {
+      List<Envelope> requests = own.getValue().stream().map(envelopes::get).toList();
+      Iterator<Integer> places = own.getValue().iterator();
+      for (Answer answer : service.handler().handle(partition(own.getKey()), requests)) {
+        answers[places.next()] = service.replyCodec().decode(service.replyCodec().encode(answer));
       }
     }
     tables.values().forEach(FakeTable::barrier);

@@ -68,17 +68,21 @@ final class Calendar {
     return true;
   }
 
-  /** Removes the URL that has been due the longest, and returns its slot. */
-  OptionalInt takeDue(Round round, long today) {
-    while (earliest() <= today) {
-      long entry = pop();
-      if (live(round, entry)) {
-        round.dates().remove(FrontierTables.key(queue, (int) entry));
-        return OptionalInt.of((int) entry);
+  /** The slot of the URL that has been due the longest. */
+  OptionalInt firstDue(Round round, long today) {
+    while (size > 0 && earliest() <= today) {
+      if (live(round, heap[0])) {
+        return OptionalInt.of((int) heap[0]);
       }
+      pop();
       stale--;
     }
     return OptionalInt.empty();
+  }
+
+  /** Removes the URL that {@link #firstDue} has just named. */
+  void removeFirst(Round round) {
+    round.dates().remove(FrontierTables.key(queue, (int) pop()));
   }
 
   private boolean live(Round round, long entry) {

@@ -19,7 +19,8 @@ import tessera.jobs.frontier.protocol.QueueName;
 final class FrontierPartition {
   /**
    * Crawlers may ask for everything, and many at once, but all of a round's answers travel in one
-   * message. A partition fills its share of this, and goes over by at most one answer.
+   * message, and what does not fit there is done again. So a partition puts off further large
+   * answers once it has filled its share of this.
    */
   private static final long ROUND_ANSWER_BYTES = 12 << 20;
 
@@ -61,13 +62,23 @@ final class FrontierPartition {
           envelope.partitions() == partition.count()
               ? envelope
                   .open()
-                  .map(command -> run(round, command))
+                  .map(command -> hasNumbersFor(command) ? run(round, command) : new Answer.Full())
                   .orElseGet(Answer.Unreadable::new)
               : new Answer.Resized(partition.count()));
     }
     queues.save(round);
     round.flush();
     return answers;
+  }
+
+  private boolean hasNumbersFor(Command command) {
+    return switch (command) {
+      case Command.Put put ->
+          queues.canAdd(put.items().stream().map(item -> item.url().queue()).toList());
+      case Command.Once(_, Change.Delay delay) -> queues.canAdd(List.of(delay.queue()));
+      case Command.Once(_, Change.Block block) -> queues.canAdd(List.of(block.queue()));
+      default -> true;
+    };
   }
 
   private Answer run(Round round, Command command) {
@@ -79,7 +90,7 @@ final class FrontierPartition {
       case Command.Lease lease ->
           settings.active()
               ? ifRoom(new Grant(round, lease, queues, leases, rota, shareBytes)::make)
-              : new Answer.Leased(List.of(), 0, false);
+              : new Answer.Leased(List.of(), 0, false, 0);
       case Command.Once(long token, Change change) ->
           new Answer.Done(receipts.once(round, token, () -> make(round, change)));
       case Command.Total total -> Surveys.total(queues, total);

@@ -2,7 +2,7 @@ package tessera.jobs.frontier;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import tessera.api.Codec;
@@ -11,7 +11,11 @@ import tessera.jobs.frontier.protocol.Command.Lease;
 import tessera.jobs.frontier.protocol.Command.Wanted;
 import tessera.jobs.frontier.protocol.Url;
 
-/** Gathers the answer to one {@link Lease}. */
+/**
+ * Gathers the answer to one {@link Lease}, and never goes over its room. It stops at a URL that
+ * does not fit. If that is the first, it stays first, and the answer says how much room to ask
+ * again with.
+ */
 final class Grant {
   private static final Codec<Url> URL = Codec.ofRecord(Url.class);
 
@@ -26,8 +30,11 @@ final class Grant {
   private long roomBytes;
   private int servedQueues;
 
-  Grant(Round round, Lease asked, Queues queues, Leases leases, Rota rota, long roomBytes) {
-    this.roomBytes = roomBytes;
+  /** The size of the URL that did not fit, once one has not. */
+  private int leftOutBytes;
+
+  Grant(Round round, Lease asked, Queues queues, Leases leases, Rota rota, long shareBytes) {
+    roomBytes = Math.max(shareBytes, asked.roomBytes());
     this.round = round;
     this.asked = asked;
     this.queues = queues;
@@ -42,7 +49,11 @@ final class Grant {
     List<Leases.Held> renewed = leases.renew(round, lease);
     boolean more = false;
     if (!renewed.isEmpty()) {
-      renewed.forEach(held -> include(held.queue(), held.slot()));
+      // They fitted before, unless a repeated completion has put larger metadata back since.
+      for (int at = 0; at < renewed.size() && !full(); at++) {
+        Queue queue = renewed.get(at).queue();
+        include(queue.stored(round, renewed.get(at).slot()).in(queue.name));
+      }
       renewed.stream().map(Leases.Held::queue).distinct().forEach(this::served);
     } else if (wanted.key().isPresent()) {
       queues
@@ -51,8 +62,11 @@ final class Grant {
           .forEach(this::takeFrom);
     } else {
       more = takeInTurns();
+      if (wanted.crawl().isEmpty() && !(full() && urls.isEmpty())) {
+        rota.nextCrawl();
+      }
     }
-    return new Answer.Leased(urls, servedQueues, more);
+    return new Answer.Leased(urls, servedQueues, more, urls.isEmpty() ? leftOutBytes : 0);
   }
 
   /** Returns whether a queue that could give was left out for the number asked for. */
@@ -64,7 +78,9 @@ final class Grant {
           if (servedQueues >= asked.queues()) {
             return true;
           }
-          takeFrom(queue);
+          if (takeFrom(queue) == 0 && full()) {
+            return false;
+          }
         }
         rota.fileLast(queue);
       }
@@ -76,25 +92,32 @@ final class Grant {
     return rota.file(queue) && queue.leased < wanted.perQueue();
   }
 
-  private void takeFrom(Queue queue) {
+  /** Returns how many URLs it leased. */
+  private int takeFrom(Queue queue) {
     int taken = 0;
-    for (; taken < wanted.perQueue() && !full(); taken++) {
-      OptionalInt slot = queue.take(round, asked.today());
-      if (slot.isEmpty()) {
+    for (; taken < wanted.perQueue(); taken++) {
+      Optional<Queue.Next> next = queue.next(round, asked.today());
+      if (next.isEmpty() || !include(next.get().url())) {
         break;
       }
-      leases.grant(round, queue, slot.getAsInt(), lease);
-      include(queue, slot.getAsInt());
+      queue.take(round, next.get());
+      leases.grant(round, queue, next.get().slot(), lease);
     }
     if (taken > 0) {
       served(queue);
     }
+    return taken;
   }
 
-  private void include(Queue queue, int slot) {
-    Url url = queue.stored(round, slot).in(queue.name);
-    urls.add(url);
-    roomBytes -= URL.encode(url).length;
+  /** Adds a URL to the answer, and says whether it fitted. */
+  private boolean include(Url url) {
+    int bytes = URL.encode(url).length;
+    if (bytes > roomBytes) {
+      leftOutBytes = bytes;
+      return false;
+    }
+    roomBytes -= bytes;
+    return urls.add(url);
   }
 
   private void served(Queue queue) {
@@ -107,6 +130,6 @@ final class Grant {
   }
 
   private boolean full() {
-    return roomBytes <= 0;
+    return leftOutBytes > 0;
   }
 }

@@ -39,6 +39,9 @@ final class Queue {
     }
   }
 
+  /** A URL that could be leased. */
+  record Next(int slot, Url url, boolean fresh) {}
+
   final int number;
   final QueueName name;
   final Members members;
@@ -60,7 +63,7 @@ final class Queue {
   // Not saved: a recovery counts leases again and starts politeness delays again.
   int leased;
   long restingSinceNanos;
-  private boolean freshGoesFirst;
+  private boolean freshGoesFirst = true;
 
   // Kept here for the Rota and for Queues, which would otherwise need a map entry for each queue.
   Rota.Place place = Rota.Place.NONE;
@@ -153,21 +156,31 @@ final class Queue {
     }
   }
 
-  /** Takes a URL to be leased. Fresh and due ones take turns, so that neither kind starves. */
-  OptionalInt take(Round round, long today) {
-    freshGoesFirst = !freshGoesFirst;
+  /** The URL to lease next. Fresh and due ones take turns, so that neither kind starves. */
+  Optional<Next> next(Round round, long today) {
     OptionalInt due =
-        fresh > 0 && freshGoesFirst ? OptionalInt.empty() : calendar.takeDue(round, today);
-    return due.isPresent() || fresh == 0 ? due : OptionalInt.of(takeFresh(round));
+        fresh > 0 && freshGoesFirst ? OptionalInt.empty() : calendar.firstDue(round, today);
+    if (due.isPresent()) {
+      return Optional.of(new Next(due.getAsInt(), stored(round, due.getAsInt()).in(name), false));
+    }
+    for (; fresh > 0; cursor++) {
+      int slot = members.slot(round, cursor);
+      StoredUrl url = stored(round, slot);
+      if (url.neverCompleted()) {
+        return Optional.of(new Next(slot, url.in(name), true));
+      }
+    }
+    return Optional.empty();
   }
 
-  private int takeFresh(Round round) {
-    while (true) {
-      int slot = members.slot(round, cursor++);
-      if (stored(round, slot).neverCompleted()) {
-        fresh--;
-        return slot;
-      }
+  /** Takes the URL that {@link #next} has just named. */
+  void take(Round round, Next next) {
+    freshGoesFirst = !freshGoesFirst;
+    if (next.fresh) {
+      cursor++;
+      fresh--;
+    } else {
+      calendar.removeFirst(round);
     }
   }
 }

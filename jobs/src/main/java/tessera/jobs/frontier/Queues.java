@@ -51,6 +51,13 @@ final class Queues {
     return Optional.ofNullable(byName.get(name));
   }
 
+  /** Numbers are 31 bits, so keys that were chosen to fall in one partition can use up its own. */
+  boolean canAdd(List<QueueName> names) {
+    int free = Integer.MAX_VALUE / partitions - byIndex.size() + freeIndexes.size();
+    return names.size() <= free
+        || names.stream().distinct().filter(name -> !byName.containsKey(name)).count() <= free;
+  }
+
   Queue findOrAdd(Round round, QueueName name) {
     Queue queue = byName.get(name);
     if (queue == null) {

@@ -81,19 +81,20 @@ final class Rota {
     file(queue);
   }
 
-  /**
-   * The ready queues of one crawl, or of each; crawls take turns to be first. These sets are live.
-   */
+  /** The ready queues of one crawl, or of each. These sets are live. */
   List<SequencedSet<Queue>> ready(Optional<String> crawl) {
     readyByCrawl.values().removeIf(SequencedSet::isEmpty);
-    if (crawl.isPresent()) {
-      return crawl.map(readyByCrawl::get).stream().toList();
-    }
+    return crawl.isPresent()
+        ? crawl.map(readyByCrawl::get).stream().toList()
+        : new ArrayList<>(readyByCrawl.values());
+  }
+
+  /** Crawls take turns to be first. */
+  void nextCrawl() {
     Map.Entry<String, SequencedSet<Queue>> first = readyByCrawl.pollFirstEntry();
     if (first != null) {
       readyByCrawl.putLast(first.getKey(), first.getValue());
     }
-    return new ArrayList<>(readyByCrawl.values());
   }
 
   private void move(Queue queue, Place place, long wake) {

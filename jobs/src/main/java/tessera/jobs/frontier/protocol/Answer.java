@@ -9,8 +9,13 @@ public sealed interface Answer {
 
   record Done(long count) implements Answer {}
 
-  /** The URLs, how many queues they came from, and whether more queues could have given some. */
-  record Leased(List<Url> urls, int queues, boolean more) implements Answer {}
+  /**
+   * The URLs, how many queues they came from, and whether more queues could have given some.
+   *
+   * @param neededBytes if there are none only because the next is too large, the {@link
+   *     Command.Lease#roomBytes} that it takes; otherwise 0
+   */
+  record Leased(List<Url> urls, int queues, boolean more, int neededBytes) implements Answer {}
 
   /**
    * Counts of URLs and queues.
@@ -45,6 +50,9 @@ public sealed interface Answer {
 
   /** The command was not run, because this round's answers are large enough. Send it again. */
   record Later() implements Answer {}
+
+  /** The command was not run, because the partition has no numbers left for its new queues. */
+  record Full() implements Answer {}
 
   /** The command was not run, because it could not be decoded. */
   record Unreadable() implements Answer {}

@@ -35,9 +35,14 @@ public sealed interface Command {
    *     their term starts again
    * @param graceMillis how long the answer may take to reach the crawler, which is added to the
    *     term and to politeness delays
+   * @param roomBytes how much the URLs may take, if that is more than the partition's usual share
    */
-  record Lease(long token, Wanted wanted, int queues, long graceMillis, long today)
-      implements Command {}
+  record Lease(long token, Wanted wanted, int queues, long graceMillis, long today, int roomBytes)
+      implements Command {
+    public Lease(long token, Wanted wanted, int queues, long graceMillis, long today) {
+      this(token, wanted, queues, graceMillis, today, 0);
+    }
+  }
 
   /**
    * Which URLs a crawler wants.
