@@ -40,9 +40,18 @@ bits a page on R-MAT (66 MB) and 36.7 on the web graph (176 MB). The two forms w
 
 **Ids of outside updates.** An update is handled where its id lives, so an id counts once across keys. Ids that
 clients make must not pile up. A session for each client only moves the problem, as every command is a new
-client, and a ticket from the server costs a round trip. So an id carries the client's clock, a partition
-forgets the older half when it holds 262,144, and an id from before that is refused as of unknown outcome. A
-wrong clock can get an update refused, never counted twice.
+client, and a ticket from the server costs a round trip. So an id first carried the client's clock, a partition
+forgets the older half when it holds 262,144, and an id from before that is refused as of unknown outcome.
+
+That never counted an update twice, but one client whose clock was ahead could move the line past everybody else's
+clock, and it never moves back; a test reproduced that. Forgetting ranges of stamps only postpones the refusals until honest clocks reach the range,
+and a line for each client is a session again. So the ticket's round trip is now paid: a stamp is the job's round number, asked of the table, and
+one that it cannot have given yet is refused. A busy client renews its stamp beside its updates, so only the first update
+after a pause waits. The client adds the milliseconds since, or a burst under one stamp would be forgotten all at once. Stamps
+begin above any clock's, so the saved tables are as they were.
+
+One client sent 3M updates as fast as it could to a single partition, twice each way. With clock stamps 145,010 and 194,654 were refused as too
+old, and with the table's none. A first version lost 65,657, because those who had waited for the first stamp kept it while newer ones overtook them.
 
 **The ledger's audit.** Working out a key's value from the formula costs every update of the round, in every
 kernel. A second table as witness would be stale whenever the first was. So senders total their updates to

@@ -9,6 +9,12 @@ public interface Partition {
   int count();
 
   /**
+   * The number of this round; for a pass, that of the round before it. A recovery takes it back
+   * with the tables, so it never falls below one that a service's reply has shown.
+   */
+  long round();
+
+  /**
    * Monotonic time, for services whose answers depend on it. The origin is arbitrary and a recovery
    * may change it, so keep readings only in {@link Derived} state, never in a table.
    */

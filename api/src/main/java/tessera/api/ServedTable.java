@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import tessera.api.Codec.Nothing;
+import tessera.api.TableReply.Stamp;
 import tessera.api.TableRequest.Get;
+import tessera.api.TableRequest.GetStamp;
 import tessera.api.TableRequest.NamedId;
 import tessera.api.TableRequest.StampedId;
 import tessera.api.TableRequest.Update;
@@ -18,6 +20,10 @@ import tessera.api.TableRequest.Update;
  *
  * <p>An update is handled where its id lives, not its key, so one id counts once across keys. Ids
  * are kept in tables, and so are saved, rolled back and moved together with what they guard.
+ *
+ * <p>Stamped ids are forgotten oldest first, and a stamp no later than a forgotten one is refused.
+ * So is one from the present round or later, which no client can have been given. What is forgotten
+ * therefore stays below every new stamp, whatever any client sends.
  */
 public final class ServedTable {
   /** How many stamped ids a partition remembers before it forgets the older half. */
@@ -26,7 +32,7 @@ public final class ServedTable {
   private static final Codec<StampedId> STAMPED =
       Codec.of(
           (id, out) -> {
-            out.writeLong(id.millis());
+            out.writeLong(id.stamp());
             out.writeLong(id.nonce());
           },
           in -> new StampedId(in.readLong(), in.readLong()));
@@ -63,6 +69,7 @@ public final class ServedTable {
         request ->
             switch (request) {
               case Get get -> get.key();
+              case GetStamp _ -> 0;
               case Update update -> placeOf(update.id());
             },
         Partitioner.hash(),
@@ -110,6 +117,7 @@ public final class ServedTable {
                 values.contains(key)
                     ? new TableReply.Value(values.get(key))
                     : new TableReply.Absent();
+            case GetStamp _ -> Stamp.ofRound(partition.round());
             case Update update -> merge(partition, update, merged);
           });
     }
@@ -120,9 +128,7 @@ public final class ServedTable {
   }
 
   private TableReply merge(Partition partition, Update update, Set<TableRequest.Id> merged) {
-    if (update.id() instanceof StampedId id
-        && id.millis() <= partition.of(forgotten).get(partition.index())
-        && partition.of(stamped).get(id).isEmpty()) {
+    if (update.id() instanceof StampedId id && isOutOfTime(partition, id)) {
       return new TableReply.Expired();
     }
     boolean first =
@@ -137,6 +143,12 @@ public final class ServedTable {
     return new TableReply.Saved();
   }
 
+  private boolean isOutOfTime(Partition partition, StampedId id) {
+    return (id.stamp() <= partition.of(forgotten).get(partition.index())
+            || id.stamp() >= Stamp.ofRound(partition.round()).value())
+        && partition.of(stamped).get(id).isEmpty();
+  }
+
   private static <I> boolean remember(ObjectTable.View<I, Nothing> ids, I id) {
     boolean first = ids.get(id).isEmpty();
     if (first) {
@@ -148,13 +160,13 @@ public final class ServedTable {
   private void forgetOlderHalf(Partition partition) {
     ObjectTable.View<StampedId, Nothing> ids = partition.of(stamped);
     LongStream.Builder all = LongStream.builder();
-    ids.forEach((id, _) -> all.add(id.millis()));
+    ids.forEach((id, _) -> all.add(id.stamp()));
     long[] stamps = all.build().toArray();
     Arrays.sort(stamps);
     long latest = stamps[stamps.length - 1 - maxStampedIds / 2];
     ids.forEach(
         (id, _) -> {
-          if (id.millis() <= latest) {
+          if (id.stamp() <= latest) {
             ids.remove(id);
           }
         });

@@ -17,8 +17,28 @@ public sealed interface TableReply {
   /** An update with this id, this one or an earlier one, is merged and saved. */
   record Saved() implements TableReply {}
 
-  /** The id is too old to tell whether it was merged before. This copy of the update was not. */
+  /**
+   * The id is too old to tell whether it was merged before, or its stamp is not this table's. This
+   * copy of the update was not merged.
+   */
   record Expired() implements TableReply {}
+
+  /** What to stamp new ids with. It counts the job's rounds, so it owes nothing to any clock. */
+  record Stamp(long value) implements TableReply {
+    private static final int ROUND_SHIFT = 20;
+
+    /** Above the wall-clock stamps that a saved table may still hold, so those count as oldest. */
+    private static final long FIRST = 1L << 60;
+
+    static Stamp ofRound(long round) {
+      return new Stamp(FIRST + (round << ROUND_SHIFT));
+    }
+
+    /** The stamp for an id made this much later, so that a burst is forgotten in its order. */
+    public long after(long millis) {
+      return value + Math.clamp(millis, 0, (1 << ROUND_SHIFT) - 1);
+    }
+  }
 
   private static void write(TableReply reply, DataOutput out) throws IOException {
     switch (reply) {
@@ -29,6 +49,10 @@ public sealed interface TableReply {
       case Absent _ -> out.writeByte(1);
       case Saved _ -> out.writeByte(2);
       case Expired _ -> out.writeByte(3);
+      case Stamp(long value) -> {
+        out.writeByte(4);
+        out.writeLong(value);
+      }
     }
   }
 
@@ -38,6 +62,7 @@ public sealed interface TableReply {
       case 1 -> new Absent();
       case 2 -> new Saved();
       case 3 -> new Expired();
+      case 4 -> new Stamp(in.readLong());
       default -> throw new IOException("not a table reply");
     };
   }

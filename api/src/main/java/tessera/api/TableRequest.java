@@ -17,6 +17,9 @@ public sealed interface TableRequest {
    */
   record Update(long key, long value, Id id) implements TableRequest {}
 
+  /** Answered by {@link TableReply.Stamp}. */
+  record GetStamp() implements TableRequest {}
+
   /** What makes an update count once. */
   sealed interface Id {}
 
@@ -25,12 +28,12 @@ public sealed interface TableRequest {
 
   /**
    * An id that a client made for the retries of one update. Only the latest are remembered; one too
-   * old to tell is refused, so a wrong clock can cost an update but never count it twice.
+   * old to tell is refused, and so is one whose stamp the table cannot have given yet.
    *
-   * @param millis the client's wall clock when it made the id
+   * @param stamp from a recent {@link TableReply.Stamp}
    * @param nonce a random number
    */
-  record StampedId(long millis, long nonce) implements Id {}
+  record StampedId(long stamp, long nonce) implements Id {}
 
   private static void write(TableRequest request, DataOutput out) throws IOException {
     switch (request) {
@@ -38,14 +41,15 @@ public sealed interface TableRequest {
         out.writeByte(0);
         out.writeLong(key);
       }
+      case GetStamp _ -> out.writeByte(3);
       case Update(long key, long value, Id id) -> {
         out.writeByte(id instanceof NamedId ? 1 : 2);
         out.writeLong(key);
         out.writeLong(value);
         switch (id) {
           case NamedId(String name) -> Codec.STRING.write(name, out);
-          case StampedId(long millis, long nonce) -> {
-            out.writeLong(millis);
+          case StampedId(long stamp, long nonce) -> {
+            out.writeLong(stamp);
             out.writeLong(nonce);
           }
         }
@@ -59,6 +63,7 @@ public sealed interface TableRequest {
       case 1 -> new Update(in.readLong(), in.readLong(), new NamedId(Codec.STRING.read(in)));
       case 2 ->
           new Update(in.readLong(), in.readLong(), new StampedId(in.readLong(), in.readLong()));
+      case 3 -> new GetStamp();
       default -> throw new IOException("not a table request");
     };
   }

@@ -85,6 +85,11 @@ public final class Client implements AutoCloseable {
   /** A service of a running job. The name and codecs are those that the job declared. */
   public <Q, R> ServiceClient<Q, R> service(
       String job, String service, Codec<Q> requestCodec, Codec<R> replyCodec) {
+    return service(job, service, requestCodec, replyCodec, callbacks);
+  }
+
+  private <Q, R> ServiceClient<Q, R> service(
+      String job, String service, Codec<Q> requestCodec, Codec<R> replyCodec, Executor completer) {
     return new ServiceClient<>(
         job,
         service,
@@ -92,13 +97,16 @@ public final class Client implements AutoCloseable {
         replyCodec,
         request -> leader.ask(request, timeout),
         CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, Runnable::run),
-        callbacks);
+        completer);
   }
 
   /** A table of longs that a running job serves. */
   public TableClient table(String job, String table) {
+    String name = ServedTable.serviceName(table);
+    var direct = service(job, name, TableRequest.CODEC, TableReply.CODEC, Runnable::run);
     return new TableClient(
-        service(job, ServedTable.serviceName(table), TableRequest.CODEC, TableReply.CODEC));
+        service(job, name, TableRequest.CODEC, TableReply.CODEC),
+        new Stamps(() -> direct.call(new TableRequest.GetStamp()), System::nanoTime, callbacks));
   }
 
   /** Returns once the job is recorded; it then outlives this client. */

@@ -14,10 +14,12 @@ import tessera.client.RequestException.Reason;
  */
 public final class TableClient {
   private final ServiceClient<TableRequest, TableReply> service;
+  private final Stamps stamps;
   private final AtomicLong nonces = new AtomicLong(new SecureRandom().nextLong());
 
-  TableClient(ServiceClient<TableRequest, TableReply> service) {
+  TableClient(ServiceClient<TableRequest, TableReply> service, Stamps stamps) {
     this.service = service;
+    this.stamps = stamps;
   }
 
   public CompletableFuture<OptionalLong> get(long key) {
@@ -30,12 +32,16 @@ public final class TableClient {
                     : OptionalLong.empty());
   }
 
-  /** Merges a value. If its outcome is unknown, calling this again may count it twice. */
+  /**
+   * Merges a value. If its outcome is unknown, calling this again may count it twice. The first
+   * after a pause makes two requests in turn, each with the client's time limit.
+   */
   public CompletableFuture<Void> update(long key, long value) {
-    return merge(
-        key,
-        value,
-        new TableRequest.StampedId(System.currentTimeMillis(), nonces.getAndIncrement()));
+    return stamps
+        .next()
+        .thenCompose(
+            stamp ->
+                merge(key, value, new TableRequest.StampedId(stamp, nonces.getAndIncrement())));
   }
 
   /** Merges a value unless an update with this id was ever merged, so it can safely be repeated. */
@@ -51,7 +57,7 @@ public final class TableClient {
               if (reply instanceof TableReply.Expired) {
                 throw new RequestException(
                     Reason.OUTCOME_UNKNOWN,
-                    "the update is too old to tell whether it counted; is this clock right?");
+                    "too many updates overtook this one to tell whether it counted; one with an id of its own can always be repeated");
               }
             });
   }

@@ -24,6 +24,7 @@ import tessera.engine.kernel.view.VectorView;
 /** One partition, as one run of a kernel sees it. */
 final class KernelPartition implements Partition {
   private final Workshop workshop;
+  private final long round;
   private final KernelRun run;
   private final Tally tally;
   private final Output.Lines lines;
@@ -32,8 +33,9 @@ final class KernelPartition implements Partition {
   private final @Nullable Object[] tableViews;
   private final Links.@Nullable View[] linkViews;
 
-  KernelPartition(Workshop workshop, KernelRun run, Tally tally, Output.Lines lines) {
+  KernelPartition(Workshop workshop, long round, KernelRun run, Tally tally, Output.Lines lines) {
     this.workshop = workshop;
+    this.round = round;
     this.run = run;
     this.tally = tally;
     this.lines = lines;
@@ -44,6 +46,11 @@ final class KernelPartition implements Partition {
   @Override
   public int index() {
     return run.partition();
+  }
+
+  @Override
+  public long round() {
+    return round;
   }
 
   @Override

@@ -87,7 +87,7 @@ final class Round implements Step {
     busy.add(index);
     try (lines) {
       Headroom.hold();
-      body.accept(new KernelPartition(workshop, run, tally, lines));
+      body.accept(new KernelPartition(workshop, order.round(), run, tally, lines));
       run.checkHandedOver();
       if (lines.commit()) {
         tally.addPart(index, parts.settle(lines, order, index));

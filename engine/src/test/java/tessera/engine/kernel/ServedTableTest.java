@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Merge;
 import tessera.api.ObjectTable;
 import tessera.api.Partitioner;
@@ -58,6 +60,37 @@ class ServedTableTest {
         .containsOnly(new TableReply.Saved());
     assertThat(serve(new Get(1), new Get(7), new Get(8)))
         .containsExactly(new TableReply.Value(5), new TableReply.Absent(), new TableReply.Absent());
+  }
+
+  private TableReply.Stamp stamp() {
+    return (TableReply.Stamp) serve(new TableRequest.GetStamp()).getFirst();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1L << 20, 1L << 21, 1L << 30, 1L << 62})
+  void aFloodOfIdsStampedAheadShutsNobodyOut(long ahead) {
+    long late = stamp().after(Long.MAX_VALUE) + ahead;
+    serve(
+        IntStream.range(0, 300)
+            .mapToObj(i -> new Update(1, 1, new StampedId(late, i)))
+            .toArray(Update[]::new));
+    for (int i = 0; i < 300; i++) {
+      assertThat(serve(new Update(2, 1, new StampedId(stamp().value(), 1000 + i))))
+          .containsOnly(new TableReply.Saved());
+    }
+    assertThat(serve(new Get(2))).containsExactly(new TableReply.Value(300));
+  }
+
+  @Test
+  void anIdStampedAheadCountsAtMostOnceWhileTheTableCatchesUpWithIt() {
+    Update early = new Update(1, 1, new StampedId(stamp().value() + (5L << 20), -1));
+    assertThat(serve(early, new Get(1)))
+        .containsExactly(new TableReply.Expired(), new TableReply.Absent());
+    for (int i = 0; i < 300; i++) {
+      serve(early, new Update(2, 1, new StampedId(stamp().value(), i)));
+    }
+    assertThat(serve(early, new Get(1)))
+        .containsExactly(new TableReply.Expired(), new TableReply.Value(1));
   }
 
   @Test
