@@ -24,8 +24,10 @@ final class Connections {
 
   private final Map<Connection, String> addresses = new LinkedHashMap<>();
 
-  /** For how many ticks each has been waiting for its answer. */
+  /** The tick at which each that still waits for its answer was dialled. */
   private final Map<Connection, Long> unanswered = new HashMap<>();
+
+  private long ticks;
 
   Connections(Network network, Network.Receiver receiver) {
     this.network = network;
@@ -37,7 +39,7 @@ final class Connections {
   }
 
   void tick() {
-    unanswered.replaceAll((_, ticks) -> ticks + 1);
+    ticks++;
   }
 
   /** The connection to send on, which is dialled if there is none. */
@@ -47,7 +49,7 @@ final class Connections {
       connection = network.connect(address, receiver);
       byAddress.put(address, connection);
       addresses.put(connection, address);
-      unanswered.put(connection, 0L);
+      unanswered.put(connection, ticks);
       Peers.reply(connection, new Message.Hello(network.address()));
     }
     return connection;
@@ -70,7 +72,7 @@ final class Connections {
 
   /** How long ago an address that has yet to answer was dialled. */
   long ticksUnanswered(String address) {
-    return unanswered.getOrDefault(byAddress.get(address), 0L);
+    return ticks - unanswered.getOrDefault(byAddress.get(address), ticks);
   }
 
   /**
