@@ -106,7 +106,9 @@ public final class Client implements AutoCloseable {
     var direct = service(job, name, TableRequest.CODEC, TableReply.CODEC, Runnable::run);
     return new TableClient(
         service(job, name, TableRequest.CODEC, TableReply.CODEC),
-        new Stamps(() -> direct.call(new TableRequest.GetStamp()), System::nanoTime, callbacks));
+        new Stamps(() -> direct.call(new TableRequest.GetStamp()), System::nanoTime, callbacks),
+        timeout,
+        callbacks);
   }
 
   /** Returns once the job is recorded; it then outlives this client. */

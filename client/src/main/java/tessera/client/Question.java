@@ -95,11 +95,18 @@ final class Question {
   }
 
   void expire(String controllers) {
-    String seconds = timeout.toMillis() / 1000.0 + " s";
     abandon(
         copies == 0
-            ? "no controller at " + controllers + " was leading within " + seconds
-            : "the cluster did not answer within " + seconds);
+            ? "no controller at " + controllers + " was leading within " + seconds(timeout)
+            : silence(timeout));
+  }
+
+  static String silence(Duration timeout) {
+    return "the cluster did not answer within " + seconds(timeout);
+  }
+
+  private static String seconds(Duration timeout) {
+    return timeout.toMillis() / 1000.0 + " s";
   }
 
   void abandon(String why) {

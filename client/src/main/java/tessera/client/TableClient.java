@@ -1,8 +1,13 @@
 package tessera.client;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import tessera.api.TableReply;
 import tessera.api.TableRequest;
@@ -15,11 +20,19 @@ import tessera.client.RequestException.Reason;
 public final class TableClient {
   private final ServiceClient<TableRequest, TableReply> service;
   private final Stamps stamps;
+  private final Duration timeout;
+  private final Executor callbacks;
   private final AtomicLong nonces = new AtomicLong(new SecureRandom().nextLong());
 
-  TableClient(ServiceClient<TableRequest, TableReply> service, Stamps stamps) {
+  TableClient(
+      ServiceClient<TableRequest, TableReply> service,
+      Stamps stamps,
+      Duration timeout,
+      Executor callbacks) {
     this.service = service;
     this.stamps = stamps;
+    this.timeout = timeout;
+    this.callbacks = callbacks;
   }
 
   public CompletableFuture<OptionalLong> get(long key) {
@@ -34,19 +47,37 @@ public final class TableClient {
 
   /**
    * Merges a value. If its outcome is unknown, calling this again may count it twice. The first
-   * after a pause makes two requests in turn, each with the client's time limit.
+   * after a pause makes two requests in turn, which share the client's time limit.
    */
   public CompletableFuture<Void> update(long key, long value) {
-    return stamps
-        .next()
-        .thenCompose(
-            stamp ->
-                merge(key, value, new TableRequest.StampedId(stamp, nonces.getAndIncrement())));
+    CompletableFuture<Long> stamp = stamps.next();
+    if (stamp.isDone()) {
+      return stamp.thenCompose(ready -> merge(key, value, idOf(ready)));
+    }
+    long askedNanos = System.nanoTime();
+    return stamp.thenCompose(ready -> withinTimeout(merge(key, value, idOf(ready)), askedNanos));
   }
 
   /** Merges a value unless an update with this id was ever merged, so it can safely be repeated. */
   public CompletableFuture<Void> update(long key, long value, String id) {
     return merge(key, value, new TableRequest.NamedId(id));
+  }
+
+  private TableRequest.Id idOf(long stamp) {
+    return new TableRequest.StampedId(stamp, nonces.getAndIncrement());
+  }
+
+  private CompletableFuture<Void> withinTimeout(CompletableFuture<Void> merged, long askedNanos) {
+    long leftNanos = NANOSECONDS.convert(timeout) - (System.nanoTime() - askedNanos);
+    return merged
+        .orTimeout(leftNanos, NANOSECONDS)
+        .exceptionallyComposeAsync(
+            failure ->
+                CompletableFuture.failedFuture(
+                    failure instanceof TimeoutException
+                        ? new RequestException(Reason.OUTCOME_UNKNOWN, Question.silence(timeout))
+                        : failure),
+            callbacks);
   }
 
   private CompletableFuture<Void> merge(long key, long value, TableRequest.Id id) {

@@ -1,0 +1,60 @@
+package tessera.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import tessera.api.TableReply;
+import tessera.api.TableRequest;
+import tessera.client.RequestException.Reason;
+import tessera.engine.wire.Reply;
+
+class TableClientTest {
+  private final CompletableFuture<TableReply> stamp = new CompletableFuture<>();
+  private final CompletableFuture<Reply> reply = new CompletableFuture<>();
+
+  @Test
+  void anUpdateThatWaitedForItsStampGetsOnlyWhatIsLeftOfTheTimeLimit() {
+    assertFailsAs(updateAfterWaiting(Duration.ofNanos(1)), Reason.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void oneThatIsAnsweredInTimeIsSaved() {
+    CompletableFuture<Void> update = updateAfterWaiting(Duration.ofDays(1_000_000));
+    reply.complete(new Reply.Served(List.of(TableReply.CODEC.encode(new TableReply.Saved()))));
+    assertThat(update).isCompleted();
+  }
+
+  @Test
+  void oneThatIsRefusedSaysSo() {
+    CompletableFuture<Void> update = updateAfterWaiting(Duration.ofDays(1));
+    reply.completeExceptionally(new RequestException(Reason.REFUSED, "it is not running"));
+    assertFailsAs(update, Reason.REFUSED);
+  }
+
+  private CompletableFuture<Void> updateAfterWaiting(Duration timeout) {
+    var service =
+        new ServiceClient<>(
+            "job",
+            "table",
+            TableRequest.CODEC,
+            TableReply.CODEC,
+            _ -> reply,
+            Runnable::run,
+            Runnable::run);
+    Stamps stamps = new Stamps(() -> stamp, () -> 0, Runnable::run);
+    CompletableFuture<Void> update =
+        new TableClient(service, stamps, timeout, Runnable::run).update(1, 1);
+    stamp.complete(new TableReply.Stamp(7));
+    return update;
+  }
+
+  private static void assertFailsAs(CompletableFuture<Void> update, Reason reason) {
+    assertThatThrownBy(() -> Client.await(update))
+        .isInstanceOfSatisfying(
+            RequestException.class, failure -> assertThat(failure.reason()).isEqualTo(reason));
+  }
+}
