@@ -3,6 +3,7 @@ package tessera.engine.links.packed;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,9 @@ public final class Blocks {
 
   private static final int SMALL_BLOCK_BYTES = 8 << 10;
   private static final int BLOCK_BYTES = 32 << 10;
+
+  /** Lanes run out together. If dozens each took a slab, a small graph would fill the heap. */
+  private static final int MOST_GROWING = 4;
 
   /** Part of a slab, filled with whole runs from its start to its end. */
   static final class Block {
@@ -33,6 +37,7 @@ public final class Blocks {
 
   private final List<Block> all = new ArrayList<>();
   private final ArrayDeque<Block> free = new ArrayDeque<>();
+  private final Semaphore growing = new Semaphore(MOST_GROWING);
   private final int blockBytes;
   private final int leastSlabBytes;
   private final long heapBytes;
@@ -47,8 +52,7 @@ public final class Blocks {
   Block take() {
     Block block = poll();
     while (block == null) {
-      // Outside the lock, as clearing a slab takes milliseconds.
-      add(new byte[reserveSlab()]);
+      grow();
       block = poll();
     }
     block.end = block.start;
@@ -77,6 +81,24 @@ public final class Blocks {
 
   private synchronized @Nullable Block poll() {
     return free.poll();
+  }
+
+  /**
+   * Outside the lock, as clearing a slab takes milliseconds. Nothing here waits for a scheduler.
+   */
+  private void grow() {
+    growing.acquireUninterruptibly();
+    try {
+      if (isExhausted()) {
+        add(new byte[reserveSlab()]);
+      }
+    } finally {
+      growing.release();
+    }
+  }
+
+  private synchronized boolean isExhausted() {
+    return free.isEmpty();
   }
 
   private synchronized int reserveSlab() {
