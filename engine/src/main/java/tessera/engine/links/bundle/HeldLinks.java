@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,7 @@ public final class HeldLinks {
   private final Ranges ranges;
   private final @Nullable LinkPartition[] members;
   private final List<Bundle> bundles = new ArrayList<>();
-  private final SortedMap<Integer, Confluence> confluences = new TreeMap<>();
+  private final NavigableMap<Integer, Confluence> confluences = new TreeMap<>();
   private long[] heard = new long[0];
   private volatile long bytes;
   private volatile List<Popular> popular = List.of();
@@ -65,7 +65,7 @@ public final class HeldLinks {
   }
 
   /** By partition, for those whose values this worker can combine if they pass it. */
-  public SortedMap<Integer, Confluence> confluences() {
+  public NavigableMap<Integer, Confluence> confluences() {
     return confluences;
   }
 
