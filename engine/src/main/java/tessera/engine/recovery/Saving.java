@@ -155,7 +155,11 @@ final class Saving {
     }
   }
 
+  /** Nothing follows a job's last event. If it is resumed, its next run makes up for this one. */
   private void announce(Manifest manifest, long nanos) {
+    if (record.ending.get().isPresent()) {
+      return;
+    }
     List<Field> fields = new ArrayList<>();
     fields.add(Field.of("round", manifest.round()));
     fields.add(Field.seconds("seconds", nanos));
