@@ -19,6 +19,8 @@ class Events:
         self.seen = set()
         self.copied = []
         self.survives = 0
+        self.saved_round = 0
+        self.over = False
         self._recorder = recorder
         self._labels = {"job": job, "code": code}
         self._offset = 0
@@ -33,6 +35,8 @@ class Events:
                 event = json.loads(line)
                 self.seen.add(event["event"])
                 self.survives = event.get("survives_lost_disks", self.survives)
+                if event["event"] == "checkpoint":
+                    self.saved_round = event["round"]
                 if event["event"] not in leaving_out:
                     self.copied.append(event)
                     self._recorder.append(
@@ -132,6 +136,7 @@ class BatchJob:
         status = self._process.poll()
         self._process.kill()
         self._process.wait()
+        self.events.over = True
         said = self.said().strip().splitlines()[-1:]
         self._recorder.add(
             "job", self._start, job=self.name, status=status, cancelled=self._cancelled, said=said

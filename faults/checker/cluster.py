@@ -12,6 +12,7 @@ from .commands import Commands
 from .disks import OwnDisk, SharedDisk
 from .network import Network
 from .record import now, wait_until
+from .tolerance import Tolerance
 
 PORTS_FOR_EACH = 10
 # A controller takes more ports, some hundreds above the one that it is given.
@@ -78,6 +79,7 @@ class Cluster:
     def __init__(self, package, directory, recorder, workers, isolated, controllers=3, rack_size=0):
         self.commands = Commands(package, directory / "cluster")
         self.recorder = recorder
+        self.tolerance = Tolerance(recorder)
         self.network = Network() if isolated else None
         self.logs = directory / "logs"
         self.logs.mkdir()
@@ -150,6 +152,8 @@ class Cluster:
         status = self.find_leader()
         listed = {entry.get("pid") for entry in status["controllers"] + status["workers"]}
         self._last_absent = [m for m in self.machines if m.process.pid not in listed]
+        if not self._last_absent:
+            self.tolerance.everyone_is_back(status)
         return self._last_absent
 
     def _replace(self, machine):

@@ -1,7 +1,7 @@
 """Which faults strike when. An episode starts on a healthy cluster, and undoes all that it did.
 
 Episodes stay within what docs/guarantees.md tolerates: one destroys at most two workers' disks or
-one controller's, and does so first, while every checkpoint still has all its copies.
+one controller's, and does so first, once tolerance.py has seen the last such loss made good.
 """
 
 import random
@@ -54,6 +54,7 @@ class Episodes:
 
     def lost_worker_disks(self):
         first, second = self._draw.sample(self._cluster.workers, 2)
+        self._cluster.tolerance.before_damage()
         with self._kill([first], self._deal("damage", DAMAGES)):
             with self._kill([second], self._deal("damage", DAMAGES)):
                 time.sleep(self._draw.uniform(0, 1))
@@ -82,6 +83,8 @@ class Episodes:
         """Everything stops at once. Some disks may not come back, and it may happen again."""
         machines = self._cluster.machines
         lost = self._draw.sample(self._cluster.workers, self._draw.choice([0, 2]))
+        if lost:
+            self._cluster.tolerance.before_damage()
         for again in range(self._draw.choice([1, 2])):
             time.sleep(again * self._draw.uniform(1, 4))
             with (

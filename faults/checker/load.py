@@ -23,16 +23,18 @@ OUTCOMES = {0: "OK", 1: "REFUSED", 2: "BAD_REQUEST"}
 
 
 class Load:
-    def __init__(self, commands, recorder, files, logs, seed):
+    def __init__(self, commands, recorder, files, logs, seed, tolerance=None):
         self._commands = commands
         self._recorder = recorder
         self._files = files
         self._logs = logs
         self._seed = seed
+        self._tolerance = tolerance
         self._stopping = threading.Event()
         self._deadline = float("inf")
         self._jobs = []
         self._other_turns = []
+        self._awaited = []
         self._services = []
         self._threads = []
         self._clients = None
@@ -60,12 +62,18 @@ class Load:
         self._spawn(self._use_command_line)
         self._spawn(self._follow_services)
 
-    def expect_others_to_move(self, since, seconds):
-        """Until a job has recovered it has not made its lost copies again, and can lose no more."""
+    def expect_others_to_move(self, seconds):
+        """Only records it, for the verdict, so that the next faults can strike meanwhile."""
+        self._awaited = []
         for in_turn in self._other_turns:
-            codes = [reference.code for reference in in_turn]
-            held = wait_until(lambda: any(self._recorder.moved(c, since) for c in codes), seconds)
-            self._recorder.claim("progress", held, f"one of {codes} moves after the faults")
+            codes, since = [reference.code for reference in in_turn], now()
+            self._recorder.add("expect_movement", since, codes=codes, seconds=seconds)
+            self._awaited.append((codes, since, seconds))
+
+    def let_others_move(self):
+        """After the last faults: a job that is never started could not be seen to move."""
+        for codes, since, seconds in self._awaited:
+            wait_until(lambda: any(self._recorder.moved(code, since) for code in codes), seconds)
 
     def expect_all_copies(self, seconds):
         def survive():
@@ -102,8 +110,13 @@ class Load:
     def _spawn(self, action, *arguments):
         self._threads.append(in_background(self._recorder, action, *arguments))
 
+    def _watch(self, name, events):
+        if self._tolerance:
+            self._tolerance.watch(name, events)
+
     def _serve(self, name, *options):
         events = Events(self._recorder, self._logs / f"{name}.events", name, name)
+        self._watch(name, events)
         words = ("run", name, "--name", name, "--events", events.path, *options, *self._job_options)
         self._services.append((self._commands.start(self._logs / f"{name}.log", *words), events))
 
@@ -137,6 +150,7 @@ class Load:
         for number, reference in enumerate(itertools.cycle(references)):
             name = f"{reference.code}-{number}"
             job = BatchJob(self._commands, self._recorder, self._files, self._logs, name, reference)
+            self._watch(name, job.events)
             interval = draw.choice([(), *(("--checkpoint-every", k) for k in (1, 2, 5))])
             if draw.random() < 0.3:
                 job.leave_old_output()

@@ -10,7 +10,6 @@ from .commands import make_frontier_credentials
 from .episodes import Episodes
 from .files import Directory
 from .load import Load
-from .record import now
 
 SECONDS_TO_START = 180
 SECONDS_TO_RESUME = 60
@@ -27,7 +26,9 @@ def play(cluster, seed, steps, job_options, others=False):
     """Starts the load, and waits for everything to recover after each step."""
     cluster.recorder.add("settings", seed=seed, clock_step_seconds=0)
     files = Directory(cluster.directory / "files")
-    load = Load(cluster.commands, cluster.recorder, files, cluster.logs, seed)
+    on_disks = "--checkpoints" not in job_options
+    tolerance = cluster.tolerance if on_disks else None
+    load = Load(cluster.commands, cluster.recorder, files, cluster.logs, seed, tolerance)
     try:
         _start(cluster, load, cluster.directory, job_options, others)
         _try_ports(cluster, cluster.directory)
@@ -35,8 +36,9 @@ def play(cluster, seed, steps, job_options, others=False):
             step()
             if not _recovers(cluster, load):
                 break
-            if "--checkpoints" not in job_options:
+            if on_disks:
                 load.expect_all_copies(SECONDS_TO_RESUME)
+        load.let_others_move()
         load.finish()
     finally:
         load.abandon()
@@ -64,10 +66,8 @@ def _start(cluster, load, directory, job_options, others):
 
 def _recovers(cluster, load):
     everyone = cluster.expect_everyone()
-    healed = now()
-    moved = cluster.recorder.expect_progress(SECONDS_TO_RESUME, "after the faults")
-    load.expect_others_to_move(healed, SECONDS_TO_RESUME)
-    return moved and everyone
+    load.expect_others_to_move(SECONDS_TO_RESUME)
+    return cluster.recorder.expect_progress(SECONDS_TO_RESUME, "after the faults") and everyone
 
 
 def _try_ports(cluster, directory):

@@ -6,6 +6,7 @@ Run in faults/ as "python3 -m unittest checker.test_verdict".
 import socket
 import threading
 import unittest
+from types import SimpleNamespace
 from unittest import mock
 
 from . import ports
@@ -16,6 +17,7 @@ from .references.ledger import Ledger
 from .references.medley import Medley, Table
 from .references.pagerank import Continued, PageRank
 from .references.words import mix
+from .tolerance import Tolerance
 from .verdict import violations
 
 URL = "http://host/1"
@@ -64,6 +66,8 @@ def good_record():
         "blackout": ("fault", 0, 1, {"machines": ["worker-0", "worker-1", "worker-2"]}),
         "watched": ("listings", 0, 30, {**ledger, "listings": [OLD, {}, {"new": 1}, NEW]}),
         "healed": ("expect_progress", 0, 0, {"seconds": 20, "when": "after the faults"}),
+        "others": ("expect_movement", 0, 0, {"codes": ["paths", "kmeans"], "seconds": 20}),
+        "other": ("event", 20, 20.5, {"job": "paths-0", "code": "paths", "event": "done"}),
         "paused": ("expect_no_eviction", 5, 9, {"when": "pause of everyone"}),
         "port": ("port", 0, 0, {"admitted": [], "admits_own": True, "open_by_design": False}),
         "everyone": ("claim", 0, 0, {"promise": "rejoin", "held": True, "what": "all are back"}),
@@ -120,6 +124,9 @@ DOCTORED = {
     "a mixed output": ({"watched": {"listings": [OLD, {**OLD, **NEW}, NEW]}}, "output-whole"),
     "a _SUCCESS that goes": ({"watched": {"listings": [{}, NEW, {"new": 1}, NEW]}}, "output-whole"),
     "a load that stays stuck": ({"ranking": {"end": 21}}, "progress"),
+    "another job that is late": ({"other": {"end": 21.5}}, "progress"),
+    "another job that never moves": ({"other": None}, "progress"),
+    "another job that moved only before": ({"others": {"start": 21}}, "progress"),
     "an eviction for a pause": ({"recovery": {"end": 6}}, "nobody-evicted"),
     "an eviction of a bystander": (
         {"recovery": {"end": 6}, "paused": {"but": ["worker-12"]}},
@@ -153,6 +160,23 @@ class Verdict(unittest.TestCase):
         for name, (changes, promise) in DOCTORED.items():
             with self.subTest(name):
                 self.assertIn(promise, broken_promises(changes))
+
+
+class LostDisks(unittest.TestCase):
+    def test_only_a_later_checkpoint_with_all_its_copies_or_the_end_makes_a_loss_good(self):
+        events = SimpleNamespace(seen={"checkpoint"}, saved_round=3, survives=2, over=False)
+        tolerance = Tolerance(mock.Mock())
+        tolerance.watch("job", events)
+        tolerance.before_damage()
+        tolerance.everyone_is_back({"jobs": [{"name": "job", "saved_round": 5}]})
+        for state, exposed in [
+            ((5, 2, False), ["job"]),
+            ((6, 1, False), ["job"]),
+            ((6, 2, False), []),
+            ((5, 2, True), []),
+        ]:
+            events.saved_round, events.survives, events.over = state
+            self.assertEqual(tolerance.exposed(), exposed)
 
 
 class References(unittest.TestCase):

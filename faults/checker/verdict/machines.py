@@ -1,5 +1,6 @@
 """Progress, membership, ports, and what scenarios observed directly."""
 
+import math
 import re
 
 from ..record import SIGNS_OF_PROGRESS, sign_of_progress
@@ -14,12 +15,32 @@ def check(record):
     for expected, delays in zip(record["expect_progress"], delays_until_progress(record)):
         if late := [sign for sign, delay in delays.items() if delay > expected["seconds"]]:
             yield "progress", f"no {', '.join(late)} in time: {expected}"
+    yield from _check_movement(record)
     yield from _check_evictions(record)
     for port in record["port"]:
         if port["admitted"] and not port["open_by_design"]:
             yield "mutual-tls", f"a port answered a stranger: {port}"
     if record["port"] and not any(port["admits_own"] for port in record["port"]):
         yield "check", "no port admitted the cluster's own credentials, so the probe proves nothing"
+
+
+def _check_movement(record):
+    """Nobody waited for these jobs, so the time in which a later fault was in force is left out."""
+    for expected in record["expect_movement"]:
+        since = expected["start"]
+        moves = [e["end"] for e in record["event"] if sign_of_progress(e) in expected["codes"]]
+        moved = min((end for end in moves if end >= since), default=math.inf)
+        if _seconds_without_faults(record["fault"], since, moved) > expected["seconds"]:
+            yield "progress", f"none of these jobs moved in time: {expected}"
+
+
+def _seconds_without_faults(faults, start, end):
+    seconds = 0
+    for fault in sorted(faults, key=lambda fault: fault["start"]):
+        if fault["start"] < end:
+            seconds += max(0, fault["start"] - start)
+            start = max(start, fault["end"])
+    return seconds + max(0, end - start)
 
 
 def _check_evictions(record):
