@@ -48,8 +48,9 @@ class Commands:
         return None if result.returncode else int(result.stdout.replace("absent", "0"))
 
     def update(self, key, value, name, seconds):
-        """Returns the exit status."""
-        words = ("table", "update", "counters", "counts", key, value, "--id", name)
+        """Returns the exit status. With no name, the update has no id of its own."""
+        words = ("table", "update", "counters", "counts", key, value)
+        words += ("--id", name) if name else ()
         return self.run(*words, "--timeout", seconds).returncode
 
     def java(self):

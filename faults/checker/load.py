@@ -18,6 +18,7 @@ from .references.pagerank import PageRank
 CLIENTS = Path(__file__).parent.parent / "clients"
 SECONDS_TO_FINISH = 120
 FIRST_COMMAND_LINE_KEY = 10**9
+FIRST_KEY_WITHOUT_IDS = 2 * 10**9
 SLOTS = 30
 OUTCOMES = {0: "OK", 1: "REFUSED", 2: "BAD_REQUEST"}
 
@@ -179,10 +180,20 @@ class Load:
                 outcome = OUTCOMES.get(status, "OUTCOME_UNKNOWN")
                 self._recorder.add("update", start, key=key, slot=slot, outcome=outcome)
             self._read(key, seconds=2)
+            if number % 4 == 1:
+                keys.add(self._update_without_id(number // 4))
             if self._stopping.wait(3):
                 break
         for key in keys:
             self._read(key, seconds=30)
+
+    def _update_without_id(self, number):
+        """Sent once, whatever comes of it. Returns its key."""
+        key, slot, start = FIRST_KEY_WITHOUT_IDS + number // SLOTS, number % SLOTS, now()
+        status = self._commands.update(key, 4**slot, None, seconds=2)
+        outcome = OUTCOMES.get(status, "OUTCOME_UNKNOWN")
+        self._recorder.add("update", start, key=key, slot=slot, outcome=outcome, no_id="new")
+        return key
 
     def _read(self, key, seconds):
         start = now()

@@ -13,7 +13,7 @@ EXAMPLES = 3
 def summarise(paths):
     """Returns the text, and whether every promise held."""
     totals, faults, events, broken = Counter(), Counter(), Counter(), []
-    delays, longest_gap = [], 0
+    delays, longest_gap, without_ids = [], 0, Counter()
     for path in paths:
         record = records.read(path)
         found = violations(record)
@@ -23,6 +23,11 @@ def summarise(paths):
             broken.append(f"VIOLATION of {promise}, {count} times, in {path}")
             broken += [f"  {what}" for name, what in found if name == promise][:EXAMPLES]
         totals += _totals(record)
+        without_ids.update(
+            f"{each['outcome']} from {each['no_id']} clients"
+            for each in record["update"]
+            if each.get("no_id")
+        )
         faults.update(fault["fault"] for fault in record["fault"])
         events.update(event["event"] for event in record["event"])
         delays += [max(each.values()) for each in delays_until_progress(record)][1:]
@@ -30,6 +35,8 @@ def summarise(paths):
         longest_gap = max([longest_gap] + [later - earlier for earlier, later in pairwise(saves)])
     lines = [f"Faults: {faults.total()} ({_listed(faults)})"] if faults else []
     lines += [f"Checked: {_listed(totals)}", f"Events: {_listed(events)}"]
+    if without_ids:
+        lines.append(f"Updates without an id: {_listed(without_ids)}")
     if delays:
         delays.sort()
         lines.append(

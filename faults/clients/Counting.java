@@ -17,19 +17,32 @@ import tessera.client.TableClient;
 final class Counting {
   private static final int SLOTS = 30;
   private static final int BUSY_KEYS = 4;
+  private static final long FIRST_IDLE_KEY = 100_000_000;
+
+  /** It divides the number of slots, so a burst stays on one key. */
+  private static final int BURST = 3;
 
   /** Separate connections, so that one can stay with a deposed leader while another moves on. */
   private final List<TableClient> tables = new ArrayList<>();
 
+  /** Connections that are silent for seconds on end, through whole faults and takeovers. */
+  private final List<TableClient> idleTables = new ArrayList<>();
+
   private final AtomicLong issued = new AtomicLong();
+  private final AtomicLong issuedIdly = new AtomicLong();
   private final Loops loops;
 
   Counting(Path cluster, long seed) throws IOException {
     for (int seconds : new int[] {1, 4, 15}) {
-      Client client = Client.connect(cluster).withTimeout(Duration.ofSeconds(seconds));
-      tables.add(client.table("counters", "counts"));
+      tables.add(connect(cluster, seconds));
+      idleTables.add(connect(cluster, seconds));
     }
     loops = new Loops(seed);
+  }
+
+  private static TableClient connect(Path cluster, int timeoutSeconds) throws IOException {
+    Client client = Client.connect(cluster).withTimeout(Duration.ofSeconds(timeoutSeconds));
+    return client.table("counters", "counts");
   }
 
   void start() {
@@ -37,13 +50,31 @@ final class Counting {
     loops.start(1, 100, this::repeatEarlier);
     loops.start(6, 30, random -> read(anyTable(random), recentKey(random)));
     loops.start(1, 30, random -> read(anyTable(random), random.nextLong(keyCount())));
+    for (int i = 0; i < idleTables.size(); i++) {
+      TableClient idle = idleTables.get(i);
+      // Silences of 2, 6 and 18 s on average, in short rests so that the loop can be stopped.
+      int odds = 20 * Math.powExact(3, i);
+      loops.start(
+          1,
+          100,
+          random -> {
+            if (random.nextInt(odds) == 0) {
+              breakSilence(idle);
+            }
+          });
+    }
   }
 
   void finish() throws InterruptedException {
     loops.stop();
     double start = History.now();
     History.add("last_reads", start);
-    for (long key = 0; key < keyCount() && History.now() < start + 90; ) {
+    readBack(0, keyCount(), start + 90);
+    readBack(FIRST_IDLE_KEY, FIRST_IDLE_KEY + Math.ceilDiv(issuedIdly.get(), SLOTS), start + 90);
+  }
+
+  private void readBack(long from, long to, double deadline) {
+    for (long key = from; key < to && History.now() < deadline; ) {
       key += read(tables.getLast(), key) ? 1 : 0;
     }
   }
@@ -71,10 +102,29 @@ final class Counting {
     long slot = number / BUSY_KEYS % SLOTS;
     long value = 1L << (2 * slot);
     double start = History.now();
-    String outcome =
-        outcome(hasId(number) ? table.update(key, value, "u" + number) : table.update(key, value));
-    History.add("update", start, "key", key, "slot", slot, "outcome", outcome);
+    boolean hasId = hasId(number);
+    var answer = hasId ? table.update(key, value, "u" + number) : table.update(key, value);
+    String outcome = outcome(answer);
+    String without = hasId ? null : "busy";
+    History.add("update", start, "key", key, "slot", slot, "outcome", outcome, "no_id", without);
     return outcome.equals("OK");
+  }
+
+  /** A few updates without ids at once, from a client that has said nothing since its last few. */
+  private void breakSilence(TableClient idle) {
+    long first = issuedIdly.getAndAdd(BURST);
+    long key = FIRST_IDLE_KEY + first / SLOTS;
+    double start = History.now();
+    List<CompletableFuture<?>> answers = new ArrayList<>();
+    for (int i = 0; i < BURST; i++) {
+      answers.add(idle.update(key, 1L << (2 * (first % SLOTS + i))));
+    }
+    long slot = first % SLOTS;
+    for (var answer : answers) {
+      String outcome = outcome(answer);
+      History.add("update", start, "key", key, "slot", slot++, "outcome", outcome, "no_id", "idle");
+    }
+    read(tables.getFirst(), key);
   }
 
   private boolean read(TableClient table, long key) {

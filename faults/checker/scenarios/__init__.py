@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import acknowledged, aimed, beyond, operations, own_jobs, stripes, variations
+from . import acknowledged, aimed, beyond, frontier, operations, own_jobs, stripes, variations
 from ..cluster import Cluster
 from ..files import Directory
 from ..record import Recorder
@@ -22,6 +22,7 @@ NEEDS = {
     aimed.store_refuses: ("isolated",),
     acknowledged.steered_frontier: ("isolated",),
     acknowledged.submitted_and_cancelled: ("isolated",),
+    frontier.large_answers: (),
     own_jobs.whole_model: ("isolated",),
     beyond.restart_after_long_silence: (),
     stripes.large_pieces: ("isolated",),
