@@ -37,6 +37,16 @@ class HdfsIT {
   }
 
   @Test
+  void anInputIsFoundInTheOutputUnderAnotherNameOfTheNameNode() throws IOException {
+    String output = Store.HDFS.freshDirectory();
+    FILES.makeDirectory(output + "/links");
+    String sameOutput = output.replace("127.0.0.1", "localhost");
+    assertThat(FILES.liesIn(output + "/links", output)).isTrue();
+    assertThat(FILES.liesIn(sameOutput + "/links", output)).isTrue();
+    assertThat(FILES.liesIn(sameOutput + "-links", output)).isFalse();
+  }
+
+  @Test
   void aRefusalNamesTheLocationAndLeavesOutTheServersStack() {
     String location = HdfsCluster.freshLocation() + "/a:b";
     assertThatIOException()

@@ -64,6 +64,13 @@ final class FilesByScheme implements FileStore {
   }
 
   @Override
+  public boolean liesIn(String location, String directory) throws IOException {
+    return scheme(location).equals(scheme(directory)) && !Recipes.isRecipe(location)
+        ? storeOf(location).liesIn(location, directory)
+        : FileStore.super.liesIn(location, directory);
+  }
+
+  @Override
   public void makeDirectory(String directory) throws IOException {
     storeOf(directory).makeDirectory(directory);
   }

@@ -29,6 +29,18 @@ public interface FileStore {
     return Map.of();
   }
 
+  /**
+   * Whether emptying the directory would remove any of what is at the location. This goes by their
+   * names, whatever their slashes; a store that has several names for one place must look further.
+   */
+  default boolean liesIn(String location, String directory) throws IOException {
+    return plainly(location).startsWith(plainly(directory));
+  }
+
+  private static String plainly(String location) {
+    return (location + "/").replaceAll("/+", "/").replaceFirst("^s3a:", "s3:");
+  }
+
   /** Says who else uses the store from now on. It only makes it faster, and returns at once. */
   default void keep(Company company) {}
 

@@ -73,6 +73,20 @@ public final class HdfsFiles implements FileStore {
     return blocks;
   }
 
+  /** A NameNode has many names, so both are asked for the number of the directory. */
+  @Override
+  public boolean liesIn(String location, String directory) throws IOException {
+    String path = path(directory);
+    if (!FileStore.super.liesIn(path(location), path)) {
+      return false;
+    }
+    Operation<Optional<Long>> number =
+        (hdfs, _) ->
+            Optional.ofNullable(hdfs.client().getFileInfo(path)).map(HdfsFileStatus::getFileId);
+    Optional<Long> own = at(directory, number);
+    return own.isPresent() && own.equals(at(location, number));
+  }
+
   @Override
   public void makeDirectory(String directory) throws IOException {
     at(directory, (hdfs, path) -> hdfs.client().mkdirs(path, null, true));

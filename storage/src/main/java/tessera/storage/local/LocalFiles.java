@@ -77,6 +77,12 @@ public final class LocalFiles implements FileStore {
   }
 
   @Override
+  public boolean liesIn(String location, String directory) throws IOException {
+    return FileStore.super.liesIn(location, directory)
+        || SymbolicLinks.leadInto(path(location), path(directory));
+  }
+
+  @Override
   public void makeDirectory(String directory) throws IOException {
     Path path = path(directory);
     Path existing = parent(path);

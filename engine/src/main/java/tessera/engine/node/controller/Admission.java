@@ -85,18 +85,9 @@ final class Admission {
     if (!input.startsWith("generated:") && files.describe(input).isEmpty()) {
       throw new BadInputException(input + ": no such file or directory");
     }
-    if (output.filter(each -> liesIn(input, each.location())).isPresent()) {
+    if (output.isPresent() && files.liesIn(input, output.get().location())) {
       throw new BadInputException(
           input + " lies in the output directory, and would be replaced; choose another --output");
     }
-  }
-
-  /** Goes by names alone. One place may be written with more or fewer slashes, or as s3a. */
-  static boolean liesIn(String location, String directory) {
-    return plainly(location).startsWith(plainly(directory));
-  }
-
-  private static String plainly(String location) {
-    return (location + "/").replaceAll("/+", "/").replaceFirst("^s3a:", "s3:");
   }
 }
