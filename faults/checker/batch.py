@@ -20,6 +20,8 @@ class Events:
         self.copied = []
         self.survives = 0
         self.saved_round = 0
+        self.recoveries = 0
+        self.recoveries_at_checkpoint = 0
         self.over = False
         self._recorder = recorder
         self._labels = {"job": job, "code": code}
@@ -37,6 +39,8 @@ class Events:
                 self.survives = event.get("survives_lost_disks", self.survives)
                 if event["event"] == "checkpoint":
                     self.saved_round = event["round"]
+                    self.recoveries_at_checkpoint = self.recoveries
+                self.recoveries += event["event"] == "recovery"
                 if event["event"] not in leaving_out:
                     self.copied.append(event)
                     self._recorder.append(

@@ -165,17 +165,21 @@ class Verdict(unittest.TestCase):
 class LostDisks(unittest.TestCase):
     def test_only_a_later_checkpoint_with_all_its_copies_or_the_end_makes_a_loss_good(self):
         events = SimpleNamespace(seen={"checkpoint"}, saved_round=3, survives=2, over=False)
+        events.recoveries = 1
         tolerance = Tolerance(mock.Mock())
         tolerance.watch("job", events)
         tolerance.before_damage()
         tolerance.everyone_is_back({"jobs": [{"name": "job", "saved_round": 5}]})
         for state, exposed in [
-            ((5, 2, False), ["job"]),
-            ((6, 1, False), ["job"]),
-            ((6, 2, False), []),
-            ((5, 2, True), []),
+            ((5, 2, False, 1), ["job"]),
+            ((6, 1, False, 1), ["job"]),
+            ((6, 2, False, 1), []),
+            ((5, 2, True, 1), []),
+            ((5, 1, False, 2), ["job"]),
+            ((5, 2, False, 2), []),
         ]:
-            events.saved_round, events.survives, events.over = state
+            *saved, events.recoveries_at_checkpoint = state
+            events.saved_round, events.survives, events.over = saved
             self.assertEqual(tolerance.exposed(), exposed)
 
 

@@ -1,8 +1,9 @@
 """Keeps episodes within the two lost disks that are tolerated, and delays them for nothing else.
 
-The two count afresh once every job that had a checkpoint has ended, or has reported a later one
-that survives two lost disks. Later means above what status gave as saved once it listed the damaged
-workers' new processes. So an event from before the loss proves nothing, however late it arrives.
+The two count afresh once every job that had a checkpoint has ended, or has reported one since the
+loss that survives two lost disks. That is one which follows a recovery since the loss, so the next
+loss can strike the same round's new copies. Or it is one of a round above what status gave as saved
+once it listed the damaged workers' new processes.
 """
 
 from .record import now, wait_until
@@ -17,6 +18,7 @@ class Tolerance:
         self._jobs = {}
         self._damaged = False
         self._saved_at_loss = {}
+        self._recoveries_at_loss = {}
 
     def watch(self, name, events):
         """For a job whose checkpoints lie on the workers' disks."""
@@ -32,6 +34,7 @@ class Tolerance:
             what = f"every job survives two lost disks again; not so: {left}"
             self._recorder.claim("saved-means-saved", not left, what)
         self._damaged = True
+        self._recoveries_at_loss = {n: events.recoveries for n, events in list(self._jobs.items())}
 
     def everyone_is_back(self, status):
         if self._damaged:
@@ -46,7 +49,10 @@ class Tolerance:
     def exposed(self):
         """The jobs that have not shown that they got over the last loss."""
 
-        def restored(events, saved):
-            return events.over or (events.saved_round > saved and events.survives >= TOLERATED)
+        def restored(name, saved):
+            events = self._jobs[name]
+            copied_again = events.recoveries_at_checkpoint > self._recoveries_at_loss.get(name, 0)
+            since_loss = copied_again or events.saved_round > saved
+            return events.over or (since_loss and events.survives >= TOLERATED)
 
-        return [n for n, saved in self._saved_at_loss.items() if not restored(self._jobs[n], saved)]
+        return [name for name, saved in self._saved_at_loss.items() if not restored(name, saved)]
