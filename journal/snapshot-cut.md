@@ -41,3 +41,13 @@ copies are made again after a lost disk. For tables of objects this proved wrong
 starting point can erase the one being restored. Here a report from an ended epoch cannot be delivered,
 and no epoch begins while a manifest is being written. Workers remove a piece only on a rule that is safe
 however late it is applied: "of checkpoints before S, keep only these".
+
+**An interval that starved a job.** By default a job saves after 25 times as long as its last checkpoint took, so that saving
+costs 4%, and that time began again with each recovery. The independent check on 37 VMs showed what follows. Checkpoints took about
+1.1 s, faults came every 20 s, and a ledger went back to round 1 fifteen times in 300 s. Its answer was right, but only the end of
+the faults let it finish. The earlier run had not shown this, because on its VMs a checkpoint took about half a second or less.
+
+- Carry the lost time over, so that a checkpoint is due at once after a recovery: that gains one round for every two faults.
+- Estimate the time between faults, as Young's formula wants: a new leader would need that in the record.
+- Chosen: after a recovery the factor starts at 2 and doubles with each checkpoint, up to 25. It needs no memory of earlier
+  epochs. One fault costs three more checkpoints at most, and a job with `--checkpoint-every` is not affected.

@@ -28,7 +28,13 @@ public final class Checkpoints {
   private static final long MOST_INTERVAL_NANOS = Duration.ofMinutes(5).toNanos();
 
   /** The automatic interval, in checkpoint durations: saving takes at most 4% of the time. */
-  private static final int INTERVAL_FACTOR = 25;
+  private static final int USUAL_FACTOR = 25;
+
+  /**
+   * What that starts from after a recovery, to double with each checkpoint. Otherwise faults that
+   * came more often than the usual interval would take back every round, for ever.
+   */
+  private static final int FACTOR_AFTER_RECOVERY = 2;
 
   private record Begun(long id, long round, byte[] history) {}
 
@@ -41,6 +47,7 @@ public final class Checkpoints {
   private long settled;
   private long begunNanos;
   private long lastTookNanos;
+  private int factor = USUAL_FACTOR;
 
   public Checkpoints(int every, Optional<Manifest> recorded) {
     this.every = every;
@@ -78,6 +85,7 @@ public final class Checkpoints {
   public void resumed(Optional<Manifest> restored, long nowNanos) {
     base = restored.map(Manifest::lastingPart).orElse(Manifest.EMPTY);
     begunNanos = nowNanos;
+    factor = restored.isPresent() ? FACTOR_AFTER_RECOVERY : USUAL_FACTOR;
   }
 
   /**
@@ -89,8 +97,7 @@ public final class Checkpoints {
     if (every != JobSpec.AUTOMATIC) {
       return every != JobSpec.NEVER && numbered && round % every == 0;
     }
-    long interval =
-        Math.clamp(INTERVAL_FACTOR * lastTookNanos, LEAST_INTERVAL_NANOS, MOST_INTERVAL_NANOS);
+    long interval = Math.clamp(factor * lastTookNanos, LEAST_INTERVAL_NANOS, MOST_INTERVAL_NANOS);
     return nowNanos - begunNanos >= interval;
   }
 
@@ -115,6 +122,7 @@ public final class Checkpoints {
     recording = Optional.empty();
     settled = Math.max(settled, recorded.orElseThrow().id() + 1);
     lastTookNanos = nowNanos - begunNanos;
+    factor = Math.min(2 * factor, USUAL_FACTOR);
     index();
     return lastTookNanos;
   }
