@@ -51,3 +51,7 @@ are those of the day it was written, often from a busy machine.
 - [frontier-layout](frontier-layout.md): 100M URLs in queue order, in a hash table.
 - [frontier-retries](frontier-retries.md): commands that arrive twice, or are answered late.
 - [frontier-load](frontier-load.md): the frontier's rates and latencies, what was changed for them, and what falls short.
+
+## The code
+
+- [rereading](rereading.md): what reading the whole tree again found, what it broke, and what it cost.
