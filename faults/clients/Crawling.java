@@ -70,14 +70,14 @@ final class Crawling {
 
   private boolean configure() {
     try {
-      var frontier = gateways.at(0);
-      frontier.setDelay(QueueDelayParams.getDefaultInstance());
+      // A stub's deadline runs from when it is made, so each call gets its own.
+      gateways.at(0).setDelay(QueueDelayParams.getDefaultInstance());
       for (int i = 0; i < POLITE_HOSTS; i++) {
         var delay = QueueDelayParams.newBuilder().setKey("polite" + i);
-        frontier.setDelay(delay.setDelayRequestable(POLITE_SECONDS).build());
+        gateways.at(0).setDelay(delay.setDelayRequestable(POLITE_SECONDS).build());
       }
       var block = BlockQueueParams.newBuilder().setKey("blocked");
-      frontier.blockQueueUntil(block.setTime(timeOfDay() + YEAR_SECONDS).build());
+      gateways.at(0).blockQueueUntil(block.setTime(timeOfDay() + YEAR_SECONDS).build());
       return true;
     } catch (StatusRuntimeException e) {
       System.err.println("setting up the frontier: " + e.getMessage());
