@@ -12,7 +12,7 @@ leased again, and two crawlers receive it at almost the same moment. Considered:
 - Drop late answers. Safe, but each recovery would lock the URLs in flight for a whole term, and a
   cluster that is merely slow would hand out nothing.
 - Chosen: the owner adds a grace of 500 ms, and the gateway passes on only an answer that came within
-  it, by its own monotonic clock. Otherwise it asks again with the same token and twice the grace,
+  it, by its own monotonic clock. Otherwise it asks again with the same token and [a longer grace](#a-grace-that-only-doubled),
   which renews the same leases. The token also makes a resent lease harmless.
 
 The cost is that leases and politeness delays last up to half a second longer than asked. The
@@ -69,3 +69,9 @@ reproduced, as was a long filter, which became too large a call once it was copi
 - Chosen, in the frontier, so that one call always fits: a partition looks at a URL before it leases it and never goes over its room. If
   the first does not fit it says what that takes, and the gateway asks again for up to 12 MiB of those. The URL keeps its turn
   meanwhile, or small ones would starve it. Leasing it first and sending it later would have locked all that the gateway then had no room for.
+
+## A grace that only doubled
+
+Among 90 workers on one crowded machine, the independent check saw calls take 2 s, and leases 8 to 10 s. Doubling from 500 ms takes four calls to
+get there. After two late answers the grace is now twice the quicker of them, so three calls do, however slow the cluster. Going by the first
+alone would need only two, and was tried: but then one call that waits out a recovery adds seconds to a term, which `SlowClusterTest` refuses.

@@ -107,7 +107,9 @@ final class Leasing {
       Wanted wanted, Map<Integer, Share> shares, BooleanSupplier cancelled) {
     long token = tokens.nextLong();
     Map<Integer, Leased> answers = new LinkedHashMap<>();
-    for (long grace = FIRST_GRACE_MILLIS; !cancelled.getAsBoolean(); grace *= 2) {
+    long grace = FIRST_GRACE_MILLIS;
+    long tookBeforeNanos = 0;
+    while (!cancelled.getAsBoolean()) {
       Map<Integer, Lease> leases = new LinkedHashMap<>();
       for (Map.Entry<Integer, Share> share : shares.entrySet()) {
         Leased late = answers.get(share.getKey());
@@ -125,9 +127,14 @@ final class Leasing {
       }
       long start = nanoTime.getAsLong();
       answers.putAll(partitions.ask(leases, Leased.class));
-      if (nanoTime.getAsLong() - start <= TimeUnit.MILLISECONDS.toNanos(grace)) {
+      long tookNanos = nanoTime.getAsLong() - start;
+      if (tookNanos <= TimeUnit.MILLISECONDS.toNanos(grace)) {
         return answers;
       }
+      // One late answer may have waited out a fault. Two show how slow the cluster is.
+      long usualMillis = TimeUnit.NANOSECONDS.toMillis(Math.min(tookNanos, tookBeforeNanos));
+      grace = 2 * Math.max(grace, usualMillis);
+      tookBeforeNanos = tookNanos;
     }
     return Map.of();
   }

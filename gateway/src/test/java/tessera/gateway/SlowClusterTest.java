@@ -31,6 +31,30 @@ class SlowClusterTest {
   private final FakeFrontier frontier = new FakeFrontier(1);
 
   @Test
+  void aLeaseTakesThreeCallsHoweverSlowEachIs() throws Exception {
+    try (Stubs stubs = new Stubs(frontier)) {
+      stubs.put(discovered("http://a.example/"));
+      List<List<Envelope>> calls = new ArrayList<>();
+      Partitions partitions =
+          new Partitions(
+              envelopes -> {
+                calls.add(envelopes);
+                List<Answer> answers = frontier.call(envelopes);
+                frontier.advance(Duration.ofSeconds(5));
+                return answers;
+              });
+      partitions.count();
+      calls.clear();
+      List<Url> leased = new ArrayList<>();
+      Command.Wanted wanted = new Command.Wanted(Optional.empty(), Optional.empty(), 9, 10_000);
+      new Leasing(partitions, frontier::nanoTime).lease(wanted, 1, () -> false, leased::add);
+
+      assertThat(leased).hasSize(1);
+      assertThat(calls).hasSize(3);
+    }
+  }
+
+  @Test
   void aLeaseThatWasSavedLateStillHasItsWholeTerm() throws Exception {
     try (Stubs stubs = new Stubs(frontier)) {
       stubs.put(discovered("http://a.example/"));

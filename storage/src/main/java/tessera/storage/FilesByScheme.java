@@ -65,7 +65,8 @@ final class FilesByScheme implements FileStore {
 
   @Override
   public boolean liesIn(String location, String directory) throws IOException {
-    return scheme(location).equals(scheme(directory)) && !Recipes.isRecipe(location)
+    boolean oneStore = scheme(location).equals(scheme(directory)) && !Recipes.isRecipe(location);
+    return oneStore
         ? storeOf(location).liesIn(location, directory)
         : FileStore.super.liesIn(location, directory);
   }
