@@ -13,6 +13,8 @@ import tessera.engine.node.controller.ControllerSettings;
 import tessera.engine.port.JobLoader;
 import tessera.engine.port.Ports;
 import tessera.engine.port.Records;
+import tessera.engine.port.Scheduler;
+import tessera.engine.task.Ticks;
 import tessera.node.cluster.Address;
 import tessera.node.cluster.ClusterDirectory;
 import tessera.node.ensemble.EmbeddedEnsemble;
@@ -77,10 +79,14 @@ public final class ControllerProcess extends NodeProcess {
             options.dashboard(),
             cluster.controllers());
     BooleanSupplier voting = () -> ensemble.seat() != Ensemble.Seat.UNKNOWN;
-    Candidate candidate = new Candidate();
+    Candidate candidate = new Candidate(ensemble);
     process
         .scheduler()
-        .post(() -> candidate.start(new ControllerNode(ports, settings, Tuning.DEFAULT, voting)));
+        .post(
+            () ->
+                candidate.start(
+                    new ControllerNode(ports, settings, Tuning.DEFAULT, voting),
+                    process.scheduler()));
     new Leadership(ensemble, process.scheduler(), candidate).start(NodeProcess::halt);
     LOG.info("{} listens at {}", name, process.address());
     return process;
@@ -88,11 +94,29 @@ public final class ControllerProcess extends NodeProcess {
 
   /** The node, which is made on the loop before anything else runs there. */
   private static final class Candidate implements Leadership.Candidate {
-    private final CompletableFuture<ControllerNode> node = new CompletableFuture<>();
+    private static final int MOST_TICKS_ALONE = 5 * Ticks.PER_SECOND;
 
-    void start(ControllerNode made) {
+    private final CompletableFuture<ControllerNode> node = new CompletableFuture<>();
+    private final Ensemble ensemble;
+    private int ticksAlone;
+
+    Candidate(Ensemble ensemble) {
+      this.ensemble = ensemble;
+    }
+
+    void start(ControllerNode made, Scheduler scheduler) {
       node.complete(made);
       made.start();
+      Ticks.every(scheduler, this::tick);
+    }
+
+    /** A leader that reaches only its ensemble would keep the seat, and stop all work. */
+    private void tick() {
+      ticksAlone = node.resultNow().leadsNobody() ? ticksAlone + 1 : 0;
+      if (ticksAlone == MOST_TICKS_ALONE) {
+        ticksAlone = 0;
+        ensemble.standAside();
+      }
     }
 
     @Override

@@ -7,6 +7,12 @@ public interface Ensemble {
   /** Whether this controller ought to lead. It is advice: safety rests on the term alone. */
   Seat seat();
 
+  /**
+   * Lets another controller have the seat, if one wants it. Returns at once. An ensemble inside the
+   * controllers has nothing to do: whoever is cut off from the others has lost its seat already.
+   */
+  default void standAside() {}
+
   /** Opens a session. Only a controller that has the seat needs one. */
   Session connect() throws IOException;
 

@@ -32,10 +32,14 @@ public final class ExistingEnsemble implements Ensemble {
   private static final int RECORD_TIMEOUT_MILLIS = 6_000;
   private static final Duration POLL = Duration.ofMillis(100);
 
+  /** How long the others have to take a seat that was given up. */
+  private static final Duration STANDING_ASIDE = Duration.ofSeconds(2);
+
   private final ClusterDirectory cluster;
   private final ZKClientConfig config = new ZKClientConfig();
   private final byte[] password;
   private volatile Seat seat;
+  private volatile boolean standingAside;
 
   private ExistingEnsemble(ClusterDirectory cluster) throws IOException {
     this.cluster = cluster;
@@ -85,6 +89,11 @@ public final class ExistingEnsemble implements Ensemble {
   }
 
   @Override
+  public void standAside() {
+    standingAside = true;
+  }
+
+  @Override
   public String root() {
     return "/tessera-" + cluster.id();
   }
@@ -104,13 +113,20 @@ public final class ExistingEnsemble implements Ensemble {
     try {
       while (true) {
         try (ClientSession session = open(SEAT_TIMEOUT_MILLIS)) {
-          while (session.client().getState().isAlive()) {
+          while (session.client().getState().isAlive() && !standingAside) {
             observe(session.client());
             Thread.sleep(POLL);
           }
         } catch (IOException e) {
           LOG.warn("cannot reach {}: {}", cluster.zooKeeper(), e.toString());
           Thread.sleep(POLL);
+        }
+        if (standingAside) {
+          // Closing the session has removed the seat's node.
+          LOG.warn("leaving the seat to another controller, since this one hears from nobody");
+          seat = Seat.ANOTHERS;
+          Thread.sleep(STANDING_ASIDE);
+          standingAside = false;
         }
       }
     } catch (InterruptedException e) {

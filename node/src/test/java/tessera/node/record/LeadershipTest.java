@@ -161,6 +161,23 @@ class LeadershipTest {
   }
 
   @Test
+  void aLeaderThatStandsAsideLeadsAgainOnlyIfNobodyElseWantsTo() throws Exception {
+    ClusterDirectory cluster = ClusterDirectory.createLocal(directory.resolve("two"), 2, servers);
+    Ensemble holder = ensembleOf(cluster);
+    BlockingQueue<Records> holdersTerms = lead(holder);
+    write(holdersTerms.take(), Map.of("kept", new byte[1]), Set.of());
+    holder.standAside();
+    assertThat(holdersTerms.take().initial()).containsOnlyKeys("kept");
+
+    Ensemble other = ensembleOf(cluster);
+    BlockingQueue<Records> othersTerms = lead(other);
+    await().until(() -> other.seat() == Ensemble.Seat.ANOTHERS);
+    holder.standAside();
+    assertThat(othersTerms.take().initial()).containsOnlyKeys("kept");
+    await().until(() -> holder.seat() == Ensemble.Seat.ANOTHERS);
+  }
+
+  @Test
   void othersWhoShareTheEnsembleCannotTouchTheRecord() throws Exception {
     write(lead(ensemble).take(), Map.of("jar", new byte[1]), Set.of());
     ZooKeeper outsider = new ZooKeeper(servers, 10_000, _ -> {});

@@ -95,6 +95,11 @@ public final class ControllerNode {
     }
   }
 
+  /** Whether it leads, but hears from no worker and from no other controller. */
+  public boolean leadsNobody() {
+    return leader != null && roster.names().isEmpty() && !controllers.hearsOthers();
+  }
+
   private void tick() {
     List<Member> silent = roster.tick();
     if (roster.names().size() > tuning.mostHeardDirectly()) {
