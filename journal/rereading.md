@@ -8,7 +8,7 @@ expected to find bad shapes and few bugs.
 code must leave those of seeds 1 to 3,000 exactly as they were. That is quick, and catches a changed order of messages, which no
 assertion would. It is blind to threads, real stores and cost, so someone else then read the changes for those.
 
-**Wrong guess: that there would be few bugs.** There were about thirty, though no check from outside had found a broken promise. Few
+**Wrong guess: that there would be few bugs.** There were over thirty, though the last check from outside had found no broken promise. Few
 were in a protocol. They lay where input is odd, or where something is too large. These could lose data or give a wrong answer:
 
 | Bug | Fixed in |
@@ -43,5 +43,10 @@ the noise. Bad paths are [handled in three places](membership.md), each of which
 | The frontier at 200,000 URLs a second from 10M, three runs each: p99, ms | 109 (100 to 149) | 99 (89 to 105) |
 | Its stall when a worker is killed, s | 2.07 (1.99 to 2.18) | 2.08 (2.05 to 2.32) |
 
-So nothing got slower. We did nothing to make the main job faster, do not know why it was here, and claim no gain: against `baseline` it
-has the ratio that it had before.
+So nothing got slower. We did nothing to make the main job faster, do not know why it was here, and claim no gain: in
+[its own sittings](../docs/performance.md) it takes what it took before.
+
+**And the check found more, each time that it was repeated.** One run showed [an interval that starved a job](snapshot-cut.md). The next
+broke the promise of progress, with [a leader that reached only its ZooKeeper](record-on-zookeeper.md) and
+[a grace that only doubled](frontier-retries.md#a-grace-that-only-doubled). None came from the tidying: a fresh seed had drawn a fault that no earlier one had, or
+met slower machines. We should expect further seeds to find further things.
