@@ -10,6 +10,7 @@
     <module>api</module>
     <module>engine</module>
     <module>storage</module>
+    <module>graph</module>
     <module>node</module>
     <module>client</module>
     <module>jobs</module>
@@ -59,6 +60,11 @@
       <dependency>
         <groupId>dev.tessera</groupId>
         <artifactId>tessera-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tessera</groupId>
+        <artifactId>tessera-graph</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

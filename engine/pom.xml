@@ -44,6 +44,7 @@
                       <include name="client/src/main/**/*.java"/>
                       <include name="engine/src/main/**/*.java"/>
                       <include name="gateway/src/main/**/*.java"/>
+                      <include name="graph/src/main/**/*.java"/>
                       <include name="jobs/src/main/**/*.java"/>
                       <include name="node/src/main/**/*.java"/>
                       <include name="storage/src/main/**/*.java"/>

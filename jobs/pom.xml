@@ -13,6 +13,10 @@
       <artifactId>tessera-api</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-graph</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.jspecify</groupId>
       <artifactId>jspecify</artifactId>
     </dependency>

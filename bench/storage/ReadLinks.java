@@ -2,8 +2,8 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.List;
-import tessera.engine.port.LinkSource;
 import tessera.storage.Storage;
+import tessera.storage.links.LinkSource;
 
 /**
  * Reads inputs on one thread, three times each, and prints the speed. The first pass includes the

@@ -5,13 +5,13 @@ import tessera.api.Job;
 import tessera.api.Kernel;
 import tessera.api.Keys;
 import tessera.api.Lifetime;
-import tessera.api.LinkInput;
-import tessera.api.Links;
 import tessera.api.Merge;
 import tessera.api.Options;
 import tessera.api.Output;
 import tessera.api.Program;
 import tessera.api.Tables;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
 
 /**
  * PageRank with one plain update for each link, in place of {@code sendAlong}. Its output is the
@@ -23,11 +23,11 @@ public final class PlainPageRank implements Job {
   @Override
   public Program declare(Tables tables, Options options) {
     long iterations = options.integer("--iterations", 0, 1_000_000, 30);
-    Links links = tables.links("links", LinkInput.from(options, LinkInput.Use.FOLLOW));
+    Graph links = Graph.declare(tables, "links", GraphInput.from(options, GraphInput.Use.FOLLOW));
     boolean hashed = options.flag("--hashed");
-    Keys keys = hashed ? links.ranges() : links.pages();
+    Keys keys = hashed ? links.ranges() : links.vertices();
     DoubleTable received = tables.doubles("received", keys, Merge.exactSum(1), Lifetime.ROUND);
-    DoubleAggregate stranded = tables.doubleAggregate("stranded", Merge.exactSum(1));
+    DoubleAggregate dangling = tables.doubleAggregate("dangling", Merge.exactSum(1));
     Output output = tables.output();
 
     Kernel<Double> spread =
@@ -38,15 +38,15 @@ public final class PlainPageRank implements Job {
               DoubleTable.View sums = partition.of(received);
               partition
                   .of(links)
-                  .forEachPage(
+                  .forEachVertex(
                       page -> {
                         double rank =
                             base + DAMPING * (hashed ? sums.get(page.id()) : page.get(received));
                         if (page.outDegree() == 0) {
-                          partition.update(stranded, rank);
+                          partition.update(dangling, rank);
                         }
                         double share = rank / page.outDegree();
-                        page.forEachLink((target, _) -> sums.update(target, share));
+                        page.forEachEdge((target, _) -> sums.update(target, share));
                       });
             });
     Kernel<Double> write =
@@ -58,7 +58,7 @@ public final class PlainPageRank implements Job {
               Output.Lines lines = partition.of(output);
               partition
                   .of(links)
-                  .forEachPage(
+                  .forEachVertex(
                       page ->
                           lines
                               .addUnsigned(page.id())
@@ -67,11 +67,11 @@ public final class PlainPageRank implements Job {
             });
 
     return controller -> {
-      long pages = controller.pageCount(links);
+      long pages = links.vertexCount(controller);
       double base = 1.0 / pages;
       for (long done = 0; done < iterations; done++) {
         controller.round(spread, base);
-        base = (1 - DAMPING + DAMPING * controller.get(stranded)) / pages;
+        base = (1 - DAMPING + DAMPING * controller.get(dangling)) / pages;
       }
       controller.pass(write, base);
     };

@@ -16,6 +16,11 @@
     </dependency>
     <dependency>
       <groupId>dev.tessera</groupId>
+      <artifactId>tessera-graph</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.tessera</groupId>
       <artifactId>tessera-testkit</artifactId>
       <scope>test</scope>
     </dependency>

@@ -37,12 +37,13 @@ class ArchitectureTest {
   @ParameterizedTest(name = "{0} imports only [{1}]")
   @CsvSource({
     "api, api",
-    "jobs, api",
+    "jobs, api graph",
+    "graph, api engine storage",
     "engine, api",
     "storage, api engine",
     "node, api engine storage",
     "client, api engine node",
-    "simulation, api engine storage jobs",
+    "simulation, api engine storage graph jobs",
     "testkit, api engine simulation",
     "gateway, api engine node client jobs",
   })
@@ -66,6 +67,17 @@ class ArchitectureTest {
   }
 
   @Test
+  void jobsUseOnlyTheGraphLibrarysApi() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("tessera.jobs..", "tessera.graph")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("tessera.graph.*..")
+        .check(PRODUCT);
+  }
+
+  @Test
   void theApiNeedsNoLibrary() {
     classes()
         .that()
@@ -85,7 +97,7 @@ class ArchitectureTest {
   void theEngineHasNoThreadsSocketsOrDisksOfItsOwn() {
     noClasses()
         .that()
-        .resideInAPackage("tessera.engine..")
+        .resideInAnyPackage("tessera.engine..", "tessera.graph..")
         .should()
         .dependOnClassesThat()
         .haveNameMatching(
@@ -100,7 +112,7 @@ class ArchitectureTest {
   void theEngineHasNoClockOrChanceOfItsOwn() {
     noClasses()
         .that()
-        .resideInAPackage("tessera.engine..")
+        .resideInAnyPackage("tessera.engine..", "tessera.graph..")
         .should()
         .accessTargetWhere(
             describe(

@@ -63,17 +63,20 @@ public interface Controller {
   /** Sets the value that kernels read from the next round on. Later changes to it are not seen. */
   <T> void set(Shared<T> shared, T value);
 
-  /** How many distinct ids the links and their page list hold. */
-  long pageCount(Links links);
-
-  /** How many links were loaded, repeats included. */
-  long linkCount(Links links);
+  /**
+   * One of the counts that loading an input table gave, by its name in the {@code loaded} event.
+   */
+  long count(Input<?> input, String name);
 
   /** How many points were loaded; at least one. */
-  long pointCount(Points points);
+  default long pointCount(Points points) {
+    return count(points, "vectors");
+  }
 
   /** The length of every point. */
-  int dimensions(Points points);
+  default int dimensions(Points points) {
+    return Math.toIntExact(count(points, "dimensions"));
+  }
 
   /** How many partitions every table has. It is fixed for the life of the job. */
   int partitions();

@@ -1,10 +1,10 @@
 package tessera.api;
 
 /** Which long keys a table can hold, and where each lives. */
-public sealed interface Keys permits Partitioner, Keys.PagesOf, Keys.Beside {
-  /** Exactly the pages of a table of links; see {@link Links#pages}. */
-  record PagesOf(Links links) implements Keys {}
+public sealed interface Keys permits Partitioner, Keys.Dense, Keys.Colocated {
+  /** Exactly the keys of an input table, such as a graph's vertices. Values are held in arrays. */
+  record Dense(Input<?> input) implements Keys {}
 
-  /** Any key, placed where a page with that id would be; see {@link Links#ranges}. */
-  record Beside(Links links) implements Keys {}
+  /** Any key, in the partition where the input table would have it. */
+  record Colocated(Input<?> input) implements Keys {}
 }

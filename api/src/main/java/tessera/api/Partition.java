@@ -28,11 +28,8 @@ public interface Partition {
 
   <K, V> ObjectTable.View<K, V> of(ObjectTable<K, V> table);
 
-  Links.View of(Links links);
-
-  Points.View of(Points points);
-
-  Values.View of(Values values);
+  /** This partition of an input table. */
+  <V> V of(Input<V> input);
 
   /** This partition's file in the output. */
   Output.Lines of(Output output);

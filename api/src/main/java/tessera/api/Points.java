@@ -1,5 +1,7 @@
 package tessera.api;
 
+import java.util.List;
+
 /**
  * A table of input vectors that never changes. Made by {@link Tables#points}. Its points are finite
  * float32 vectors of one length, numbered from 0 across the input's files in name order. Each
@@ -7,7 +9,12 @@ package tessera.api;
  *
  * @param location a {@code .fvecs} file, a directory of them, or generated vectors
  */
-public record Points(int index, String name, String location) {
+public record Points(int index, String name, String location) implements Input<Points.View> {
+  @Override
+  public List<String> locations() {
+    return List.of(location);
+  }
+
   /** One partition's points, as a kernel sees them. */
   public interface View {
     /** The length of every point in the table. */

@@ -3,6 +3,7 @@ package tessera.api;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 
 /**
@@ -58,23 +59,25 @@ public interface Tables {
 
   /**
    * A table of long keys and any values, placed as a table of numbers with these keys would be. It
-   * holds only the keys that were updated, even on {@link Links#pages}.
+   * holds only the keys that were updated, even with {@link Keys.Dense} keys.
    *
    * @param merge may change and return its first argument
    */
   <V> ObjectTable<Long, V> objects(
       String name, Keys keys, Codec<V> valueCodec, BinaryOperator<V> merge, Lifetime lifetime);
 
-  /** A table of links that is loaded before the program starts and never changes. */
-  Links links(String name, LinkInput input);
+  /**
+   * An input table of a kind that a library defines. A job calls the library, such as {@code
+   * Graph.declare}, and the library calls this.
+   *
+   * @param handle makes the handle from its {@link Input#index}
+   */
+  <I extends Input<?>> I input(IntFunction<I> handle);
 
   /** A table of input vectors that is loaded before the program starts and never changes. */
-  Points points(String name, String location);
-
-  /**
-   * The results of an earlier job, for kernels to read. They must not change while this one runs.
-   */
-  Values values(String name, String location);
+  default Points points(String name, String location) {
+    return input(index -> new Points(index, name, location));
+  }
 
   /** A number that kernels update and the program reads after the round. Shown as progress. */
   LongAggregate longAggregate(String name, Merge.OfLongs merge);

@@ -31,6 +31,7 @@ final class NewCommand implements Action {
       List.of(
           "tessera-api",
           "tessera-api-sources",
+          "tessera-graph",
           "tessera-testkit",
           "tessera-simulation",
           "tessera-storage",

@@ -42,7 +42,11 @@ class DocumentsTest {
             .filter(block -> block.contains("class " + name + " "))
             .findFirst()
             .orElseThrow();
-    Path classes = Tools.compile(work, name, "import java.util.*; import tessera.api.*;" + source);
+    Path classes =
+        Tools.compile(
+            work,
+            name,
+            "import java.util.*; import tessera.api.*; import tessera.graph.*;" + source);
     try (var loader = new URLClassLoader(new URL[] {classes.toUri().toURL()})) {
       Constructor<?> job = loader.loadClass(name).getConstructor();
       JobTester tester = new JobTester().file("links", LINKS);

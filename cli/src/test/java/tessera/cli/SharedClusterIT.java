@@ -178,7 +178,10 @@ class SharedClusterIT {
   void theReadmesJobCompilesAndRuns() throws IOException {
     String job = Markdown.at("README.md").blocks("java").getFirst();
     Path classes =
-        Tools.compile(work, "InDegrees", "package org.example; import tessera.api.*;" + job);
+        Tools.compile(
+            work,
+            "InDegrees",
+            "package org.example; import tessera.api.*; import tessera.graph.*;" + job);
     Tools.run("jar", "cf", work.resolve("degrees.jar"), "-C", classes, ".");
     Files.writeString(work.resolve("links"), "1 2\n3 2\n2 1\n");
 

@@ -17,8 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.engine.port.FileStore;
-import tessera.engine.port.LinkSource.Split;
 import tessera.storage.Storage;
+import tessera.storage.links.LinkSource.Split;
 
 class HdfsIT {
   private final byte[] bytes = Store.randomBytes(20_000_000);

@@ -13,8 +13,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
-import tessera.engine.port.LinkSource;
 import tessera.storage.Storage;
+import tessera.storage.links.LinkSource;
 
 class ParquetIT {
   private static final String LINKS =

@@ -6,8 +6,8 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import tessera.engine.port.FileStore;
-import tessera.engine.port.LinkSource;
 import tessera.storage.Storage;
+import tessera.storage.links.LinkSource;
 
 /** The kinds of store, and short ways to use them. */
 enum Store {

@@ -14,6 +14,7 @@ import java.util.Enumeration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,8 @@ import tessera.api.Job;
  * content, so its libraries never clash with those of Tessera or of another job.
  */
 final class JarClassLoader extends ClassLoader {
-  private static final String API_PREFIX = Job.class.getPackageName() + ".";
+  /** The packages that a job shares with Tessera: the API, and that of the graph library. */
+  private static final Set<String> API_PACKAGES = Set.of("tessera.api", "tessera.graph");
 
   private final Map<String, byte[]> entries = new HashMap<>();
 
@@ -46,7 +48,7 @@ final class JarClassLoader extends ClassLoader {
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
     // Even if the jar bundles the API: the engine must recognise the job's classes.
-    if (name.startsWith(API_PREFIX)) {
+    if (API_PACKAGES.contains(name.substring(0, Math.max(0, name.lastIndexOf('.'))))) {
       return Class.forName(name, false, Job.class.getClassLoader());
     }
     byte[] code = entries.get(name.replace('.', '/') + ".class");

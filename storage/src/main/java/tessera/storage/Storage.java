@@ -2,8 +2,8 @@ package tessera.storage;
 
 import tessera.engine.port.ColumnFormat;
 import tessera.engine.port.FileStore;
-import tessera.engine.port.LinkSource;
 import tessera.storage.links.LinkFiles;
+import tessera.storage.links.LinkSource;
 import tessera.storage.optional.OptionalLibraries;
 
 /** Makes the real implementations of the engine's storage ports. */

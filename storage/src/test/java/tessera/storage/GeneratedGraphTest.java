@@ -14,10 +14,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
-import tessera.engine.port.LinkSource;
 import tessera.storage.generate.GraphFiles;
 import tessera.storage.generate.GraphFiles.Layout;
 import tessera.storage.generate.GraphRecipe;
+import tessera.storage.links.LinkSource;
 
 class GeneratedGraphTest {
   @TempDir Path directory;

@@ -15,7 +15,7 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.api.BadInputException;
-import tessera.engine.port.LinkSource.Columns;
+import tessera.storage.links.LinkSource.Columns;
 
 /**
  * Compares the decoders with slow and obvious ones. The build runs only the seeds; to search, set

@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import tessera.engine.port.FileStore;
-import tessera.engine.port.LinkSource;
-import tessera.engine.port.LinkSource.Columns;
+import tessera.storage.links.LinkSource;
+import tessera.storage.links.LinkSource.Columns;
 
 /** Reads a whole input, with each link as a line of text that tests can compare. */
 final class Read {

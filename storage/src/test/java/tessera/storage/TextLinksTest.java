@@ -23,9 +23,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
 import tessera.engine.port.FileStore;
-import tessera.engine.port.LinkSource;
-import tessera.engine.port.LinkSource.Columns;
 import tessera.storage.generate.ReadOnlyFiles;
+import tessera.storage.links.LinkSource;
+import tessera.storage.links.LinkSource.Columns;
 
 class TextLinksTest {
   @TempDir Path directory;

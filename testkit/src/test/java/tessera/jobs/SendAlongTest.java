@@ -19,8 +19,6 @@ import tessera.api.Codec;
 import tessera.api.DoubleTable;
 import tessera.api.Job;
 import tessera.api.Kernel;
-import tessera.api.LinkInput;
-import tessera.api.Links;
 import tessera.api.LongTable;
 import tessera.api.Merge;
 import tessera.api.Options;
@@ -28,6 +26,8 @@ import tessera.api.Output;
 import tessera.api.Partition;
 import tessera.api.Program;
 import tessera.api.Tables;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
 import tessera.testkit.JobTester;
 import tessera.testkit.TesseraExtension;
 
@@ -65,8 +65,9 @@ class SendAlongTest {
     tester.file("links", "1 2\n".repeat(5)).crashRuns(0);
     Job job =
         (tables, options) -> {
-          Links links = tables.links("links", LinkInput.from(options, LinkInput.Use.SEND_ALONG));
-          DoubleTable sums = tables.doubles("sums", links.pages(), Merge.exactSum(1));
+          Graph links =
+              Graph.declare(tables, "links", GraphInput.from(options, GraphInput.Use.SEND_ALONG));
+          DoubleTable sums = tables.doubles("sums", links.vertices(), Merge.exactSum(1));
           Kernel<Codec.Nothing> send =
               tables.kernel("send", partition -> partition.of(links).sendAlong(sums, _ -> -0.5));
           tables.output();
@@ -82,8 +83,9 @@ class SendAlongTest {
     tester.file("links", "1 2\n").crashRuns(0);
     Job job =
         (tables, options) -> {
-          Links links = tables.links("links", LinkInput.from(options, LinkInput.Use.SEND_ALONG));
-          LongTable sums = tables.longs("sums", links.pages(), Merge.sum());
+          Graph links =
+              Graph.declare(tables, "links", GraphInput.from(options, GraphInput.Use.SEND_ALONG));
+          LongTable sums = tables.longs("sums", links.vertices(), Merge.sum());
           Kernel<Long> send =
               tables.kernel(
                   "send",
@@ -106,9 +108,10 @@ class SendAlongTest {
     tester.file("links", "1 2\n").crashRuns(0);
     Job job =
         (tables, options) -> {
-          Links links = tables.links("links", LinkInput.from(options, LinkInput.Use.SEND_ALONG));
-          LongTable sums = tables.longs("sums", links.pages(), Merge.ofLongs(0, Math::addExact));
-          Consumer<Links.Page> overflow =
+          Graph links =
+              Graph.declare(tables, "links", GraphInput.from(options, GraphInput.Use.SEND_ALONG));
+          LongTable sums = tables.longs("sums", links.vertices(), Merge.ofLongs(0, Math::addExact));
+          Consumer<Graph.Vertex> overflow =
               page -> {
                 page.update(sums, Long.MAX_VALUE);
                 page.update(sums, 1);
@@ -116,7 +119,7 @@ class SendAlongTest {
           Kernel<Codec.Nothing> update =
               tables.kernel(
                   "update",
-                  partition -> catchThrowable(() -> partition.of(links).forEachPage(overflow)));
+                  partition -> catchThrowable(() -> partition.of(links).forEachVertex(overflow)));
           tables.output();
           return controller -> controller.round(update);
         };
@@ -129,8 +132,9 @@ class SendAlongTest {
   private static final class EveryMerge implements Job {
     @Override
     public Program declare(Tables tables, Options options) {
-      LinkInput input = LinkInput.from(options, LinkInput.Use.BOTH);
-      Links links = tables.links("links", options.flag("--weighted") ? input.withWeights() : input);
+      GraphInput input = GraphInput.from(options, GraphInput.Use.BOTH);
+      Graph links =
+          Graph.declare(tables, "links", options.flag("--weighted") ? input.withWeights() : input);
       boolean loop = options.flag("--loop");
       List<Merge.OfLongs> ofLongs =
           List.of(Merge.sum(), Merge.min(), Merge.max(), Merge.ofLongs(-1, (a, b) -> a & b));
@@ -143,13 +147,13 @@ class SendAlongTest {
               Merge.ofDoubles(1e9, Math::min));
       List<LongTable> longs =
           ofLongs.stream()
-              .map(merge -> tables.longs("long" + ofLongs.indexOf(merge), links.pages(), merge))
+              .map(merge -> tables.longs("long" + ofLongs.indexOf(merge), links.vertices(), merge))
               .toList();
       List<DoubleTable> doubles =
           ofDoubles.stream()
               .map(
                   merge ->
-                      tables.doubles("double" + ofDoubles.indexOf(merge), links.pages(), merge))
+                      tables.doubles("double" + ofDoubles.indexOf(merge), links.vertices(), merge))
               .toList();
       Output output = tables.output();
 
@@ -179,7 +183,7 @@ class SendAlongTest {
               partition ->
                   partition
                       .of(links)
-                      .forEachPage(
+                      .forEachVertex(
                           page -> {
                             Output.Lines line = partition.of(output).add(page.id());
                             longs.forEach(table -> line.add(page.get(table)));
@@ -198,20 +202,20 @@ class SendAlongTest {
   /** Each page's value for the tables of longs, and for those of doubles. */
   private record Sending(
       List<LongTable> longs,
-      ToLongFunction<Links.Page> whole,
+      ToLongFunction<Graph.Vertex> whole,
       List<DoubleTable> doubles,
-      ToDoubleFunction<Links.Page> fraction) {
-    void along(Links.View pages) {
+      ToDoubleFunction<Graph.Vertex> fraction) {
+    void along(Graph.View pages) {
       longs.forEach(table -> pages.sendAlong(table, whole));
       doubles.forEach(table -> pages.sendAlong(table, fraction));
     }
 
-    void byUpdates(Partition partition, Links links) {
-      partition.of(links).forEachPage(page -> byUpdates(partition, page));
+    void byUpdates(Partition partition, Graph links) {
+      partition.of(links).forEachVertex(page -> byUpdates(partition, page));
     }
 
-    private void byUpdates(Partition partition, Links.Page page) {
-      page.forEachLink(
+    private void byUpdates(Partition partition, Graph.Vertex page) {
+      page.forEachEdge(
           (target, weight) -> {
             for (LongTable table : longs) {
               partition.of(table).update(target, whole.applyAsLong(page));

@@ -8,9 +8,9 @@ import org.junit.jupiter.api.Test;
 import tessera.api.Codec;
 import tessera.api.Job;
 import tessera.api.Lifetime;
-import tessera.api.LinkInput;
-import tessera.api.Links;
 import tessera.api.Output;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
 
 class ObjectsBesideLinksTest {
   private static final int PAGES = 100;
@@ -19,16 +19,18 @@ class ObjectsBesideLinksTest {
   void eachObjectLiesInThePartitionOfItsPage() {
     Job job =
         (tables, options) -> {
-          Links links = tables.links("links", LinkInput.from(options, LinkInput.Use.FOLLOW));
-          var inbox = tables.objects("inbox", links.pages(), Codec.LONG, Long::sum, Lifetime.ROUND);
+          Graph links =
+              Graph.declare(tables, "links", GraphInput.from(options, GraphInput.Use.FOLLOW));
+          var inbox =
+              tables.objects("inbox", links.vertices(), Codec.LONG, Long::sum, Lifetime.ROUND);
           Output output = tables.output();
           var send =
               tables.kernel(
                   "send",
                   here ->
                       here.of(links)
-                          .forEachPage(
-                              page -> page.forEachLink((to, _) -> here.of(inbox).update(to, 1L))));
+                          .forEachVertex(
+                              page -> page.forEachEdge((to, _) -> here.of(inbox).update(to, 1L))));
           var write =
               tables.kernel(
                   "write",
@@ -38,7 +40,7 @@ class ObjectsBesideLinksTest {
                               (page, _) ->
                                   here.of(output)
                                       .add(page)
-                                      .add(here.of(links).hasPage(page) ? 1 : 0)
+                                      .add(here.of(links).hasVertex(page) ? 1 : 0)
                                       .endLine()));
           return controller -> {
             controller.round(send);

@@ -13,10 +13,10 @@ import tessera.cli.bundled.BundledJobs;
 import tessera.cli.bundled.JobChoice;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
-import tessera.engine.forecast.Forecast;
 import tessera.engine.job.Arguments;
 import tessera.engine.job.Declarations;
 import tessera.engine.port.FileStore;
+import tessera.graph.forecast.Forecast;
 import tessera.storage.Storage;
 
 /** {@code tessera plan}. */

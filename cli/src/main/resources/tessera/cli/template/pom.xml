@@ -22,6 +22,13 @@
     </dependency>
     <dependency>
       <groupId>dev.tessera</groupId>
+      <artifactId>tessera-graph</artifactId>
+      <version>@VERSION@</version>
+      <scope>system</scope>
+      <systemPath>${tessera.lib}/tessera-graph.jar</systemPath>
+    </dependency>
+    <dependency>
+      <groupId>dev.tessera</groupId>
       <artifactId>tessera-testkit</artifactId>
       <version>@VERSION@</version>
       <scope>system</scope>

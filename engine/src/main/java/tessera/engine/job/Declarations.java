@@ -4,17 +4,15 @@ import java.util.List;
 import java.util.Optional;
 import tessera.api.Aggregate;
 import tessera.api.DoubleAggregate;
+import tessera.api.Input;
 import tessera.api.Job;
 import tessera.api.Kernel;
-import tessera.api.Links;
 import tessera.api.LongAggregate;
 import tessera.api.Output;
-import tessera.api.Points;
 import tessera.api.Program;
 import tessera.api.Service;
 import tessera.api.Shared;
 import tessera.api.Table;
-import tessera.api.Values;
 import tessera.engine.port.JobLoader;
 import tessera.engine.wire.JobSpec;
 
@@ -49,26 +47,8 @@ public final class Declarations {
     return declared.tables;
   }
 
-  public List<Links> allLinks() {
-    return declared.links;
-  }
-
-  public List<Points> allPoints() {
-    return declared.points;
-  }
-
-  /** The place of a table of points among the job's inputs, which start with its links. */
-  public int inputOf(Points handle) {
-    return declared.links.size() + handle.index();
-  }
-
-  public List<Values> allValues() {
-    return declared.values;
-  }
-
-  /** The same for values, which come last. */
-  public int inputOf(Values handle) {
-    return declared.links.size() + declared.points.size() + handle.index();
+  public List<Input<?>> allInputs() {
+    return declared.inputs;
   }
 
   public List<LongAggregate> allLongAggregates() {

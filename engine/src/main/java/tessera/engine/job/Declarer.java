@@ -7,18 +7,18 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import tessera.api.Aggregate;
 import tessera.api.Codec;
 import tessera.api.Derived;
 import tessera.api.DoubleAggregate;
 import tessera.api.DoubleTable;
+import tessera.api.Input;
 import tessera.api.Job;
 import tessera.api.Kernel;
 import tessera.api.Keys;
 import tessera.api.Lifetime;
-import tessera.api.LinkInput;
-import tessera.api.Links;
 import tessera.api.LongAggregate;
 import tessera.api.LongTable;
 import tessera.api.Merge;
@@ -27,20 +27,16 @@ import tessera.api.Options;
 import tessera.api.Output;
 import tessera.api.Partition;
 import tessera.api.Partitioner;
-import tessera.api.Points;
 import tessera.api.Service;
 import tessera.api.Shared;
 import tessera.api.Table;
 import tessera.api.Tables;
-import tessera.api.Values;
 import tessera.api.VectorTable;
 
 /** What a job's {@link Job#declare} is handed. It numbers each handle within its kind. */
 final class Declarer implements Tables {
   final List<Table> tables = new ArrayList<>();
-  final List<Links> links = new ArrayList<>();
-  final List<Points> points = new ArrayList<>();
-  final List<Values> values = new ArrayList<>();
+  final List<Input<?>> inputs = new ArrayList<>();
   final List<LongAggregate> longAggregates = new ArrayList<>();
   final List<DoubleAggregate> doubleAggregates = new ArrayList<>();
   final List<Aggregate<?>> aggregates = new ArrayList<>();
@@ -113,18 +109,9 @@ final class Declarer implements Tables {
   }
 
   @Override
-  public Links links(String name, LinkInput input) {
-    return add(links, name, new Links(links.size(), name, input));
-  }
-
-  @Override
-  public Points points(String name, String location) {
-    return add(points, name, new Points(points.size(), name, location));
-  }
-
-  @Override
-  public Values values(String name, String location) {
-    return add(values, name, new Values(values.size(), name, location));
+  public <I extends Input<?>> I input(IntFunction<I> handle) {
+    I input = handle.apply(inputs.size());
+    return add(inputs, input.name(), input);
   }
 
   @Override

@@ -5,15 +5,13 @@ import tessera.api.Aggregate;
 import tessera.api.Derived;
 import tessera.api.DoubleAggregate;
 import tessera.api.DoubleTable;
-import tessera.api.Links;
+import tessera.api.Input;
 import tessera.api.LongAggregate;
 import tessera.api.LongTable;
 import tessera.api.ObjectTable;
 import tessera.api.Output;
 import tessera.api.Partition;
-import tessera.api.Points;
 import tessera.api.Shared;
-import tessera.api.Values;
 import tessera.api.VectorTable;
 import tessera.engine.kernel.view.DoubleView;
 import tessera.engine.kernel.view.KernelRun;
@@ -31,7 +29,7 @@ final class KernelPartition implements Partition {
 
   // Made on first use, so that a kernel may ask for one in its innermost loop.
   private final @Nullable Object[] tableViews;
-  private final Links.@Nullable View[] linkViews;
+  private final @Nullable Object[] inputViews;
 
   KernelPartition(Workshop workshop, long round, KernelRun run, Tally tally, Output.Lines lines) {
     this.workshop = workshop;
@@ -40,7 +38,7 @@ final class KernelPartition implements Partition {
     this.tally = tally;
     this.lines = lines;
     tableViews = new Object[workshop.tables().all().size()];
-    linkViews = new Links.View[workshop.links().size()];
+    inputViews = new Object[workshop.inputs().size()];
   }
 
   @Override
@@ -99,26 +97,15 @@ final class KernelPartition implements Partition {
   }
 
   @Override
-  public Links.View of(Links links) {
+  @SuppressWarnings("unchecked") // An input table makes views of the type that its handle names.
+  public <V> V of(Input<V> input) {
     run.checkRunning();
-    Links.View view = linkViews[links.index()];
+    Object view = inputViews[input.index()];
     if (view == null) {
-      view = workshop.links().get(links.index()).view(run);
-      linkViews[links.index()] = view;
+      view = workshop.inputs().get(input.index()).view(run);
+      inputViews[input.index()] = view;
     }
-    return view;
-  }
-
-  @Override
-  public Points.View of(Points points) {
-    run.checkRunning();
-    return workshop.points(points).view(run.partition(), run.lane());
-  }
-
-  @Override
-  public Values.View of(Values values) {
-    run.checkRunning();
-    return workshop.values(values).view(run.partition(), run.lane());
+    return (V) view;
   }
 
   @Override

@@ -13,7 +13,6 @@ import tessera.api.Kernel;
 import tessera.api.Partition;
 import tessera.engine.job.RoundOrder;
 import tessera.engine.job.RoundReport;
-import tessera.engine.kernel.pages.LoadedLinks;
 import tessera.engine.kernel.part.ComparedPart;
 import tessera.engine.kernel.part.Parts;
 import tessera.engine.kernel.view.KernelRun;
@@ -27,11 +26,12 @@ import tessera.engine.table.HeldTable;
 import tessera.engine.table.Parcels;
 import tessera.engine.wire.Failure;
 import tessera.engine.wire.Wire;
+import tessera.engine.wire.WireException;
 
 /**
  * One worker's part in a round. It runs the kernels, then sends what their lanes still hold, then
- * what goes along links. Parcels merge into pending versions all the while, and the barrier commits
- * those.
+ * the values of prepared exchanges. Parcels merge into pending versions all the while, and the
+ * barrier commits those.
  */
 final class Round implements Step {
   private final Workshop workshop;
@@ -66,8 +66,8 @@ final class Round implements Step {
       phase = "sending updates";
       List<Integer> used = List.copyOf(tallyByLane.keySet());
       lanes.forEach(used.size(), (lane, item) -> workshop.bench(used.get(item)).endRound(lane));
-      for (LoadedLinks links : workshop.links()) {
-        links.send(lanes);
+      for (PreparedExchange exchange : workshop.exchanges()) {
+        exchange.send(lanes);
       }
     } catch (RuntimeException e) {
       throw blame("", e);
@@ -110,7 +110,7 @@ final class Round implements Step {
       Parcels.Kind kind = Parcels.readKind(parcel);
       switch (kind) {
         case UPDATES, REMOVALS -> addressee(workshop.tables().all(), parcel).receive(kind, parcel);
-        case LINKS -> addressee(workshop.links(), parcel).receive(parcel);
+        case PREPARED -> exchangeFor(parcel).receive(parcel);
         case FRAGMENT -> fragments.receive(parcel).ifPresent(this::receive);
       }
     } catch (RuntimeException e) {
@@ -121,8 +121,8 @@ final class Round implements Step {
   @Override
   public boolean hold(ByteBuffer parcel, int slot) {
     try {
-      return Parcels.readKind(parcel) == Parcels.Kind.LINKS
-          && addressee(workshop.links(), parcel).hold(parcel, slot);
+      return Parcels.readKind(parcel) == Parcels.Kind.PREPARED
+          && exchangeFor(parcel).hold(parcel, slot);
     } catch (RuntimeException e) {
       throw blame("", e);
     }
@@ -130,9 +130,15 @@ final class Round implements Step {
 
   @Override
   public void release(Lanes lanes) throws IOException {
-    for (LoadedLinks links : workshop.links()) {
-      links.release(lanes);
+    for (PreparedExchange exchange : workshop.exchanges()) {
+      exchange.release(lanes);
     }
+  }
+
+  private PreparedExchange exchangeFor(ByteBuffer parcel) {
+    return addressee(workshop.inputs(), parcel)
+        .exchange()
+        .orElseThrow(() -> new WireException("values arrived for an input table that takes none"));
   }
 
   private static <T> T addressee(List<T> all, ByteBuffer parcel) {

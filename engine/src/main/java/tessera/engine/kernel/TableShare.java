@@ -9,13 +9,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import tessera.api.Input;
 import tessera.engine.job.Declarations;
 import tessera.engine.job.RoundOrder;
 import tessera.engine.kernel.part.Parts;
 import tessera.engine.kernel.part.WrittenParts;
 import tessera.engine.port.Ports;
 import tessera.engine.step.HotKey;
-import tessera.engine.step.InputTable;
 import tessera.engine.step.Placement;
 import tessera.engine.step.Share;
 import tessera.engine.step.Snapshot;
@@ -34,12 +34,12 @@ public final class TableShare implements Share {
   private final Parts parts;
   private final AtomicLong rounds = new AtomicLong();
 
-  /** The inputs are loaded, and start with the job's tables of links in the order declared. */
+  /** The inputs are loaded, and in the order declared. */
   public TableShare(
       Declarations job,
       Placement placement,
       int worker,
-      List<InputTable> inputs,
+      List<KernelInput> inputs,
       WrittenParts written,
       Ports ports) {
     this(
@@ -112,7 +112,13 @@ public final class TableShare implements Share {
       }
       bytes.put(table.name(), total);
     }
-    workshop.links().forEach(links -> bytes.put(links.name(), links.bytesInWaves()));
+    for (Input<?> input : workshop.job().allInputs()) {
+      workshop
+          .inputs()
+          .get(input.index())
+          .exchange()
+          .ifPresent(exchange -> bytes.put(input.name(), exchange.bytes()));
+    }
     return bytes;
   }
 

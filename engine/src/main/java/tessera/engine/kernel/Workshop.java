@@ -1,28 +1,17 @@
 package tessera.engine.kernel;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import tessera.api.Derived;
-import tessera.api.Links;
 import tessera.api.Partition;
-import tessera.api.Points;
 import tessera.api.Shared;
-import tessera.api.Values;
 import tessera.engine.job.Declarations;
-import tessera.engine.kernel.pages.LoadedLinks;
-import tessera.engine.links.LinkTable;
-import tessera.engine.links.bundle.Pages;
-import tessera.engine.step.InputTable;
 import tessera.engine.step.Placement;
 import tessera.engine.table.HeldTables;
-import tessera.engine.table.PageRanges;
+import tessera.engine.table.KeyRanges;
 import tessera.engine.table.access.Workbench;
-import tessera.engine.values.ValueTable;
-import tessera.engine.vectors.PointTable;
 
 /** What a worker's kernels work with, kept from round to round: tables, inputs, a bench a lane. */
 final class Workshop {
@@ -31,43 +20,32 @@ final class Workshop {
   private final int worker;
   private final int[] partitions;
   private final HeldTables tables;
-  private final List<LoadedLinks> links = new ArrayList<>();
-  private final List<PointTable> points = new ArrayList<>();
-  private final List<ValueTable> values = new ArrayList<>();
+  private final List<KernelInput.Views> inputs;
+  private final List<PreparedExchange> exchanges;
   private final Map<Integer, Object> shared = new ConcurrentHashMap<>();
   private final Map<DerivedAt, Object> derived = new ConcurrentHashMap<>();
   private final Map<Integer, Workbench> benches = new ConcurrentHashMap<>();
 
   private record DerivedAt(int index, int partition) {}
 
-  private record RangesOf(LinkTable links) implements PageRanges {
-    @Override
-    public int partitionOf(long id) {
-      return links.partitionOf(id);
-    }
-
-    @Override
-    public Pages pages(int partition) {
-      return links.pages(partition);
-    }
-  }
-
-  Workshop(Declarations job, Placement placement, int worker, List<InputTable> inputs) {
-    this(job, placement, worker, each -> new RangesOf((LinkTable) inputs.get(each.index())));
-    job.allPoints().forEach(each -> points.add((PointTable) inputs.get(job.inputOf(each))));
-    job.allValues().forEach(each -> values.add((ValueTable) inputs.get(job.inputOf(each))));
-    for (Links each : job.allLinks()) {
-      links.add(new LoadedLinks((LinkTable) inputs.get(each.index()), tables, placement, worker));
-    }
-  }
-
-  /** With pages, but no links between them. */
-  Workshop(Declarations job, Placement placement, int worker, Function<Links, PageRanges> ranges) {
+  Workshop(Declarations job, Placement placement, int worker, List<KernelInput> loaded) {
     this.job = job;
     this.placement = placement;
     this.worker = worker;
     partitions = placement.partitionsOf(worker);
-    tables = new HeldTables(job.allTables(), placement, worker, ranges);
+    tables =
+        new HeldTables(
+            job.allTables(), placement, worker, input -> keysOf(loaded.get(input.index())));
+    inputs = loaded.stream().map(input -> input.attach(tables, placement, worker)).toList();
+    exchanges = inputs.stream().flatMap(input -> input.exchange().stream()).toList();
+  }
+
+  private static KeyRanges keysOf(KernelInput input) {
+    return input
+        .keys()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException("no table can be keyed by \"" + input.name() + "\""));
   }
 
   Declarations job() {
@@ -87,16 +65,13 @@ final class Workshop {
     return tables;
   }
 
-  List<LoadedLinks> links() {
-    return links;
+  /** The input tables, by index. */
+  List<KernelInput.Views> inputs() {
+    return inputs;
   }
 
-  PointTable points(Points handle) {
-    return points.get(handle.index());
-  }
-
-  ValueTable values(Values handle) {
-    return values.get(handle.index());
+  List<PreparedExchange> exchanges() {
+    return exchanges;
   }
 
   Workbench bench(int lane) {

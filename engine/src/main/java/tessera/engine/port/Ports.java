@@ -2,9 +2,4 @@ package tessera.engine.port;
 
 /** What one node is handed. */
 public record Ports(
-    Scheduler scheduler,
-    Network network,
-    FileStore files,
-    LinkSource links,
-    ColumnFormat parquet,
-    JobLoader jobs) {}
+    Scheduler scheduler, Network network, FileStore files, ColumnFormat parquet, JobLoader jobs) {}

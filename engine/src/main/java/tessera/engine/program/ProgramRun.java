@@ -11,12 +11,11 @@ import tessera.api.Aggregate;
 import tessera.api.Codec;
 import tessera.api.Controller;
 import tessera.api.DoubleAggregate;
+import tessera.api.Input;
 import tessera.api.Kernel;
-import tessera.api.Links;
 import tessera.api.LongAggregate;
 import tessera.api.Output;
 import tessera.api.Partitioner;
-import tessera.api.Points;
 import tessera.api.Shared;
 import tessera.engine.job.Declarations;
 import tessera.engine.job.RoundOrder;
@@ -133,23 +132,8 @@ public final class ProgramRun implements Controller {
   }
 
   @Override
-  public long pageCount(Links links) {
-    return rounds.count(links.index(), "pages");
-  }
-
-  @Override
-  public long linkCount(Links links) {
-    return rounds.count(links.index(), "links");
-  }
-
-  @Override
-  public long pointCount(Points points) {
-    return rounds.count(job.inputOf(points), "vectors");
-  }
-
-  @Override
-  public int dimensions(Points points) {
-    return Math.toIntExact(rounds.count(job.inputOf(points), "dimensions"));
+  public long count(Input<?> input, String name) {
+    return rounds.count(input.index(), name);
   }
 
   @Override

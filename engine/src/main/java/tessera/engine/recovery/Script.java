@@ -9,13 +9,13 @@ import java.util.TreeMap;
 import tessera.engine.checkpoint.Manifest;
 import tessera.engine.checkpoint.Restoration;
 import tessera.engine.job.Declarations;
+import tessera.engine.kernel.InputProvider;
 import tessera.engine.output.OutputDirectory;
 import tessera.engine.output.Publication;
 import tessera.engine.port.Ports;
 import tessera.engine.program.ProgramRun;
 import tessera.engine.record.JobRecord;
 import tessera.engine.round.Barrier;
-import tessera.engine.round.InputTables;
 import tessera.engine.step.InputTable;
 import tessera.engine.step.Placement;
 import tessera.engine.step.Steps;
@@ -102,7 +102,7 @@ final class Script {
 
   private List<InputTable.Loaded> load(Optional<JobRecord.Inputs> recorded) throws IOException {
     List<InputTable.Loaded> loaded = new ArrayList<>();
-    for (InputTable input : InputTables.of(job, ports)) {
+    for (InputTable input : InputProvider.openAll(job, ports)) {
       int index = loaded.size();
       loaded.add(input.load(stepsOf(index), recorded.map(inputs -> inputs.loaded().get(index))));
     }

@@ -7,10 +7,11 @@ import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.engine.checkpoint.PieceDirectory;
 import tessera.engine.job.Declarations;
+import tessera.engine.kernel.InputProvider;
+import tessera.engine.kernel.KernelInput;
 import tessera.engine.kernel.part.WrittenParts;
 import tessera.engine.output.OutputDirectory;
 import tessera.engine.port.Ports;
-import tessera.engine.step.InputTable;
 import tessera.engine.wire.Plan;
 
 /**
@@ -19,7 +20,7 @@ import tessera.engine.wire.Plan;
  * tasks have ended.
  */
 public record Holdings(
-    Declarations job, long loadEpoch, List<InputTable> inputs, WrittenParts written) {
+    Declarations job, long loadEpoch, List<KernelInput> inputs, WrittenParts written) {
   /** Keeps what the plan can use of earlier holdings. On a task. */
   static Holdings carriedInto(Plan plan, Optional<Holdings> earlier, Ports ports)
       throws IOException {
@@ -29,7 +30,8 @@ public record Holdings(
     Declarations job =
         earlier.map(Holdings::job).orElseGet(() -> Declarations.of(plan.spec(), ports.jobs()));
     checkSameDirectories(job, plan, ports);
-    return new Holdings(job, plan.loadEpoch(), InputTables.of(job, ports), new WrittenParts());
+    return new Holdings(
+        job, plan.loadEpoch(), InputProvider.openAll(job, ports), new WrittenParts());
   }
 
   /** The controller made these at submit, under names that nothing else has. */

@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
 import tessera.engine.checkpoint.PieceStore;
 import tessera.engine.checkpoint.RestoreStep;
 import tessera.engine.exchange.Seat;
+import tessera.engine.kernel.KernelInput;
 import tessera.engine.kernel.TableShare;
 import tessera.engine.port.Ports;
 import tessera.engine.step.Activity;
 import tessera.engine.step.HotKey;
-import tessera.engine.step.InputTable;
 import tessera.engine.step.Placement;
 import tessera.engine.step.Share;
 import tessera.engine.step.Snapshot;
@@ -107,7 +107,7 @@ final class WorkerTables {
     return bytes;
   }
 
-  /** The keys that this worker updates most, directly and along links. */
+  /** The keys that this worker updates most, directly and through input tables. */
   Stream<HotKey> hotKeys() {
     return Stream.concat(
         Stream.ofNullable(share).flatMap(changing -> changing.hotKeys().stream()),
@@ -125,7 +125,7 @@ final class WorkerTables {
     return share();
   }
 
-  private List<InputTable> inputs() {
+  private List<KernelInput> inputs() {
     Holdings held = holdings;
     return held == null ? List.of() : held.inputs();
   }

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import tessera.api.DoubleTable;
+import tessera.api.Input;
 import tessera.api.Keys;
-import tessera.api.Links;
 import tessera.api.LongTable;
 import tessera.api.ObjectTable;
 import tessera.api.Partitioner;
@@ -21,11 +21,11 @@ import tessera.engine.table.primitive.Fold;
 public final class HeldTables {
   private final Placement placement;
   private final int worker;
-  private final Function<Links, PageRanges> ranges;
+  private final Function<Input<?>, KeyRanges> ranges;
   private final List<HeldTable<?>> tables;
 
   public HeldTables(
-      List<Table> declared, Placement placement, int worker, Function<Links, PageRanges> ranges) {
+      List<Table> declared, Placement placement, int worker, Function<Input<?>, KeyRanges> ranges) {
     this.placement = placement;
     this.worker = worker;
     this.ranges = ranges;
@@ -66,10 +66,10 @@ public final class HeldTables {
   private NumberTable hold(Table table, Keys keys, Fold fold, int width) {
     IntFunction<NumberPartition> make =
         partition ->
-            keys instanceof Keys.PagesOf(Links links)
+            keys instanceof Keys.Dense(Input<?> input)
                 ? new DensePartition(
                     table.name(),
-                    ranges.apply(links).pages(partition),
+                    ranges.apply(input).keysOf(partition),
                     fold,
                     width,
                     table.lifetime())
@@ -80,13 +80,13 @@ public final class HeldTables {
   private Partitioner partitionerOf(Keys keys) {
     return switch (keys) {
       case Partitioner own -> own;
-      case Keys.PagesOf pages -> beside(pages.links());
-      case Keys.Beside beside -> beside(beside.links());
+      case Keys.Dense dense -> colocatedWith(dense.input());
+      case Keys.Colocated colocated -> colocatedWith(colocated.input());
     };
   }
 
-  private Partitioner beside(Links links) {
-    PageRanges pages = ranges.apply(links);
-    return (key, _) -> pages.partitionOf(key);
+  private Partitioner colocatedWith(Input<?> input) {
+    KeyRanges keys = ranges.apply(input);
+    return (key, _) -> keys.partitionOf(key);
   }
 }

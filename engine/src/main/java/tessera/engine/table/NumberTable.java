@@ -37,12 +37,12 @@ public final class NumberTable extends HeldTable<NumberPartition> {
     return width;
   }
 
-  /** An owned partition of a table on pages. */
+  /** An owned partition of a table with dense keys. */
   public DensePartition dense(int partition) {
     if (partition(partition) instanceof DensePartition dense) {
       return dense;
     }
-    throw new IllegalArgumentException("table \"" + name() + "\" is not keyed by links.pages()");
+    throw new IllegalArgumentException("table \"" + name() + "\" does not have dense keys");
   }
 
   @Override

@@ -5,7 +5,7 @@ import tessera.engine.wire.WireException;
 
 /** How a round's parcels begin, and how to read their parts without trusting them. */
 public final class Parcels {
-  /** A kind, then the index of the table or links that the parcel is for. */
+  /** A kind, then the index of the table that the parcel is for. */
   public static final int HEADER_BYTES = 1 + Integer.BYTES;
 
   private static final Kind[] KINDS = Kind.values();
@@ -16,8 +16,8 @@ public final class Parcels {
   public enum Kind {
     UPDATES(0),
     REMOVALS(1),
-    /** Values sent along a table of links. */
-    LINKS(2),
+    /** Values without their keys, of an input table's prepared exchange. */
+    PREPARED(2),
     /** Part of a parcel that one huge value made too long; see {@link Fragments}. */
     FRAGMENT(3);
 

@@ -12,17 +12,18 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
 import tessera.api.Points;
+import tessera.engine.kernel.KernelInput;
 import tessera.engine.port.FileStore;
-import tessera.engine.step.InputTable;
 import tessera.engine.step.Lane;
 import tessera.engine.step.Lanes;
 import tessera.engine.step.Placement;
 import tessera.engine.step.Step;
 import tessera.engine.step.Steps;
+import tessera.engine.table.HeldTables;
 import tessera.engine.wire.Wire;
 
 /** A table of input vectors, on the controller or on a worker. Every load is one step. */
-public final class PointTable implements InputTable {
+public final class PointTable implements KernelInput {
   /** The rest of a worker's heap is for the job's other tables, its buffers and the collector. */
   private static final double HEAP_SHARE = 0.85;
 
@@ -58,6 +59,11 @@ public final class PointTable implements InputTable {
   /** A partition that this worker owns, for a kernel that runs on the lane. */
   public Points.View view(int partition, Lane lane) {
     return Objects.requireNonNull(held.get(partition)).partition().view(lane);
+  }
+
+  @Override
+  public Views attach(HeldTables tables, Placement placement, int worker) {
+    return run -> view(run.partition(), run.lane());
   }
 
   @Override

@@ -18,7 +18,7 @@ class PieceStoreTest {
 
   @Test
   void piecesAreServedAgainOnceAKernelNoLongerFillsTheHeap() {
-    Ports ports = new Ports(new ImmediateScheduler(), null, disk(), null, null, null);
+    Ports ports = new Ports(new ImmediateScheduler(), null, disk(), null, null);
     PieceStore store = new PieceStore(ports, null, "/state");
 
     heapIsFull = true;

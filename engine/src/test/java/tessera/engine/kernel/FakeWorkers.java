@@ -8,12 +8,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import tessera.api.Kernel;
+import tessera.api.Keys;
 import tessera.api.Output;
 import tessera.api.Partition;
 import tessera.api.Tables;
@@ -23,18 +25,20 @@ import tessera.engine.job.RoundOrder;
 import tessera.engine.job.RoundReport;
 import tessera.engine.kernel.part.Parts;
 import tessera.engine.kernel.part.WrittenParts;
-import tessera.engine.links.bundle.Pages;
 import tessera.engine.step.Lane;
 import tessera.engine.step.Lanes;
 import tessera.engine.step.Placement;
 import tessera.engine.step.Share;
 import tessera.engine.step.Step;
-import tessera.engine.table.PageRanges;
+import tessera.engine.step.Steps;
+import tessera.engine.table.HeldTables;
+import tessera.engine.table.KeyRanges;
+import tessera.engine.table.ListedKeys;
 import tessera.engine.wire.Wire;
 
 /**
  * Workers' shares on one thread. Parcels arrive late and shuffled, and the heap is so small that
- * updates leave before their round ends. The pages of any links are the multiples of 3.
+ * updates leave before their round ends. The keys of any input table are the multiples of 3.
  */
 final class FakeWorkers {
   static final int PARTITIONS = 6;
@@ -72,6 +76,11 @@ final class FakeWorkers {
     startEpoch(workers);
   }
 
+  /** Declares an input table, and returns dense keys over it. */
+  static Keys denseKeys(Tables tables) {
+    return new Keys.Dense(tables.points("input", "unread"));
+  }
+
   void startEpoch(int workers) {
     placement =
         new Placement(
@@ -81,7 +90,11 @@ final class FakeWorkers {
     for (int worker = 0; worker < workers; worker++) {
       shares.add(
           new TableShare(
-              new Workshop(job, placement, worker, _ -> new Thirds()),
+              new Workshop(
+                  job,
+                  placement,
+                  worker,
+                  Collections.nCopies(job.allInputs().size(), new Thirds())),
               new Parts(files, format, null, written, 1 << 20)));
     }
   }
@@ -212,17 +225,47 @@ final class FakeWorkers {
     public void checkAborted() {}
   }
 
-  private static final class Thirds implements PageRanges {
+  private static final class Thirds implements KernelInput, KeyRanges {
+    @Override
+    public Optional<KeyRanges> keys() {
+      return Optional.of(this);
+    }
+
+    @Override
+    public Views attach(HeldTables tables, Placement placement, int worker) {
+      return _ -> this;
+    }
+
+    @Override
+    public Loaded load(Steps steps, Optional<Loaded> recorded) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Step step(Placement placement, int worker, byte[] common, byte[] own) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long bytes() {
+      return 0;
+    }
+
+    @Override
+    public String name() {
+      return "input";
+    }
+
     @Override
     public int partitionOf(long id) {
       return Math.clamp(id / 3 / PAGES_EACH, 0, PARTITIONS - 1);
     }
 
     @Override
-    public Pages pages(int partition) {
+    public ListedKeys keysOf(int partition) {
       long[] ids =
           LongStream.range(0, PAGES_EACH).map(i -> 3 * (partition * PAGES_EACH + i)).toArray();
-      return new Pages(ids, new int[PAGES_EACH], null);
+      return new ListedKeys(ids);
     }
   }
 }

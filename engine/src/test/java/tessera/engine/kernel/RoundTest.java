@@ -11,7 +11,6 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -25,7 +24,6 @@ import tessera.api.Codec;
 import tessera.api.DoubleAggregate;
 import tessera.api.DoubleTable;
 import tessera.api.Lifetime;
-import tessera.api.LinkInput;
 import tessera.api.LongAggregate;
 import tessera.api.LongTable;
 import tessera.api.Merge;
@@ -57,9 +55,8 @@ class RoundTest {
   private FakeWorkers workers = new FakeWorkers(3, this::declare);
 
   private void declare(Tables tables) {
-    LinkInput input = new LinkInput("", Optional.empty(), false, false, LinkInput.Use.FOLLOW);
     counts = tables.longs("counts", Partitioner.hash(), Merge.sum());
-    onPages = tables.longs("on pages", tables.links("links", input).pages(), Merge.sum());
+    onPages = tables.longs("on pages", FakeWorkers.denseKeys(tables), Merge.sum());
     exact = tables.doubles("exact", Partitioner.hash(), Merge.exactSum(3));
     least = tables.doubles("least", Partitioner.range(0, 10), Merge.min());
     wide = tables.vectors("wide", Partitioner.hash(), WIDE, Merge.sum(), Lifetime.JOB);
@@ -310,7 +307,7 @@ class RoundTest {
   @Test
   void updatingAKeyThatIsNoPageNamesIt() {
     assertThat(failureOf(partition -> partition.of(onPages).update(4, 1)).message())
-        .contains("table \"on pages\" holds only pages, and 4 is not one");
+        .contains("table \"on pages\" holds only the keys of its input table, and 4 is not one");
   }
 
   @Test

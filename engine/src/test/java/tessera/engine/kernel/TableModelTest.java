@@ -22,7 +22,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tessera.api.Codec;
 import tessera.api.Keys;
 import tessera.api.Lifetime;
-import tessera.api.LinkInput;
 import tessera.api.LongKeyed;
 import tessera.api.LongTable;
 import tessera.api.Merge;
@@ -196,8 +195,7 @@ class TableModelTest {
   }
 
   private Table declare(Tables tables, Lifetime lifetime) {
-    LinkInput input = new LinkInput("", Optional.empty(), false, false, LinkInput.Use.FOLLOW);
-    Keys keys = dense() ? tables.links("links", input).pages() : Partitioner.hash();
+    Keys keys = dense() ? FakeWorkers.denseKeys(tables) : Partitioner.hash();
     // Padding makes values change their length, and some too long for a record's short header.
     Codec<Long> padded =
         Codec.STRING.as(

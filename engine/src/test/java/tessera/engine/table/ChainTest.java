@@ -17,7 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import tessera.api.Lifetime;
 import tessera.api.Merge;
-import tessera.engine.links.bundle.Pages;
 import tessera.engine.step.Snapshot;
 import tessera.engine.table.dense.DensePartition;
 import tessera.engine.table.log.HashedPartition;
@@ -46,7 +45,7 @@ class ChainTest {
   }
 
   private static NumberPartition dense(int pages, Lifetime lifetime) {
-    Pages ids = new Pages(LongStream.range(0, pages).toArray(), new int[pages], null);
+    ListedKeys ids = new ListedKeys(LongStream.range(0, pages).toArray());
     return new DensePartition("tested", ids, SUM, 1, lifetime);
   }
 

@@ -8,14 +8,14 @@ import tessera.api.DoubleTable;
 import tessera.api.Job;
 import tessera.api.Kernel;
 import tessera.api.Lifetime;
-import tessera.api.LinkInput;
-import tessera.api.Links;
 import tessera.api.LongAggregate;
 import tessera.api.Merge;
 import tessera.api.Options;
 import tessera.api.Output;
 import tessera.api.Program;
 import tessera.api.Tables;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
 
 /**
  * PageRank for a surfer who picks links in proportion to their weights, and who starts, and starts
@@ -27,11 +27,12 @@ public final class PersonalisedRank implements Job {
     long[] seeds = parseSeeds(options.text("--seeds"));
     double damping = options.number("--damping", 0, 1, 0.85);
     long iterations = options.integer("--iterations", 0, 1_000_000, 30);
-    Links links =
-        tables.links("links", LinkInput.from(options, LinkInput.Use.SEND_ALONG).withWeights());
+    Graph links =
+        Graph.declare(
+            tables, "links", GraphInput.from(options, GraphInput.Use.SEND_ALONG).withWeights());
     DoubleTable received =
-        tables.doubles("received", links.pages(), Merge.exactSum(1), Lifetime.ROUND);
-    DoubleAggregate stranded = tables.doubleAggregate("stranded", Merge.exactSum(1));
+        tables.doubles("received", links.vertices(), Merge.exactSum(1), Lifetime.ROUND);
+    DoubleAggregate dangling = tables.doubleAggregate("dangling", Merge.exactSum(1));
     LongAggregate found = tables.longAggregate("seeds", Merge.sum());
     Output output = tables.output();
 
@@ -44,7 +45,7 @@ public final class PersonalisedRank implements Job {
             "find",
             partition ->
                 partition.update(
-                    found, Arrays.stream(seeds).filter(partition.of(links)::hasPage).count()));
+                    found, Arrays.stream(seeds).filter(partition.of(links)::hasVertex).count()));
     Kernel<Double> spread =
         tables.kernel(
             "spread",
@@ -59,7 +60,7 @@ public final class PersonalisedRank implements Job {
                           if (page.outWeight() > 0) {
                             return rank / page.outWeight();
                           }
-                          partition.update(stranded, rank);
+                          partition.update(dangling, rank);
                           return 0;
                         }));
     Kernel<Double> write =
@@ -70,7 +71,7 @@ public final class PersonalisedRank implements Job {
               Output.Lines lines = partition.of(output);
               partition
                   .of(links)
-                  .forEachPage(
+                  .forEachVertex(
                       page ->
                           lines.addUnsigned(page.id()).add(rankOf.page(page, restart)).endLine());
             });
@@ -83,7 +84,7 @@ public final class PersonalisedRank implements Job {
       double restart = 1.0 / seeds.length;
       for (long done = 0; done < iterations; done++) {
         controller.round(spread, restart);
-        restart = (1 - damping + damping * controller.get(stranded)) / seeds.length;
+        restart = (1 - damping + damping * controller.get(dangling)) / seeds.length;
       }
       controller.pass(write, restart);
     };
@@ -91,7 +92,7 @@ public final class PersonalisedRank implements Job {
 
   /** A page's rank, given what each seed gets from surfers who start again. */
   private interface Rank {
-    double page(Links.Page page, double restart);
+    double page(Graph.Vertex page, double restart);
   }
 
   private static long[] parseSeeds(String text) {

@@ -4,8 +4,6 @@ import tessera.api.Codec;
 import tessera.api.Derived;
 import tessera.api.Job;
 import tessera.api.Kernel;
-import tessera.api.LinkInput;
-import tessera.api.Links;
 import tessera.api.LongAggregate;
 import tessera.api.LongTable;
 import tessera.api.Merge;
@@ -13,6 +11,8 @@ import tessera.api.Options;
 import tessera.api.Output;
 import tessera.api.Program;
 import tessera.api.Tables;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
 
 /**
  * Labels every page with the smallest id in its weak component.
@@ -25,8 +25,9 @@ import tessera.api.Tables;
 public final class Components implements Job {
   @Override
   public Program declare(Tables tables, Options options) {
-    Links links = tables.links("links", LinkInput.from(options, LinkInput.Use.FOLLOW).bothWays());
-    LongTable labels = tables.longs("labels", links.pages(), Merge.min());
+    Graph links =
+        Graph.declare(tables, "links", GraphInput.from(options, GraphInput.Use.FOLLOW).bothWays());
+    LongTable labels = tables.longs("labels", links.vertices(), Merge.min());
     Derived<Islands> local =
         tables.derived("islands", partition -> new Islands(partition.of(links)));
     LongAggregate changed = tables.longAggregate("changed", Merge.sum());
@@ -36,7 +37,7 @@ public final class Components implements Job {
         tables.kernel(
             "seed",
             partition -> {
-              Links.View own = partition.of(links);
+              Graph.View own = partition.of(links);
               Islands islands = partition.get(local);
               for (int place = 0; place < own.size(); place++) {
                 if (islands.isLocalMinimum(place)) {
@@ -48,20 +49,20 @@ public final class Components implements Job {
         tables.kernel(
             "spread",
             partition -> {
-              Links.View own = partition.of(links);
+              Graph.View own = partition.of(links);
               Islands islands = partition.get(local);
               LongTable.View table = partition.of(labels);
               table.forEachChanged(
                   (page, label) -> {
                     partition.update(changed, 1);
-                    offer(own, islands, table, own.placeOf(page), label);
+                    offer(own, islands, table, own.indexOf(page), label);
                   });
             });
     Kernel<Codec.Nothing> write =
         tables.kernel(
             "write",
             partition -> {
-              Links.View own = partition.of(links);
+              Graph.View own = partition.of(links);
               Islands islands = partition.get(local);
               Output.Lines lines = partition.of(output);
               for (int place = 0; place < own.size(); place++) {
@@ -85,7 +86,7 @@ public final class Components implements Job {
   }
 
   private static void offer(
-      Links.View own, Islands islands, LongTable.View labels, int place, long label) {
+      Graph.View own, Islands islands, LongTable.View labels, int place, long label) {
     int root = islands.rootOf(place);
     if (root != place) {
       labels.update(own.idAt(root), label);

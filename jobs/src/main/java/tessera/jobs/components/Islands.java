@@ -2,7 +2,7 @@ package tessera.jobs.components;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import tessera.api.Links;
+import tessera.graph.Graph;
 
 /**
  * One partition's pages, grouped by the links that stay inside it. An island is known by its
@@ -23,13 +23,13 @@ final class Islands {
   private final long firstId;
   private final long idSpan;
 
-  Islands(Links.View links) {
+  Islands(Graph.View links) {
     int size = links.size();
     firstId = size == 0 ? 0 : links.idAt(0);
     idSpan = size == 0 ? 0 : links.idAt(size - 1) - firstId;
     roots = new int[size];
     Arrays.setAll(roots, place -> place);
-    links.forEachPage(page -> survey(links, page));
+    links.forEachVertex(page -> survey(links, page));
     nextOnShore = new int[size];
     Arrays.fill(nextOnShore, NONE);
     for (int place = 0; place < size; place++) {
@@ -45,9 +45,9 @@ final class Islands {
     }
   }
 
-  private void survey(Links.View links, Links.Page page) {
-    int place = links.placeOf(page.id());
-    page.forEachLink(
+  private void survey(Graph.View links, Graph.Vertex page) {
+    int place = links.indexOf(page.id());
+    page.forEachEdge(
         (neighbour, _) -> {
           if (!isInside(neighbour)) {
             shore.set(place);
@@ -57,7 +57,7 @@ final class Islands {
           } else if (Long.compareUnsigned(neighbour, page.id()) < 0) {
             // Links go both ways, so joining at the larger end is enough.
             int one = find(place);
-            int other = find(links.placeOf(neighbour));
+            int other = find(links.indexOf(neighbour));
             roots[Math.max(one, other)] = Math.min(one, other);
           }
         });
@@ -87,10 +87,10 @@ final class Islands {
   }
 
   /** Visits the links of an island's shore, some of which stay inside. */
-  void forEachShoreLink(Links.View links, int root, Links.Visitor visitor) {
+  void forEachShoreLink(Graph.View links, int root, Graph.EdgeVisitor visitor) {
     for (int place = root; place != NONE; place = nextOnShore[place]) {
       if (shore.get(place)) {
-        links.forEachLink(links.idAt(place), visitor);
+        links.forEachEdge(links.idAt(place), visitor);
       }
     }
   }

@@ -1,6 +1,6 @@
 package tessera.jobs.pagerank;
 
-import java.util.function.Function;
+import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.api.Codec;
 import tessera.api.Controller;
@@ -8,40 +8,45 @@ import tessera.api.DoubleAggregate;
 import tessera.api.DoubleTable;
 import tessera.api.Kernel;
 import tessera.api.Lifetime;
-import tessera.api.Links;
 import tessera.api.LongAggregate;
 import tessera.api.Merge;
+import tessera.api.Options;
 import tessera.api.Partition;
 import tessera.api.Tables;
-import tessera.api.Values;
+import tessera.graph.Graph;
+import tessera.graph.VertexValues;
 
 /**
  * An earlier night's ranks, fitted to tonight's pages: those that have gone are dropped, new ones
- * get 1/N, and all are scaled to sum to 1. That takes two passes, just before the first round.
+ * get 1/N, and all are scaled to sum to 1. That takes three passes, just before the first round.
  */
 final class StartingRanks {
   private static final double GREATEST_TOTAL = 1.01;
 
   private final String location;
-  private final Links links;
+  private final Graph links;
   private final DoubleTable start;
   private final DoubleAggregate offered;
   private final DoubleAggregate kept;
   private final LongAggregate added;
   private final Kernel<Codec.Nothing> read;
   private final Kernel<Double> match;
-  private final Kernel<Double> spread;
+  private final Kernel<Double> normalise;
 
-  StartingRanks(
-      Tables tables,
-      Links links,
-      String location,
-      Function<PageRank.Rank, Kernel.Body<Double>> spreading) {
+  /** Reads {@code --start}. The ranks will be put into {@code received}. */
+  static Optional<StartingRanks> from(
+      Options options, Tables tables, Graph links, DoubleTable received) {
+    return options
+        .optionalLocation("--start")
+        .map(location -> new StartingRanks(tables, links, location, received));
+  }
+
+  private StartingRanks(Tables tables, Graph links, String location, DoubleTable received) {
     this.location = location;
     this.links = links;
-    Values results = tables.values("results", location);
+    VertexValues results = VertexValues.declare(tables, "results", location);
     DoubleTable earlier = tables.doubles("earlier", links.ranges(), Merge.max(), Lifetime.ROUND);
-    start = tables.doubles("start", links.pages(), Merge.sum(), Lifetime.ROUND);
+    start = tables.doubles("start", links.vertices(), Merge.sum(), Lifetime.ROUND);
     offered = tables.doubleAggregate("offered", Merge.sum());
     kept = tables.doubleAggregate("kept", Merge.exactSum(4));
     added = tables.longAggregate("added", Merge.sum());
@@ -51,15 +56,18 @@ final class StartingRanks {
             "match",
             Codec.DOUBLE,
             (partition, even) -> match(partition, partition.of(earlier), even));
-    spread =
+    normalise =
         tables.kernel(
-            "spread-start",
+            "normalise",
             Codec.DOUBLE,
-            spreading.apply((page, scale) -> scale * page.get(start)));
+            (partition, scale) ->
+                partition
+                    .of(links)
+                    .forEachVertex(page -> page.update(received, scale * page.get(start))));
   }
 
-  /** Runs the passes, and then the round that spreads these ranks. */
-  void firstRound(Controller controller) {
+  /** Runs the passes, after which each page's rank is what it has received. */
+  Ranks load(Controller controller) {
     controller.pass(read);
     if (controller.get(offered) > GREATEST_TOTAL) {
       throw new BadInputException(
@@ -67,7 +75,7 @@ final class StartingRanks {
               + ": expected ranks that sum to at most 1, found "
               + (float) controller.get(offered));
     }
-    long pages = controller.pageCount(links);
+    long pages = links.vertexCount(controller);
     controller.pass(match, 1.0 / pages);
     controller.note(
         "Starting from earlier ranks; "
@@ -75,10 +83,11 @@ final class StartingRanks {
             + " of "
             + pages
             + " pages are new");
-    controller.round(spread, 1 / controller.get(kept));
+    controller.pass(normalise, 1 / controller.get(kept));
+    return new Ranks(0, 1);
   }
 
-  private void read(Partition partition, Values results, DoubleTable.View earlier) {
+  private void read(Partition partition, VertexValues results, DoubleTable.View earlier) {
     partition
         .of(results)
         .forEach(
@@ -99,7 +108,7 @@ final class StartingRanks {
   private void match(Partition partition, DoubleTable.View earlier, double even) {
     partition
         .of(links)
-        .forEachPage(
+        .forEachVertex(
             page -> {
               double rank = earlier.get(page.id());
               // No page of a real result has a rank this small, and a sum of them could round to 0.

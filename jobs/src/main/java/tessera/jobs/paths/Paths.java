@@ -5,14 +5,14 @@ import tessera.api.Codec;
 import tessera.api.DoubleTable;
 import tessera.api.Job;
 import tessera.api.Kernel;
-import tessera.api.LinkInput;
-import tessera.api.Links;
 import tessera.api.LongAggregate;
 import tessera.api.Merge;
 import tessera.api.Options;
 import tessera.api.Output;
 import tessera.api.Program;
 import tessera.api.Tables;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
 
 /**
  * Each page's distance from {@code --source}, along the links. A page whose distance fell offers
@@ -22,10 +22,10 @@ import tessera.api.Tables;
 public final class Paths implements Job {
   @Override
   public Program declare(Tables tables, Options options) {
-    LinkInput input = LinkInput.from(options, LinkInput.Use.FOLLOW).withWeights();
-    Links links = tables.links("links", input);
+    GraphInput input = GraphInput.from(options, GraphInput.Use.FOLLOW).withWeights();
+    Graph links = Graph.declare(tables, "links", input);
     long source = options.id("--source");
-    DoubleTable distances = tables.doubles("distances", links.pages(), Merge.min());
+    DoubleTable distances = tables.doubles("distances", links.vertices(), Merge.min());
     LongAggregate changed = tables.longAggregate("changed", Merge.sum());
     Output output = tables.output();
 
@@ -33,7 +33,7 @@ public final class Paths implements Job {
         tables.kernel(
             "seed",
             partition -> {
-              if (partition.of(links).hasPage(source)) {
+              if (partition.of(links).hasVertex(source)) {
                 partition.of(distances).update(source, 0);
                 partition.update(changed, 1);
               }
@@ -42,12 +42,12 @@ public final class Paths implements Job {
         tables.kernel(
             "relax",
             partition -> {
-              Links.View own = partition.of(links);
+              Graph.View own = partition.of(links);
               DoubleTable.View table = partition.of(distances);
               table.forEachChanged(
                   (page, distance) -> {
                     partition.update(changed, 1);
-                    own.forEachLink(
+                    own.forEachEdge(
                         page, (target, weight) -> table.update(target, distance + weight));
                   });
             });

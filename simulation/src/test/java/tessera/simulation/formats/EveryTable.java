@@ -6,19 +6,19 @@ import java.util.List;
 import java.util.stream.LongStream;
 import tessera.api.Codec;
 import tessera.api.Lifetime;
-import tessera.api.LinkInput;
-import tessera.api.Links;
 import tessera.api.Merge;
 import tessera.api.Partitioner;
 import tessera.engine.job.Arguments;
 import tessera.engine.job.Declarations;
-import tessera.engine.links.bundle.Pages;
 import tessera.engine.step.Placement;
 import tessera.engine.step.Snapshot;
 import tessera.engine.table.HeldTable;
 import tessera.engine.table.HeldTables;
-import tessera.engine.table.PageRanges;
+import tessera.engine.table.KeyRanges;
 import tessera.engine.table.partition.TablePartition;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
+import tessera.graph.links.bundle.Pages;
 
 /** A table of each kind that is saved in a way of its own, each with the one partition 0. */
 public final class EveryTable {
@@ -27,12 +27,13 @@ public final class EveryTable {
   private static final Declarations JOB =
       new Declarations(
           (tables, options) -> {
-            Links links = tables.links("links", LinkInput.from(options, LinkInput.Use.FOLLOW));
+            Graph links =
+                Graph.declare(tables, "links", GraphInput.from(options, GraphInput.Use.FOLLOW));
             tables.longs("longs", Partitioner.hash(), Merge.sum());
             tables.vectors("vectors", Partitioner.hash(), 3, Merge.sum(), Lifetime.JOB);
             tables.objects("objects", Codec.STRING, Codec.LONG, Long::sum);
-            tables.longs("kept pages", links.pages(), Merge.min());
-            tables.doubles("fresh pages", links.pages(), Merge.exactSum(1), Lifetime.ROUND);
+            tables.longs("kept pages", links.vertices(), Merge.min());
+            tables.doubles("fresh pages", links.vertices(), Merge.exactSum(1), Lifetime.ROUND);
             return _ -> {};
           },
           new Arguments(List.of("--input", "unread"), "/"));
@@ -41,15 +42,15 @@ public final class EveryTable {
 
   /** The pages have the ids from 0. */
   public static List<HeldTable<?>> empty(int pages) {
-    PageRanges ranges =
-        new PageRanges() {
+    KeyRanges ranges =
+        new KeyRanges() {
           @Override
           public int partitionOf(long id) {
             return 0;
           }
 
           @Override
-          public Pages pages(int partition) {
+          public Pages keysOf(int partition) {
             return new Pages(LongStream.range(0, pages).toArray(), new int[pages], null);
           }
         };

@@ -36,13 +36,13 @@ class StoredFormatsTest {
   /** Besides a job's slots. Some of these lie in a slot as bytes. */
   private static final List<String> RECORDED =
       List.of(
-          "record.Term$Head",
-          "record.EventLog$Page",
-          "recovery.Leftovers$Listed",
-          "program.History$Entries",
-          "links.load.Layout",
-          "vectors.PointTable$Layout",
-          "membership.HighWaterMark$Stored");
+          "engine.record.Term$Head",
+          "engine.record.EventLog$Page",
+          "engine.recovery.Leftovers$Listed",
+          "engine.program.History$Entries",
+          "graph.links.load.Layout",
+          "engine.vectors.PointTable$Layout",
+          "engine.membership.HighWaterMark$Stored");
 
   /** The frontier cannot be computed again, so its tables must outlast an upgrade. */
   private static final List<String> FRONTIER =
@@ -75,7 +75,7 @@ class StoredFormatsTest {
         .map(field -> ((ParameterizedType) field.getGenericType()).getActualTypeArguments()[0])
         .forEach(type -> types.add((Class<?>) type));
     for (String name : RECORDED) {
-      types.add(Class.forName("tessera.engine." + name));
+      types.add(Class.forName("tessera." + name));
     }
     types.forEach(this::describeOnWire);
   }

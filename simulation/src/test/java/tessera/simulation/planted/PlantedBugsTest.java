@@ -48,7 +48,7 @@ class PlantedBugsTest {
               "MergedExactlyOnce"),
           new PlantedBug(
               "a relay that keeps its totals for the next round",
-              "engine/links/Weir",
+              "graph/links/Weir",
               "Arrays.fill(totals, silence); arrived.clear();",
               "arrived.clear();",
               "CrashesLeaveResultsIdentical"),

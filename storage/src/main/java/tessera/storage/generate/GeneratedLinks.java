@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import tessera.api.BadInputException;
-import tessera.engine.port.LinkSource;
+import tessera.storage.links.LinkSource;
 
 /** The input {@code generated:web?links=500M&seed=1}. A split is a range of link numbers. */
 public final class GeneratedLinks implements LinkSource {

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
-import tessera.engine.port.LinkSource.Split;
+import tessera.storage.links.LinkSource.Split;
 import tessera.storage.remote.Sampling;
 
 /** Guesses how many links an input has, from how dense a few of its splits are. */

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.ZipException;
 import tessera.api.BadInputException;
-import tessera.engine.port.LinkSource.Columns;
-import tessera.engine.port.LinkSource.Sink;
+import tessera.storage.links.LinkSource.Columns;
+import tessera.storage.links.LinkSource.Sink;
 
 /** Gzipped text. It can only be read from its start, so every line belongs to the first split. */
 final class GzipLinks implements LinkFormat {

@@ -1,8 +1,8 @@
 package tessera.storage.links;
 
 import java.util.Arrays;
-import tessera.engine.port.LinkSource.Columns;
-import tessera.engine.port.LinkSource.Sink;
+import tessera.storage.links.LinkSource.Columns;
+import tessera.storage.links.LinkSource.Sink;
 
 /** Turns whole lines into batches of links, with no allocation. */
 final class LineParser {

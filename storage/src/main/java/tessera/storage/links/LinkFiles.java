@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.engine.port.FileStore;
-import tessera.engine.port.LinkSource;
 import tessera.storage.generate.GeneratedLinks;
 import tessera.storage.generate.Recipes;
 import tessera.storage.optional.OptionalLibraries;

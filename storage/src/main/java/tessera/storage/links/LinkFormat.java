@@ -1,8 +1,8 @@
 package tessera.storage.links;
 
 import java.io.IOException;
-import tessera.engine.port.LinkSource.Columns;
-import tessera.engine.port.LinkSource.Sink;
+import tessera.storage.links.LinkSource.Columns;
+import tessera.storage.links.LinkSource.Sink;
 
 /** A kind of link file. However a file is cut into ranges, each link belongs to exactly one. */
 public interface LinkFormat {

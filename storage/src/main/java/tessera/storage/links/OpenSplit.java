@@ -2,7 +2,7 @@ package tessera.storage.links;
 
 import java.io.IOException;
 import tessera.engine.port.FileStore;
-import tessera.engine.port.LinkSource.Split;
+import tessera.storage.links.LinkSource.Split;
 
 /** A split whose file is open. */
 public record OpenSplit(Split split, FileStore.Reader reader, long fileBytes) {

@@ -8,7 +8,7 @@ import tessera.api.BadInputException;
 import tessera.engine.port.FileStore;
 import tessera.engine.port.FileStore.Block;
 import tessera.engine.port.FileStore.Entry;
-import tessera.engine.port.LinkSource.Split;
+import tessera.storage.links.LinkSource.Split;
 
 /** Cuts one input's files into even ranges of bytes, none of which crosses a block. */
 final class Splitter {

@@ -1,9 +1,9 @@
 package tessera.storage.links;
 
 import java.io.IOException;
-import tessera.engine.port.LinkSource.Columns;
-import tessera.engine.port.LinkSource.Sink;
-import tessera.engine.port.LinkSource.Split;
+import tessera.storage.links.LinkSource.Columns;
+import tessera.storage.links.LinkSource.Sink;
+import tessera.storage.links.LinkSource.Split;
 
 /** Plain text. A line belongs to the split that holds its first byte. */
 final class TextLinks implements LinkFormat {

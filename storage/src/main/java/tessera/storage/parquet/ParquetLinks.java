@@ -11,9 +11,9 @@ import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 import tessera.api.BadInputException;
-import tessera.engine.port.LinkSource.Columns;
-import tessera.engine.port.LinkSource.Sink;
 import tessera.storage.links.LinkFormat;
+import tessera.storage.links.LinkSource.Columns;
+import tessera.storage.links.LinkSource.Sink;
 import tessera.storage.links.OpenSplit;
 
 /**

@@ -5,8 +5,8 @@ import java.util.List;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.schema.MessageType;
 import tessera.api.BadInputException;
-import tessera.engine.port.LinkSource.Columns;
-import tessera.engine.port.LinkSource.Sink;
+import tessera.storage.links.LinkSource.Columns;
+import tessera.storage.links.LinkSource.Sink;
 
 /** Turns row groups into batches of links. The columns are the ids, then perhaps a number. */
 final class Rows {

@@ -54,7 +54,7 @@ public final class KernelRun {
   public void checkHandedOver() {
     if (unfinishedHandovers > 0) {
       throw new IllegalStateException(
-          "a kernel caught an exception that left its pages' updates half sent, and went on");
+          "a kernel caught an exception that left its updates half sent, and went on");
     }
   }
 

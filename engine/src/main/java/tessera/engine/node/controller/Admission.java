@@ -3,8 +3,8 @@ package tessera.engine.node.controller;
 import java.io.IOException;
 import java.util.Optional;
 import tessera.api.BadInputException;
+import tessera.api.Input;
 import tessera.api.Output;
-import tessera.api.Values;
 import tessera.engine.checkpoint.PieceDirectory;
 import tessera.engine.job.Declarations;
 import tessera.engine.output.OutputDirectory;
@@ -12,7 +12,6 @@ import tessera.engine.output.Publication;
 import tessera.engine.port.FileStore;
 import tessera.engine.port.Ports;
 import tessera.engine.record.JobRecord;
-import tessera.engine.round.InputTables;
 import tessera.engine.wire.Frames;
 import tessera.engine.wire.JobSpec;
 
@@ -39,12 +38,11 @@ final class Admission {
     }
     Declarations job = Declarations.of(spec, ports.jobs());
     try {
-      for (String input : InputTables.locations(job)) {
-        checkInput(input, job.declaredOutput(), ports.files());
-      }
-      // Earlier results may be the output itself, which is replaced only once the job has run.
-      for (Values values : job.allValues()) {
-        checkInput(values.location(), Optional.empty(), ports.files());
+      for (Input<?> input : job.allInputs()) {
+        for (String location : input.locations()) {
+          checkInput(
+              location, job.declaredOutput().filter(_ -> !input.mayBeOutput()), ports.files());
+        }
       }
       if (job.declaredOutput().isPresent()) {
         Output output = job.declaredOutput().get();

@@ -6,14 +6,13 @@ import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Lifetime;
-import tessera.engine.links.bundle.Pages;
 import tessera.engine.step.Snapshot;
 import tessera.engine.table.partition.NumberPartition;
 import tessera.engine.table.primitive.Bytes;
 import tessera.engine.table.primitive.Fold;
 
 /**
- * A partition with a value for each page, in arrays. The pending array holds only this round's
+ * A partition with a value for each key, in arrays. The pending array holds only this round's
  * updates, and bitmaps with a bit for each element let a quiet round pass over 64 at a time.
  */
 public final class DensePartition implements NumberPartition {
@@ -21,7 +20,7 @@ public final class DensePartition implements NumberPartition {
   private static final int MAX_ELEMENTS = Integer.MAX_VALUE - Long.SIZE;
 
   private final String name;
-  private final Pages pages;
+  private final DenseKeys ownKeys;
   private final Fold fold;
   private final int width;
   private final Lifetime lifetime;
@@ -41,18 +40,18 @@ public final class DensePartition implements NumberPartition {
   private AtomicBoolean frozenPinned = new AtomicBoolean();
   private long @Nullable [] spare;
 
-  public DensePartition(String name, Pages pages, Fold fold, int width, Lifetime lifetime) {
+  public DensePartition(String name, DenseKeys ownKeys, Fold fold, int width, Lifetime lifetime) {
     this.name = name;
-    this.pages = pages;
+    this.ownKeys = ownKeys;
     this.fold = fold;
     this.width = width;
     this.lifetime = lifetime;
-    if ((long) pages.count() * width > MAX_ELEMENTS) {
+    if ((long) ownKeys.count() * width > MAX_ELEMENTS) {
       throw new IllegalArgumentException(
-          "table \"%s\" has %d pages of %d elements in one partition, which no array holds; use more workers or shorter vectors"
-              .formatted(name, pages.count(), width));
+          "table \"%s\" has %d keys of %d elements in one partition, which no array holds; use more workers or shorter vectors"
+              .formatted(name, ownKeys.count(), width));
     }
-    int elements = pages.count() * width;
+    int elements = ownKeys.count() * width;
     frozen = identities(new long[elements]);
     pending = identities(new long[elements]);
     touched = new long[Math.ceilDiv(elements, Long.SIZE)];
@@ -60,17 +59,13 @@ public final class DensePartition implements NumberPartition {
     chain = new DenseChain(fold.identity(), touched.length);
   }
 
-  public Pages pages() {
-    return pages;
-  }
-
-  /** The frozen values by page number. Read only, and only until this round's commit. */
+  /** The frozen values by key index. Read only, and only until this round's commit. */
   public long[] frozen() {
     return frozen;
   }
 
   /**
-   * The pending values by page number, for merging into most of them. Hold this partition's monitor
+   * The pending values by key index, for merging into most of them. Hold this partition's monitor
    * from this call to the last write.
    */
   public long[] pendingForAll() {
@@ -78,7 +73,7 @@ public final class DensePartition implements NumberPartition {
     return pending;
   }
 
-  /** Merges one update to a page's element. Hold this partition's monitor. */
+  /** Merges one update to a key's element. Hold this partition's monitor. */
   public void mergeAt(int element, long bits) {
     pending[element] = fold.apply(pending[element], bits);
     touched[element >>> 6] |= 1L << element;
@@ -86,35 +81,35 @@ public final class DensePartition implements NumberPartition {
 
   @Override
   public long size() {
-    return pages.count();
+    return ownKeys.count();
   }
 
   @Override
   public long get(long key) {
-    int page = pages.indexOf(key);
-    return page < 0 ? fold.identity() : frozen[page * width];
+    int index = ownKeys.indexOf(key);
+    return index < 0 ? fold.identity() : frozen[index * width];
   }
 
   @Override
   public boolean read(long key, long[] into, int at) {
-    int page = pages.indexOf(key);
-    if (page < 0) {
+    int index = ownKeys.indexOf(key);
+    if (index < 0) {
       Arrays.fill(into, at, at + width, fold.identity());
     } else {
-      System.arraycopy(frozen, page * width, into, at, width);
+      System.arraycopy(frozen, index * width, into, at, width);
     }
-    return page >= 0;
+    return index >= 0;
   }
 
   @Override
   public boolean contains(long key) {
-    return pages.indexOf(key) >= 0;
+    return ownKeys.indexOf(key) >= 0;
   }
 
   @Override
   public void forEach(Visitor visitor) {
-    for (int page = 0; page < pages.count(); page++) {
-      visitor.visit(pages.id(page), frozen, page * width);
+    for (int index = 0; index < ownKeys.count(); index++) {
+      visitor.visit(ownKeys.id(index), frozen, index * width);
     }
   }
 
@@ -122,9 +117,9 @@ public final class DensePartition implements NumberPartition {
   public void forEachChanged(Visitor visitor) {
     for (int word = 0; word < changed.length; word++) {
       for (long rest = changed[word]; rest != 0; rest &= rest - 1) {
-        int page = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
-        if (lifetime == Lifetime.JOB || frozen[page] != fold.identity()) {
-          visitor.visit(pages.id(page), frozen, page);
+        int index = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
+        if (lifetime == Lifetime.JOB || frozen[index] != fold.identity()) {
+          visitor.visit(ownKeys.id(index), frozen, index);
         }
       }
     }
@@ -140,24 +135,24 @@ public final class DensePartition implements NumberPartition {
       for (int i = 0; i < batch; i++) {
         wanted[i] = Bytes.getLong(entries, start + i * stride);
       }
-      pages.indexesOf(wanted, batch, found);
+      ownKeys.indexesOf(wanted, batch, found);
       for (int element = 0; element < width; element++) {
         int first = start + (1 + element) * Long.BYTES;
         for (int i = 0; i < batch; i++) {
-          mergeAt(pageFound(i) * width + element, Bytes.getLong(entries, first + i * stride));
+          mergeAt(indexFound(i) * width + element, Bytes.getLong(entries, first + i * stride));
         }
       }
     }
   }
 
-  private int pageFound(int place) {
-    int page = found[place];
-    if (page < 0) {
+  private int indexFound(int place) {
+    int index = found[place];
+    if (index < 0) {
       throw new IllegalArgumentException(
-          "table \"%s\" holds only pages, and %s is not one"
+          "table \"%s\" holds only the keys of its input table, and %s is not one"
               .formatted(name, Long.toUnsignedString(wanted[place])));
     }
-    return page;
+    return index;
   }
 
   @Override
@@ -166,8 +161,8 @@ public final class DensePartition implements NumberPartition {
       removed = new long[touched.length];
     }
     for (int i = 0; i < count; i++) {
-      int page = pages.indexOf(Bytes.getLong(keys, at + i * Long.BYTES));
-      for (int element = page * width; page >= 0 && element < (page + 1) * width; element++) {
+      int index = ownKeys.indexOf(Bytes.getLong(keys, at + i * Long.BYTES));
+      for (int element = index * width; index >= 0 && element < (index + 1) * width; element++) {
         removed[element >>> 6] |= 1L << element;
       }
     }

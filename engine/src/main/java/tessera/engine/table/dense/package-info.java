@@ -1,2 +1,4 @@
-/** Partitions with a value for each page, held in arrays and saved as packed bits. */
+/**
+ * Partitions with a value for each key of an input table, held in arrays and saved as packed bits.
+ */
 package tessera.engine.table.dense;

@@ -1,0 +1,32 @@
+package tessera.engine.kernel;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.ServiceLoader;
+import tessera.api.Input;
+import tessera.engine.job.Declarations;
+import tessera.engine.port.Ports;
+
+/** Implements some kinds of {@link Input}. A library lists its provider as a service. */
+public interface InputProvider {
+  /** An empty table for the handle, if it is of a kind that this provider implements. */
+  Optional<KernelInput> open(Input<?> handle, Ports ports);
+
+  /** A job's input tables, as yet empty, in the order declared. */
+  static List<KernelInput> openAll(Declarations job, Ports ports) {
+    return job.allInputs().stream().map(handle -> find(handle, ports)).toList();
+  }
+
+  private static KernelInput find(Input<?> handle, Ports ports) {
+    for (InputProvider provider :
+        ServiceLoader.load(InputProvider.class, InputProvider.class.getClassLoader())) {
+      Optional<KernelInput> table = provider.open(handle, ports);
+      if (table.isPresent()) {
+        return table.get();
+      }
+    }
+    throw new IllegalArgumentException(
+        "no installed library implements the input table \"%s\", a %s"
+            .formatted(handle.name(), handle.getClass().getName()));
+  }
+}

@@ -1,0 +1,29 @@
+package tessera.engine.kernel;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import tessera.engine.step.Lanes;
+import tessera.engine.step.Step;
+import tessera.engine.table.Parcels;
+
+/**
+ * Updates whose keys sender and receiver agreed on at loading, so that a round sends only values.
+ * Its messages begin with {@link Parcels.Kind#PREPARED} and the index of its input table, and are
+ * handed over from just after that header. The methods are called as those of a {@link Step} are.
+ */
+public interface PreparedExchange {
+  /** Sends what is still to be sent, once all of this worker's kernels have returned. */
+  void send(Lanes lanes) throws IOException;
+
+  /** Merges values into the pending version of their table. */
+  void receive(ByteBuffer message);
+
+  /** Is offered a message that this worker relays, to combine it with others. */
+  boolean hold(ByteBuffer message, int slot);
+
+  /** Sends what was held. */
+  void release(Lanes lanes) throws IOException;
+
+  /** The memory that its buffers take, roughly. Callable from any thread. */
+  long bytes();
+}

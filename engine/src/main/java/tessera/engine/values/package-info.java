@@ -1,2 +1,0 @@
-/** An earlier job's results as an input. */
-package tessera.engine.values;

@@ -1,0 +1,127 @@
+package tessera.graph;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import tessera.api.Controller;
+import tessera.api.Derived;
+import tessera.api.DoubleTable;
+import tessera.api.Input;
+import tessera.api.Keys;
+import tessera.api.LongTable;
+import tessera.api.Tables;
+
+/**
+ * A directed graph that is loaded before the program starts and never changes. Its vertices are
+ * range-partitioned by id, and an edge lives with its source. Ids are unsigned, and no value is
+ * reserved.
+ */
+public record Graph(int index, String name, GraphInput input) implements Input<Graph.View> {
+  /** Adds a graph to a job's tables. */
+  public static Graph declare(Tables tables, String name, GraphInput input) {
+    return tables.input(index -> new Graph(index, name, input));
+  }
+
+  /**
+   * Keys for a table with one entry for each vertex, held in arrays beside the vertex's edges.
+   * Every vertex is always present, at first with the merge's identity, to which a removal returns
+   * it. Updating a key that is not a vertex fails the job. For a table of objects, this is the same
+   * as {@link #ranges}.
+   */
+  public Keys vertices() {
+    return new Keys.Dense(this);
+  }
+
+  /** Keys for a table of any ids, each in the partition where a vertex with that id would be. */
+  public Keys ranges() {
+    return new Keys.Colocated(this);
+  }
+
+  /** How many distinct ids the edges and the vertex list hold. */
+  public long vertexCount(Controller controller) {
+    return controller.count(this, "vertices");
+  }
+
+  /** How many edges were loaded, repeats included. */
+  public long edgeCount(Controller controller) {
+    return controller.count(this, "edges");
+  }
+
+  @Override
+  public List<String> locations() {
+    return Stream.concat(Stream.of(input.location()), input.vertices().stream()).toList();
+  }
+
+  /** One partition's vertices and their edges, as a kernel sees them. */
+  public interface View {
+    /** Visits this partition's vertices in the order of their ids. */
+    void forEachVertex(Consumer<Vertex> visitor);
+
+    /** Whether the id is one of this partition's vertices. */
+    default boolean hasVertex(long id) {
+      return indexOf(id) >= 0;
+    }
+
+    /** How many vertices this partition has. */
+    int size();
+
+    /**
+     * A vertex's index in this partition, from 0 in the order of the ids, or -1 if it is not here.
+     * With indexes, a {@link Derived} value can be plain arrays.
+     */
+    int indexOf(long id);
+
+    /** The id of the vertex at an index. */
+    long idAt(int index);
+
+    /**
+     * Computes a value for each vertex and sends it as an update to the target of each of the
+     * vertex's edges, multiplied by the edge's weight if the graph is weighted. It does what a loop
+     * of updates would, many times faster. The value of a vertex without edges is ignored. Needs
+     * {@link GraphInput.Use#SEND_ALONG} and a table on this graph's {@link Graph#vertices}.
+     */
+    void sendAlong(DoubleTable table, ToDoubleFunction<Vertex> value);
+
+    /** As for doubles, but weights play no part. */
+    void sendAlong(LongTable table, ToLongFunction<Vertex> value);
+
+    /**
+     * Visits the edges of one of this partition's vertices. Needs {@link GraphInput.Use#FOLLOW}.
+     */
+    void forEachEdge(long vertex, EdgeVisitor visitor);
+  }
+
+  /** A vertex being visited. Valid only during the call, and only with tables on its own graph. */
+  public interface Vertex {
+    long id();
+
+    /** How many edges leave the vertex, repeats and self-loops included. */
+    long outDegree();
+
+    /** The summed weights of the vertex's edges; the same on every run. */
+    double outWeight();
+
+    /** The vertex's value, as the previous round left it. */
+    long get(LongTable table);
+
+    /** The vertex's value, as the previous round left it. */
+    double get(DoubleTable table);
+
+    /** Sends an update to this vertex itself. */
+    void update(LongTable table, long value);
+
+    /** Sends an update to this vertex itself. */
+    void update(DoubleTable table, double value);
+
+    /** Visits the vertex's edges, in no particular order. Needs {@link GraphInput.Use#FOLLOW}. */
+    void forEachEdge(EdgeVisitor visitor);
+  }
+
+  /** Takes one edge. */
+  @FunctionalInterface
+  public interface EdgeVisitor {
+    void visit(long target, double weight);
+  }
+}

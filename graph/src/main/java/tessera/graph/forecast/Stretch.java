@@ -1,0 +1,98 @@
+package tessera.graph.forecast;
+
+import java.io.IOException;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.stream.IntStream;
+import tessera.storage.links.LinkSource;
+import tessera.storage.links.LinkSource.Split;
+
+/** Some links that follow each other in the input. */
+record Stretch(long[] sources, long[] targets) {
+  private static final int STRETCHES = 64;
+  private static final int MOST_LINKS = 1 << 22;
+
+  /** Workers pack about this many links together, in as many bytes as their ids differ by. */
+  private static final int LINKS_A_RUN = 256;
+
+  private static final class Enough extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** Reads a few million links from places spread evenly over the splits. */
+  static List<Stretch> sample(LinkSource source, List<Split> splits) throws IOException {
+    int count = Math.min(STRETCHES, splits.size());
+    List<Stretch> stretches = new ArrayList<>();
+    for (long i = 0; i < count; i++) {
+      List<Split> region =
+          splits.subList(
+              (int) (i * splits.size() / count), (int) ((i + 1) * splits.size() / count));
+      Stretch stretch = read(source, region, MOST_LINKS / count);
+      if (stretch.sources.length > 0) {
+        stretches.add(stretch);
+      }
+    }
+    return stretches;
+  }
+
+  /** Reads on through the region, as a split may be short, or hold no start of a row group. */
+  private static Stretch read(LinkSource source, List<Split> region, int most) throws IOException {
+    LongBuffer sources = LongBuffer.allocate(most);
+    LongBuffer targets = LongBuffer.allocate(most);
+    try {
+      for (Split split : region) {
+        source.read(
+            split,
+            LinkSource.Columns.LINKS,
+            (from, to, _, count) -> {
+              sources.put(from, 0, Math.min(count, sources.remaining()));
+              targets.put(to, 0, Math.min(count, targets.remaining()));
+              if (!sources.hasRemaining()) {
+                throw new Enough();
+              }
+            });
+      }
+    } catch (Enough _) {
+      // The only way to stop in the middle of a split, which may be a whole gzip file.
+    }
+    return new Stretch(
+        Arrays.copyOf(sources.array(), sources.position()),
+        Arrays.copyOf(targets.array(), targets.position()));
+  }
+
+  int size() {
+    return sources.length;
+  }
+
+  /** How many links have the source of the link before. */
+  long repeats() {
+    return IntStream.range(1, size()).filter(i -> sources[i] == sources[i - 1]).count();
+  }
+
+  /** How many have a lower source than the link before. */
+  long descents() {
+    return IntStream.range(1, size())
+        .filter(i -> Long.compareUnsigned(sources[i], sources[i - 1]) < 0)
+        .count();
+  }
+
+  double packedBytes() {
+    double bytes = 0;
+    for (int from = 0; from < size(); from += LINKS_A_RUN) {
+      int to = Math.min(size(), from + LINKS_A_RUN);
+      for (long[] ids : List.of(sources, targets)) {
+        bytes += (to - from) * Math.ceilDiv(spanBits(ids, from, to), Byte.SIZE);
+      }
+    }
+    return bytes;
+  }
+
+  static int spanBits(long[] ids, int from, int to) {
+    LongSummaryStatistics span =
+        Arrays.stream(ids, from, to).map(id -> id ^ Long.MIN_VALUE).summaryStatistics();
+    return Long.SIZE - Long.numberOfLeadingZeros(span.getMax() - span.getMin());
+  }
+}

@@ -1,0 +1,125 @@
+package tessera.graph.values;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import tessera.api.BadInputException;
+import tessera.engine.kernel.KernelInput;
+import tessera.engine.step.Lane;
+import tessera.engine.step.Lanes;
+import tessera.engine.step.Placement;
+import tessera.engine.step.Step;
+import tessera.engine.step.Steps;
+import tessera.engine.table.HeldTables;
+import tessera.engine.wire.Failure;
+import tessera.engine.wire.Wire;
+import tessera.graph.VertexValues;
+import tessera.storage.links.LinkSource;
+import tessera.storage.links.LinkSource.Split;
+
+/** An earlier job's results. Loading only deals out the splits; kernels read them when they ask. */
+public final class ValueTable implements KernelInput {
+  private static final long SPLIT_BYTES = 8 << 20;
+
+  /** One worker's splits, by partition. */
+  private record Dealt(Map<Integer, List<Split>> splits) {}
+
+  private final VertexValues values;
+  private final LinkSource source;
+  private volatile Dealt dealt = new Dealt(Map.of());
+
+  public ValueTable(VertexValues values, LinkSource source) {
+    this.values = values;
+    this.source = source;
+  }
+
+  @Override
+  public Views attach(HeldTables tables, Placement placement, int worker) {
+    return run -> view(run.partition(), run.lane());
+  }
+
+  private VertexValues.View view(int partition, Lane lane) {
+    return visitor -> {
+      for (Split split : dealt.splits.getOrDefault(partition, List.of())) {
+        try {
+          source.read(
+              split,
+              LinkSource.Columns.VALUES,
+              (ids, _, numbers, count) -> {
+                lane.checkAborted();
+                for (int i = 0; i < count; i++) {
+                  visitor.visit(ids[i], numbers[i]);
+                }
+              });
+        } catch (IOException e) {
+          // Placed, so that it counts as a fault of storage and not as a bug in the kernel.
+          throw new Failure.At("reading " + split.location(), e);
+        }
+      }
+    };
+  }
+
+  @Override
+  public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
+    List<Split> splits = source.split(values.location(), SPLIT_BYTES);
+    List<String> files =
+        splits.stream().map(split -> split.location() + '\n' + split.version()).toList();
+    byte[] fingerprint = Wire.encode(Integer.class, files.hashCode());
+    if (recorded.filter(before -> !Arrays.equals(before.layout(), fingerprint)).isPresent()) {
+      throw new BadInputException(
+          values.location() + ": changed since the job began, so the job must start anew");
+    }
+    Placement placement = steps.placement();
+    Map<Integer, Dealt> byWorker = new TreeMap<>();
+    for (int worker = 0; worker < placement.workers(); worker++) {
+      byWorker.put(worker, new Dealt(new TreeMap<>()));
+    }
+    for (int i = 0; i < splits.size(); i++) {
+      int partition = (int) ((long) i * placement.partitions() / splits.size());
+      Objects.requireNonNull(byWorker.get(placement.ownerOf(partition)))
+          .splits
+          .computeIfAbsent(partition, _ -> new ArrayList<>())
+          .add(splits.get(i));
+    }
+    Map<Integer, byte[]> own = new TreeMap<>();
+    byWorker.forEach((worker, its) -> own.put(worker, Wire.encode(Dealt.class, its)));
+    steps.run(new byte[0], own);
+    return new Loaded(Map.of(), fingerprint);
+  }
+
+  @Override
+  public Step step(Placement placement, int worker, byte[] common, byte[] own) {
+    dealt = Wire.decode(Dealt.class, own);
+    return new NothingMore();
+  }
+
+  @Override
+  public long bytes() {
+    return 0;
+  }
+
+  @Override
+  public String name() {
+    return values.name();
+  }
+
+  private static final class NothingMore implements Step {
+    @Override
+    public void send(Lanes lanes) {}
+
+    @Override
+    public byte[] finish(Lanes lanes) {
+      return new byte[0];
+    }
+
+    @Override
+    public byte[] combine(byte[] report, byte[] other) {
+      return report;
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** An earlier job's results as an input. */
+package tessera.graph.values;

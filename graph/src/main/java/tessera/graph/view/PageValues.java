@@ -1,0 +1,69 @@
+package tessera.graph.view;
+
+import tessera.engine.kernel.view.KernelRun;
+import tessera.engine.table.NumberTable;
+import tessera.engine.table.dense.DensePartition;
+import tessera.engine.table.primitive.Fold;
+
+/** One partition of a table on pages, as a kernel reads and updates it by page number. */
+final class PageValues {
+  private static final int BATCH = 256;
+
+  private final KernelRun run;
+  private final NumberTable table;
+  private final DensePartition dense;
+  private final Fold fold;
+  private final long[] frozen;
+  private int[] pages = new int[0];
+  private long[] updates = new long[0];
+  private int batched;
+
+  PageValues(NumberTable table, KernelRun run) {
+    this.run = run;
+    this.table = table;
+    dense = table.dense(run.partition());
+    fold = table.fold();
+    frozen = dense.frozen();
+  }
+
+  Fold fold() {
+    return fold;
+  }
+
+  long get(int page) {
+    return frozen[page];
+  }
+
+  void update(int page, long bits) {
+    if (batched == pages.length) {
+      flush();
+      if (pages.length == 0) {
+        pages = new int[BATCH];
+        updates = new long[BATCH];
+      }
+    }
+    pages[batched] = page;
+    updates[batched++] = bits;
+  }
+
+  void flush() {
+    long magnitude = 0;
+    run.beginHandover();
+    synchronized (dense) {
+      for (int i = 0; i < batched; i++) {
+        dense.mergeAt(pages[i], updates[i]);
+        magnitude = Fold.addMagnitudes(magnitude, Math.abs(updates[i]));
+      }
+    }
+    run.endHandover();
+    batched = 0;
+    addMagnitude(magnitude);
+  }
+
+  /** Counts what was sent towards the bound of an exact sum. */
+  void addMagnitude(long magnitude) {
+    if (fold.isExact()) {
+      table.addMagnitude(magnitude);
+    }
+  }
+}

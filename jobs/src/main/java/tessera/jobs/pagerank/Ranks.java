@@ -1,0 +1,17 @@
+package tessera.jobs.pagerank;
+
+import tessera.api.Codec;
+
+/**
+ * Ranks are never stored. Each follows from what its page received in the last round.
+ *
+ * @param base the part that all pages share
+ * @param factor how much of what it received a page keeps
+ */
+record Ranks(double base, double factor) {
+  static final Codec<Ranks> CODEC = Codec.ofRecord(Ranks.class);
+
+  double of(double received) {
+    return base + factor * received;
+  }
+}
