@@ -8,6 +8,7 @@ from systems import CHECKPOINTS, LAYOUT, on_cluster, tessera
 from workshop import Graph
 
 RMAT = Graph("rmat")
+WEB = Graph("web", "--shape web")
 
 
 @dataclass(frozen=True)
@@ -38,7 +39,13 @@ CASES = {
     "random-ids": Case(tessera(), Graph("random-ids", "--shape rmat --random-ids")),
     "one-file": Case(tessera(), Graph("one-file", "--shape rmat --files 1", same_links_as=RMAT)),
     "uneven": Case(tessera(), Graph("uneven", "--shape rmat --files 2000 --uneven", same_links_as=RMAT)),
-    "web": Case(tessera(), Graph("web", "--shape web")),
+    "web": Case(tessera(), WEB),
+    "web-sparse": Case(tessera(), Graph("web-sparse", "--shape web --ids sparse")),
+    "web-shuffled": Case(tessera(), Graph("web-shuffled", "--shape web --shuffle", same_links_as=WEB)),
+    "web-hashed": Case(tessera(), Graph("web-hashed", "--shape web --ids hashed --shuffle")),
+    "web-non-local": Case(tessera(), Graph("web-non-local", "--shape web --non-local 0.4")),
+    "web-gzip": Case(tessera(), Graph("web-gzip", "--shape web --compression gzip", same_links_as=WEB)),
+    "web-zstd": Case(tessera(), Graph("web-zstd", "--shape web --compression zstd", same_links_as=WEB)),
     "fan-out": Case(tessera(), Graph("fan-out", "--shape rmat --fan-out {seven_percent}")),
     "large": Case(tessera(), Graph("large", times=4)),
 }

@@ -7,6 +7,7 @@ import picocli.CommandLine.Option;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
 import tessera.storage.Storage;
+import tessera.storage.compression.Compression;
 import tessera.storage.generate.GraphFiles;
 import tessera.storage.generate.GraphRecipe;
 
@@ -55,8 +56,28 @@ final class GraphCommand implements Action {
       description = "Makes this many links leave a single page.")
   long fanOut;
 
-  @Option(names = "--random-ids", description = "Scatters the ids over all 64 bits.")
+  @Option(
+      names = "--ids",
+      paramLabel = "KIND",
+      description =
+          "dense (the default), sparse (in the same order, with gaps) or hashed (scattered over"
+              + " all 64 bits). The graph is the same.")
+  String ids = "dense";
+
+  @Option(names = "--random-ids", hidden = true, description = "The same as --ids hashed.")
   boolean randomIds;
+
+  @Option(names = "--shuffle", description = "Writes the same lines in random order.")
+  boolean shuffle;
+
+  @Option(
+      names = "--non-local",
+      paramLabel = "SHARE",
+      description = "The share of a web graph's edges that leave their site. Default: 0.1.")
+  double nonLocal = GraphRecipe.DEFAULT_NON_LOCAL;
+
+  @Option(names = "--compression", paramLabel = "none|gzip|zstd", description = "Default: none.")
+  String compression = "none";
 
   @Option(
       names = "--files",
@@ -71,10 +92,14 @@ final class GraphCommand implements Action {
   @Override
   public void perform() throws IOException {
     Destination.Part part = destination.part;
-    new GraphFiles(Storage.files(), new GraphRecipe(shape, links, seed, hubs, fanOut, randomIds))
+    GraphRecipe.Ids kind = randomIds ? GraphRecipe.Ids.HASHED : GraphRecipe.Ids.parse(ids);
+    Compression format = Compression.forWriting("--compression", compression);
+    new GraphFiles(
+            Storage.files(),
+            new GraphRecipe(shape, links, seed, hubs, fanOut, kind, shuffle, nonLocal))
         .write(
             destination.location(),
-            new GraphFiles.Layout(part.index(), part.count(), files, uneven),
+            new GraphFiles.Layout(part.index(), part.count(), files, uneven, format),
             destination.overwrite);
   }
 }

@@ -15,7 +15,13 @@ public final class GeneratedLinks implements LinkSource {
   @Override
   public List<Split> split(String location, long targetBytes) {
     GraphRecipe recipe = GraphRecipe.parse(location);
-    int idDigits = recipe.randomIds() ? 19 : Long.toString(recipe.links() / 16).length();
+    int denseDigits = Long.toString(recipe.links() / 16).length();
+    int idDigits =
+        switch (recipe.ids()) {
+          case DENSE -> denseDigits;
+          case SPARSE -> denseDigits + 3;
+          case HASHED -> 19;
+        };
     int lineBytes = 2 * idDigits + 2;
     long pieces = Math.ceilDiv(recipe.links(), Math.max(1, targetBytes / lineBytes));
     List<Split> splits = new ArrayList<>();

@@ -7,38 +7,73 @@ final class Graph {
   /** Links are made this many at a time, so that they stay in the processor's cache. */
   static final int BATCH_LINKS = 2048;
 
+  /** A sparse id is the dense one followed by this many random bits. */
+  private static final int SPARSE_BITS = 10;
+
   private final GraphRecipe recipe;
   private final Shape shape;
   private final Dice ids;
+  private final Permutation order;
+  private final long[] hubs;
+  private final long[] numbers = new long[BATCH_LINKS];
 
   Graph(GraphRecipe recipe) {
     this.recipe = recipe;
     Dice dice = new Dice(recipe.seed());
     shape =
         recipe.shape().equals("web")
-            ? new Web(recipe.links(), dice.fork(0))
+            ? new Web(recipe.links(), recipe.nonLocal(), dice.fork(0))
             : new Rmat(recipe.links(), dice.fork(1));
     ids = dice.fork(2);
+    order = new Permutation(recipe.links(), dice.fork(3));
+    hubs = new long[recipe.hubs()];
+    for (int hub = 0; hub < hubs.length; hub++) {
+      // Low numbers are the shape's own busiest pages, which would get more than their fifth.
+      hubs[hub] = shape.page((1L << 20) - 1 - hub);
+    }
   }
 
-  /** Makes {@code count} links from number {@code first}. */
+  /** Makes the links of {@code count} lines, from line {@code first}. */
   void fill(long first, int count, long[] sources, long[] targets) {
-    shape.fill(first, count, sources, targets);
-    // Page 0, so that a web graph stays sorted by source.
-    for (int i = 0; i < Math.min(count, recipe.fanOut() - first); i++) {
-      sources[i] = 0;
-      targets[i] = shape.page(first + i);
+    for (int i = 0; i < count; i++) {
+      numbers[i] = recipe.shuffle() ? order.of(first + i) : first + i;
     }
-    for (int hub = 0; hub < recipe.hubs(); hub++) {
-      // Low numbers are the shape's own busiest pages, which would get more than their fifth.
-      long page = shape.page((1L << 20) - 1 - hub);
-      for (int i = Math.floorMod(hub - first, LINKS_A_HUB_LINK); i < count; i += LINKS_A_HUB_LINK) {
-        targets[i] = page;
+    if (recipe.shuffle()) {
+      shape.fill(numbers, count, sources, targets);
+    } else {
+      shape.fill(first, count, sources, targets);
+    }
+    if (recipe.fanOut() > 0 || hubs.length > 0) {
+      addSkew(count, sources, targets);
+    }
+    rename(sources, count);
+    rename(targets, count);
+  }
+
+  private void addSkew(int count, long[] sources, long[] targets) {
+    for (int i = 0; i < count; i++) {
+      if (numbers[i] < recipe.fanOut()) {
+        // Page 0, so that a web graph stays sorted by source.
+        sources[i] = 0;
+        targets[i] = shape.page(numbers[i]);
+      }
+      int hub = (int) (numbers[i] % LINKS_A_HUB_LINK);
+      if (hub < hubs.length) {
+        targets[i] = hubs[hub];
       }
     }
-    for (int i = 0; recipe.randomIds() && i < count; i++) {
-      sources[i] = ids.roll(sources[i]);
-      targets[i] = ids.roll(targets[i]);
+  }
+
+  private void rename(long[] vertices, int count) {
+    if (recipe.ids() == GraphRecipe.Ids.HASHED) {
+      for (int i = 0; i < count; i++) {
+        vertices[i] = ids.roll(vertices[i]);
+      }
+    } else if (recipe.ids() == GraphRecipe.Ids.SPARSE) {
+      for (int i = 0; i < count; i++) {
+        vertices[i] =
+            vertices[i] << SPARSE_BITS | ids.roll(vertices[i]) >>> (Long.SIZE - SPARSE_BITS);
+      }
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import tessera.engine.port.FileStore;
+import tessera.storage.compression.Compression;
 
 /** Writes a generated graph as text. Read in name order, the files hold its links in order. */
 public final class GraphFiles {
@@ -32,8 +33,13 @@ public final class GraphFiles {
    * @param files how many files this part gets; 0 chooses from its size
    * @param uneven whether file sizes follow a power law
    */
-  public record Layout(int part, int parts, int files, boolean uneven) {
+  public record Layout(int part, int parts, int files, boolean uneven, Compression compression) {
     public static final Layout WHOLE = new Layout(0, 1, 0, false);
+
+    /** Plain text. */
+    public Layout(int part, int parts, int files, boolean uneven) {
+      this(part, parts, files, uneven, Compression.NONE);
+    }
 
     public Layout {
       PartFiles.check(part, parts);
@@ -54,9 +60,13 @@ public final class GraphFiles {
       new PartFiles(store, location, layout.part(), layout.parts())
           .write(
               files,
-              "",
+              layout.compression().extension(),
               overwrite,
-              (out, file) -> writeLinks(out, bounds[file], bounds[file + 1], formatters, ahead));
+              (out, file) -> {
+                try (OutputStream text = layout.compression().compress(out)) {
+                  writeLinks(text, bounds[file], bounds[file + 1], formatters, ahead);
+                }
+              });
     }
   }
 

@@ -35,6 +35,13 @@ final class Sites {
     }
   }
 
+  /** Moves to the site that holds a page, from the first page of a site not far before it. */
+  void seekFrom(long siteStart, long page) {
+    start = siteStart;
+    end = siteStart;
+    seek(page);
+  }
+
   long firstPage() {
     return start;
   }

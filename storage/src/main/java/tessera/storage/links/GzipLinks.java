@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.ZipException;
 import tessera.api.BadInputException;
+import tessera.storage.compression.GzipMembers;
 import tessera.storage.links.LinkSource.Columns;
 import tessera.storage.links.LinkSource.Sink;
 

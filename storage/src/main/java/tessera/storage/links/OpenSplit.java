@@ -2,6 +2,7 @@ package tessera.storage.links;
 
 import java.io.IOException;
 import tessera.engine.port.FileStore;
+import tessera.storage.compression.BulkInput;
 import tessera.storage.links.LinkSource.Split;
 
 /** A split whose file is open. */

@@ -19,12 +19,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads the code for HDFS, S3 and Parquet on first use, with the jars in {@code optional/} beside
- * this one. They are 80 MB that would otherwise slow every start and clash with the libraries in
- * users' jobs.
+ * Loads the code for HDFS, S3, Parquet and compression on first use, with the jars in {@code
+ * optional/} beside this one. They are 80 MB that would otherwise slow every start and clash with
+ * the libraries in users' jobs.
  */
 public final class OptionalLibraries {
-  private static final String OWN_PACKAGES = "tessera\\.storage\\.(hdfs|s3|parquet)\\..*";
+  private static final String OWN_PACKAGES = "tessera\\.storage\\.(codecs|hdfs|s3|parquet)\\..*";
   private static final Map<String, Object> INSTANCES = new ConcurrentHashMap<>();
   private static @Nullable ClassLoader loader;
 

@@ -6,7 +6,7 @@ import org.apache.parquet.io.DelegatingSeekableInputStream;
 import org.apache.parquet.io.InputFile;
 import org.apache.parquet.io.SeekableInputStream;
 import org.jspecify.annotations.Nullable;
-import tessera.storage.links.BulkInput;
+import tessera.storage.compression.BulkInput;
 import tessera.storage.links.OpenSplit;
 
 /**

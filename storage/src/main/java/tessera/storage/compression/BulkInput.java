@@ -1,4 +1,4 @@
-package tessera.storage.links;
+package tessera.storage.compression;
 
 import java.io.IOException;
 import java.io.InputStream;

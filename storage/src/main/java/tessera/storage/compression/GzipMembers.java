@@ -1,4 +1,4 @@
-package tessera.storage.links;
+package tessera.storage.compression;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -9,10 +9,10 @@ import java.util.zip.ZipException;
 
 /**
  * The text of a gzip file of one or more members (RFC 1952). The JDK's stream takes any failure in
- * a later member's header, a failed read included, for the end of the file: that would lose links.
+ * a later member's header, a failed read included, for the end of the file: that would lose data.
  * Damage is always a {@link ZipException}; any other failure is the store's, and worth a retry.
  */
-final class GzipMembers extends BulkInput {
+public final class GzipMembers extends BulkInput {
   /** The two bytes that mark gzip, and the one that means deflate. */
   private static final int MAGIC = 0x088b1f;
 
@@ -30,7 +30,7 @@ final class GzipMembers extends BulkInput {
   private int limit;
   private boolean inMember;
 
-  GzipMembers(InputStream compressed, int bufferBytes) {
+  public GzipMembers(InputStream compressed, int bufferBytes) {
     this.compressed = compressed;
     this.buffer = new byte[bufferBytes];
   }

@@ -1,0 +1,12 @@
+package tessera.storage.compression;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+
+/** The formats that the JDK lacks. Closing a returned stream closes the one that it wraps. */
+public interface CodecLibraries {
+  InputStream decompress(Compression format, InputStream compressed) throws IOException;
+
+  OutputStream compressZstd(OutputStream file) throws IOException;
+}
