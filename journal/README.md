@@ -20,6 +20,7 @@ are those of the day it was written, often from a busy machine.
 - [relays](relays.md): combining at the relay without a cost to recovery, and choosing between one hop and two.
 - [start-up](start-up.md): what starting six JVMs costs, and the caches that shorten it.
 - [scale](scale.md): what broke first on 8, 64, 600 and 1,000 machines.
+- [scale-first-results](scale-first-results.md): the first figures on 8 to 600 machines, against the aims of the time.
 - [cluster-rig](cluster-rig.md): unattended tables of faults on many machines, and the run beside Spark on eight.
 
 ## Faults
