@@ -5,10 +5,12 @@ from typing import NamedTuple
 
 from layout import KIT
 
-SEED = "9"
+KNOWN_SEED = "9"
 LEDGER_ROUNDS = 60
 LEDGER = [str(LEDGER_ROUNDS), "1000", "500", "100000"]
-WORKLOADS = ("warm", "web", "rmat", "hubs", "kmeans", "ledger", "empty")
+# The workloads that read a web graph from files, with the generator's options for each.
+WEB = {"warm": [], "web": [], "zstd": ["--compression", "zstd"], "hashed": ["--ids", "hashed", "--shuffle"]}
+WORKLOADS = (*WEB, "rmat", "hubs", "kmeans", "ledger", "empty")
 
 # What is done to the victim, and at which point of the job.
 FAULTS = {
@@ -34,35 +36,36 @@ class Case:
         if not words or words[1] not in WORKLOADS or words[3] not in (None, "chaos", "outside", *FAULTS):
             raise SystemExit(f"{text}: expected one of {WORKLOADS}, and perhaps +chaos, +outside or one of {tuple(FAULTS)}")
         self.machine, self.workload, self.fault = machine, words[1], words[3]
-        each = {"warm": 4, "web": 67, "kmeans": 1.5}.get(self.workload)
+        each = (dict.fromkeys(WEB, 67) | {"warm": 4, "kmeans": 1.5}).get(self.workload)
         self.size = words[2] or (f"{int(each * len(machine.workers))}M" if each else "500M")
         self.deadline = int(words[4] or 200)
         self.table, self.number = table, number
         self.name = "-".join(filter(None, (table, str(number), self.workload, self.fault)))
         self.data = self.workload if self.workload in ("ledger", "empty") else f"{self.workload}-{self.size}"
+        if machine.seed != KNOWN_SEED and self.workload != "ledger":
+            self.data += f"-seed{machine.seed}"
         self.input, self.output = f"{machine.store}/in/{self.data}", f"{machine.store}/out/{self.name}"
 
     def generator(self):
         """The arguments of "tessera generate", if the case reads files."""
         if self.workload == "kmeans":
-            return ["vectors", "--count", self.size, "--dimensions", "128", "--seed", SEED]
-        if self.workload in ("warm", "web"):
-            return ["graph", "--shape", "web", "--links", self.size, "--seed", SEED]
+            return ["vectors", "--count", self.size, "--dimensions", "128", "--seed", self.machine.seed]
+        if self.workload in WEB:
+            return ["graph", "--shape", "web", "--links", self.size, "--seed", self.machine.seed, *WEB[self.workload]]
         return None
 
     def job(self):
         """The arguments of "tessera run"."""
-        rmat = f"generated:rmat?links={self.size}&seed={SEED}"
+        rmat = f"generated:rmat?links={self.size}&seed={self.machine.seed}"
         if self.workload == "empty":
             return ["--jar", KIT / "rig.jar", "EmptyRounds", "--rounds", "200", "--checkpoint-every", "0"]
-        return {
+        return (dict.fromkeys(WEB, ["pagerank", "--input", self.input]) | {
             "warm": ["pagerank", "--input", self.input, "--iterations", "15"],
-            "web": ["pagerank", "--input", self.input],
             "rmat": ["pagerank", "--input", rmat],
             "hubs": ["pagerank", "--input", rmat + "&hubs=3"],
             "kmeans": ["kmeans", "--input", self.input, "--k", "256", "--iterations", "20"],
             "ledger": ["ledger", *map("=".join, zip(("--rounds", "--senders", "--updates", "--keys"), LEDGER))],
-        }[self.workload] + ["--output", self.output, "--checkpoint-every", "5"]
+        })[self.workload] + ["--output", self.output, "--checkpoint-every", "5"]
 
     def strikes(self):
         """Every machine draws the same victims. Within a table they differ, as far as there are workers."""

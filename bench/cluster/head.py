@@ -7,6 +7,7 @@ import time
 import urllib.request
 
 import inputs
+import memory
 import summary
 from layout import KIT
 
@@ -99,6 +100,7 @@ class Head:
         points.wait_for_all([f"{name}/back/{host}" for host in victims], 25)
         if summary.values(events, "done") and case.workload not in ("empty", "warm"):
             words.append(self.check(case))
+        words += memory.words(points, case)
         say(self.machine, " ".join(words))
 
     def run_job(self, name, job, seconds, follow=None):

@@ -26,7 +26,7 @@ class Machine:
         self.host, self.head = options.host, options.head
         self.controllers, self.workers = hosts(options.controllers), hosts(options.workers)
         self.package, self.jars, self.state, self.results = options.package, options.jars, options.state, options.results
-        self.subnet = options.subnet
+        self.subnet, self.seed = options.subnet, options.seed
         self.home = self.state / "kit"
         self.cluster = self.home / "cluster"
         self.tessera = self.home / "tessera/tessera"
