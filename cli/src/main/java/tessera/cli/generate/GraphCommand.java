@@ -60,8 +60,8 @@ final class GraphCommand implements Action {
       names = "--ids",
       paramLabel = "KIND",
       description =
-          "dense (the default), sparse (in the same order, with gaps) or hashed (scattered over"
-              + " all 64 bits). The graph is the same.")
+          "dense (the default), sparse (in the same order, with gaps), hashed (scattered over"
+              + " all 64 bits) or urls (for jobs with --ids text). The graph is the same.")
   String ids = "dense";
 
   @Option(names = "--random-ids", hidden = true, description = "The same as --ids hashed.")

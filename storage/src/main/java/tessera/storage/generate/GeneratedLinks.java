@@ -21,6 +21,7 @@ public final class GeneratedLinks implements LinkSource {
           case DENSE -> denseDigits;
           case SPARSE -> denseDigits + 3;
           case HASHED -> 19;
+          case URLS -> 70;
         };
     int lineBytes = 2 * idDigits + 2;
     long pieces = Math.ceilDiv(recipe.links(), Math.max(1, targetBytes / lineBytes));
@@ -42,7 +43,11 @@ public final class GeneratedLinks implements LinkSource {
       throw new BadInputException(
           split.location() + ": the generator changed after the job started; run the job again");
     }
-    Graph graph = new Graph(GraphRecipe.parse(split.location()));
+    GraphRecipe recipe = GraphRecipe.parse(split.location());
+    if (recipe.ids() == GraphRecipe.Ids.URLS) {
+      throw new BadInputException(split.location() + ": its ids are URLs; add --ids text");
+    }
+    Graph graph = new Graph(recipe);
     long[] sources = new long[Graph.BATCH_LINKS];
     long[] targets = new long[Graph.BATCH_LINKS];
     double[] weights = new double[Graph.BATCH_LINKS];

@@ -33,6 +33,11 @@ final class Graph {
     }
   }
 
+  /** The URLs of this graph's vertices, by their dense numbers. */
+  Urls urls() {
+    return new Urls(shape.sites(), new Dice(recipe.seed()).fork(4));
+  }
+
   /** Makes the links of {@code count} lines, from line {@code first}. */
   void fill(long first, int count, long[] sources, long[] targets) {
     for (int i = 0; i < count; i++) {

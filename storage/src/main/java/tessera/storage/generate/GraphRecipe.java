@@ -39,11 +39,14 @@ public record GraphRecipe(
     /** In the same order as dense ids, with random gaps of about a thousand between them. */
     SPARSE,
     /** Scattered over all 64 bits, as hashes are, but with no collisions. */
-    HASHED;
+    HASHED,
+    /** URLs of about 70 bytes, whose last run of digits is the dense id. */
+    URLS;
 
     public static Ids parse(String name) {
       for (Ids ids : values()) {
-        if (ids.toString().equals(name)) {
+        // Jobs read URLs with "--ids text", so that spelling works here too.
+        if (ids.toString().equals(name) || (ids == URLS && name.equals("text"))) {
           return ids;
         }
       }

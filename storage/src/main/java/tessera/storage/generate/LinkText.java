@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
 
 /** A run of a graph's links as lines of text, in a buffer that is used again and again. */
 final class LinkText {
@@ -17,6 +18,7 @@ final class LinkText {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final Graph graph;
+  private final @Nullable Urls urls;
   private final long[] sources = new long[Graph.BATCH_LINKS];
   private final long[] targets = new long[Graph.BATCH_LINKS];
   private final byte[] text;
@@ -24,7 +26,9 @@ final class LinkText {
 
   LinkText(GraphRecipe recipe) {
     graph = new Graph(recipe);
-    text = new byte[(int) Math.min(recipe.links(), MOST_LINKS) * LONGEST_LINE_BYTES + Long.BYTES];
+    urls = recipe.ids() == GraphRecipe.Ids.URLS ? graph.urls() : null;
+    int lineBytes = urls == null ? LONGEST_LINE_BYTES : 2 * Urls.MAX_BYTES + 2;
+    text = new byte[(int) Math.min(recipe.links(), MOST_LINKS) * lineBytes + Long.BYTES];
   }
 
   /** Replaces the text with that of links {@code start} up to {@code end}. */
@@ -33,7 +37,11 @@ final class LinkText {
     for (long first = start; first < end; first += Graph.BATCH_LINKS) {
       int count = (int) Math.min(Graph.BATCH_LINKS, end - first);
       graph.fill(first, count, sources, targets);
-      appendLines(count);
+      if (urls == null) {
+        appendLines(count);
+      } else {
+        appendLines(count, urls);
+      }
     }
     return this;
   }
@@ -51,6 +59,23 @@ final class LinkText {
       text[position++] = '\n';
     }
     length = position;
+  }
+
+  private void appendLines(int count, Urls names) {
+    int sourceStart = 0;
+    int sourceLength = 0;
+    for (int i = 0; i < count; i++) {
+      if (i > 0 && sources[i] == sources[i - 1]) {
+        System.arraycopy(text, sourceStart, text, length, sourceLength);
+      } else {
+        sourceStart = length;
+        sourceLength = names.append(sources[i], text, length) - length;
+      }
+      length += sourceLength;
+      text[length++] = ' ';
+      length = names.append(targets[i], text, length);
+      text[length++] = '\n';
+    }
   }
 
   private int append(int position, long id) {

@@ -65,6 +65,11 @@ final class Rmat implements Shape {
     return id ^ (id >>> (scale / 2));
   }
 
+  @Override
+  public Sites sites() {
+    return new Sites(mask + 1, dice.fork(0));
+  }
+
   /** Takes every link ten levels further down. */
   private void descend(long firstDraw, int stride, int count, long[] sources, long[] targets) {
     for (int i = 0; i < count; i++) {

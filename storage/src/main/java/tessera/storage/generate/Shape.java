@@ -10,4 +10,7 @@ sealed interface Shape permits Rmat, Web {
 
   /** Some page. Consecutive numbers give different pages, far apart, while pages last. */
   long page(long number);
+
+  /** Which pages share a host when they are written as URLs. */
+  Sites sites();
 }

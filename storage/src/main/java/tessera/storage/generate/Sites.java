@@ -1,12 +1,14 @@
 package tessera.storage.generate;
 
+import java.util.stream.IntStream;
+
 /**
  * A cursor over a crawl's sites: runs of pages whose sizes follow Pareto's law with exponent 1.
  * Sites start afresh in each region of ids, so one is found without making all before it.
  */
 final class Sites {
   private static final int SMALLEST_SITE_PAGES = 8;
-  private static final int REGION_PAGES = 1 << 20;
+  static final int REGION_PAGES = 1 << 20;
 
   private final long pages;
   private final Dice dice;
@@ -40,6 +42,17 @@ final class Sites {
     start = siteStart;
     end = siteStart;
     seek(page);
+  }
+
+  /** Where a region's sites start, and where its last one ends, counted from its first page. */
+  int[] startsInRegion(long region) {
+    Sites cursor = new Sites(pages, dice);
+    IntStream.Builder starts = IntStream.builder().add(0);
+    for (long page = region; page < Math.min(pages, region + REGION_PAGES); page = cursor.end) {
+      cursor.seek(page);
+      starts.add((int) (cursor.end - region));
+    }
+    return starts.build().toArray();
   }
 
   long firstPage() {

@@ -113,6 +113,11 @@ final class Web implements Shape {
     return Math.floorMod(number * stride - quotient * pages + offset, pages);
   }
 
+  @Override
+  public Sites sites() {
+    return sites;
+  }
+
   private long target(long roll) {
     double fraction = Dice.fraction(roll);
     if ((roll & 1023) >= leavingIn1024) {
