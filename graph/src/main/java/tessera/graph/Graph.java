@@ -76,6 +76,9 @@ public record Graph(int index, String name, GraphInput input) implements Input<G
     /** The id of the vertex at an index. */
     long idAt(int index);
 
+    /** Writes ids to the output and parses them from options, whatever {@code --ids} is. */
+    VertexIds ids();
+
     /**
      * Computes a value for each vertex and sends it as an update to the target of each of the
      * vertex's edges, multiplied by the edge's weight if the graph is weighted. It does what a loop

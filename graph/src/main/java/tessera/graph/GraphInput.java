@@ -33,6 +33,11 @@ public record GraphInput(
         use);
   }
 
+  /** Reads an option that names a vertex, for {@link VertexIds#parse}, and checks its form. */
+  public String idOption(Options options, String name) {
+    return Long.toUnsignedString(options.id(name));
+  }
+
   /** The same edges with their weights. */
   public GraphInput withWeights() {
     return new GraphInput(location, vertices, undirected, true, use);

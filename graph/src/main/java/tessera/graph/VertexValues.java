@@ -30,7 +30,10 @@ public record VertexValues(int index, String name, String location)
   /** One partition's share of the files, which has nothing to do with the ids that it owns. */
   @FunctionalInterface
   public interface View {
-    /** Reads the share. The shares of all partitions hold each line exactly once. */
-    void forEach(DoubleTable.Visitor visitor);
+    /**
+     * Reads the share, with ids of the kind that a graph has. The shares of all partitions hold
+     * each line exactly once. A text id that the graph lacks is visited as -1, which is no vertex.
+     */
+    void forEach(VertexIds ids, DoubleTable.Visitor visitor);
   }
 }

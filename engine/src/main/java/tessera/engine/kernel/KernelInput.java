@@ -1,11 +1,15 @@
 package tessera.engine.kernel;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Optional;
+import tessera.api.Input;
 import tessera.engine.kernel.view.KernelRun;
 import tessera.engine.step.InputTable;
 import tessera.engine.step.Placement;
 import tessera.engine.table.HeldTables;
 import tessera.engine.table.KeyRanges;
+import tessera.engine.wire.WireException;
 
 /** An input table, with what kernels and other tables need of it once it is loaded. */
 public interface KernelInput extends InputTable {
@@ -17,11 +21,26 @@ public interface KernelInput extends InputTable {
   /** Connects the loaded table to one worker's mutable tables, for one epoch. */
   Views attach(HeldTables tables, Placement placement, int worker);
 
+  /**
+   * Begins a remote read of an input table, for {@link tessera.engine.step.Lane#ask}. What the
+   * caller adds is given to {@link Views#answer} on the other worker.
+   */
+  static ByteBuffer question(Input<?> input, int bytes) {
+    return ByteBuffer.allocate(Integer.BYTES + bytes)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(~input.index());
+  }
+
   /** How kernels use the table during one epoch. */
   @FunctionalInterface
   interface Views {
     /** The kernel's partition, of the type that the table's handle names. Asked for once a run. */
     Object view(KernelRun run);
+
+    /** Answers a {@link KernelInput#question}. Called on several threads at once. */
+    default byte[] answer(ByteBuffer question) {
+      throw new WireException("this input table has no remote reads");
+    }
 
     /** Carries the values that kernels send through their views, if they can send any. */
     default Optional<PreparedExchange> exchange() {

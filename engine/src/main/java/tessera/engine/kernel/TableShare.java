@@ -78,6 +78,10 @@ public final class TableShare implements Share {
   @Override
   public byte[] answer(byte[] question) {
     ByteBuffer in = ByteBuffer.wrap(question).order(ByteOrder.LITTLE_ENDIAN);
+    int input = question.length < Integer.BYTES ? -1 : ~in.getInt(0);
+    if (input >= 0 && input < workshop.inputs().size()) {
+      return workshop.inputs().get(input).answer(in.position(Integer.BYTES));
+    }
     List<HeldTable<?>> tables = workshop.tables().all();
     return tables.get(Parcels.readBelow(in, tables.size())).answer(in);
   }

@@ -44,7 +44,7 @@ public final class ValueTable implements KernelInput {
   }
 
   private VertexValues.View view(int partition, Lane lane) {
-    return visitor -> {
+    return (_, visitor) -> {
       for (Split split : dealt.splits.getOrDefault(partition, List.of())) {
         try {
           source.read(

@@ -10,6 +10,7 @@ import tessera.engine.kernel.view.KernelRun;
 import tessera.engine.table.primitive.Fold;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
+import tessera.graph.VertexIds;
 import tessera.graph.links.bundle.LinkPartition;
 import tessera.graph.links.bundle.Pages;
 
@@ -29,6 +30,7 @@ final class GraphView implements Graph.View {
   private final Pages pages;
   private final KernelRun run;
   private final int[] sendsByTable;
+  private final VertexIds ids = new UnsignedIds();
 
   GraphView(LoadedLinks loaded, Graph links, LinkPartition member, KernelRun run) {
     this.loaded = loaded;
@@ -49,6 +51,11 @@ final class GraphView implements Graph.View {
             }
           });
     }
+  }
+
+  @Override
+  public VertexIds ids() {
+    return ids;
   }
 
   @Override

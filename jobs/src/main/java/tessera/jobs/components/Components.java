@@ -13,6 +13,7 @@ import tessera.api.Program;
 import tessera.api.Tables;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
+import tessera.graph.VertexIds;
 
 /**
  * Labels every page with the smallest id in its weak component.
@@ -23,6 +24,8 @@ import tessera.graph.GraphInput;
  * which the one with a component's smallest page always does.
  */
 public final class Components implements Job {
+  private static final int LABELS_PER_BATCH = 1 << 14;
+
   @Override
   public Program declare(Tables tables, Options options) {
     Graph links =
@@ -61,15 +64,12 @@ public final class Components implements Job {
     Kernel<Codec.Nothing> write =
         tables.kernel(
             "write",
-            partition -> {
-              Graph.View own = partition.of(links);
-              Islands islands = partition.get(local);
-              Output.Lines lines = partition.of(output);
-              for (int place = 0; place < own.size(); place++) {
-                long label = partition.of(labels).get(own.idAt(islands.rootOf(place)));
-                lines.addUnsigned(own.idAt(place)).addUnsigned(flip(label)).endLine();
-              }
-            });
+            partition ->
+                write(
+                    partition.of(links),
+                    partition.get(local),
+                    partition.of(labels),
+                    partition.of(output)));
 
     return controller -> {
       controller.pass(seed);
@@ -100,6 +100,23 @@ public final class Components implements Job {
             labels.update(neighbour, label);
           }
         });
+  }
+
+  private static void write(
+      Graph.View own, Islands islands, LongTable.View labels, Output.Lines lines) {
+    VertexIds ids = own.ids();
+    long[] batch = new long[Math.min(own.size(), LABELS_PER_BATCH)];
+    for (int first = 0; first < own.size(); first += batch.length) {
+      int count = Math.min(batch.length, own.size() - first);
+      for (int i = 0; i < count; i++) {
+        batch[i] = flip(labels.get(own.idAt(islands.rootOf(first + i))));
+      }
+      ids.prefetch(batch, count);
+      for (int i = 0; i < count; i++) {
+        ids.write(lines, own.idAt(first + i));
+        ids.write(lines, batch[i]).endLine();
+      }
+    }
   }
 
   /** Turns the unsigned order of ids into the signed order of {@link Merge#min}, and back. */

@@ -13,6 +13,7 @@ import tessera.api.Program;
 import tessera.api.Tables;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
+import tessera.graph.VertexIds;
 
 /**
  * PageRank as LDBC Graphalytics defines it. In each round, every page divides its rank among its
@@ -58,11 +59,12 @@ public final class PageRank implements Job {
             Ranks.CODEC,
             (partition, ranks) -> {
               Output.Lines lines = partition.of(output);
+              VertexIds ids = partition.of(links).ids();
               partition
                   .of(links)
                   .forEachVertex(
                       page ->
-                          lines.addUnsigned(page.id()).add(ranks.of(page.get(received))).endLine());
+                          ids.write(lines, page.id()).add(ranks.of(page.get(received))).endLine());
             });
 
     return controller -> {

@@ -14,6 +14,7 @@ import tessera.api.Options;
 import tessera.api.Partition;
 import tessera.api.Tables;
 import tessera.graph.Graph;
+import tessera.graph.VertexIds;
 import tessera.graph.VertexValues;
 
 /**
@@ -88,9 +89,11 @@ final class StartingRanks {
   }
 
   private void read(Partition partition, VertexValues results, DoubleTable.View earlier) {
+    VertexIds ids = partition.of(links).ids();
     partition
         .of(results)
         .forEach(
+            ids,
             (id, rank) -> {
               if (!(rank >= 0 && rank <= GREATEST_TOTAL)) {
                 throw new BadInputException(
@@ -98,7 +101,7 @@ final class StartingRanks {
                         + ": expected ranks from 0 to 1, found "
                         + rank
                         + " for page "
-                        + Long.toUnsignedString(id));
+                        + ids.format(id));
               }
               earlier.update(id, rank);
               partition.update(offered, rank);

@@ -1,5 +1,6 @@
 package tessera.jobs.paths;
 
+import java.util.OptionalLong;
 import tessera.api.BadInputException;
 import tessera.api.Codec;
 import tessera.api.DoubleTable;
@@ -13,6 +14,7 @@ import tessera.api.Program;
 import tessera.api.Tables;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
+import tessera.graph.VertexIds;
 
 /**
  * Each page's distance from {@code --source}, along the links. A page whose distance fell offers
@@ -24,7 +26,7 @@ public final class Paths implements Job {
   public Program declare(Tables tables, Options options) {
     GraphInput input = GraphInput.from(options, GraphInput.Use.FOLLOW).withWeights();
     Graph links = Graph.declare(tables, "links", input);
-    long source = options.id("--source");
+    String source = input.idOption(options, "--source");
     DoubleTable distances = tables.doubles("distances", links.vertices(), Merge.min());
     LongAggregate changed = tables.longAggregate("changed", Merge.sum());
     Output output = tables.output();
@@ -33,8 +35,9 @@ public final class Paths implements Job {
         tables.kernel(
             "seed",
             partition -> {
-              if (partition.of(links).hasVertex(source)) {
-                partition.of(distances).update(source, 0);
+              OptionalLong id = partition.of(links).ids().parse(source);
+              if (id.isPresent() && partition.of(links).hasVertex(id.getAsLong())) {
+                partition.of(distances).update(id.getAsLong(), 0);
                 partition.update(changed, 1);
               }
             });
@@ -56,17 +59,17 @@ public final class Paths implements Job {
             "write",
             partition -> {
               Output.Lines lines = partition.of(output);
+              VertexIds ids = partition.of(links).ids();
               partition
                   .of(distances)
-                  .forEach((page, distance) -> lines.addUnsigned(page).add(distance).endLine());
+                  .forEach((page, distance) -> ids.write(lines, page).add(distance).endLine());
             });
 
     return controller -> {
       controller.pass(seed);
       if (controller.get(changed) == 0) {
         throw new BadInputException(
-            "--source: %s is not a page of %s"
-                .formatted(Long.toUnsignedString(source), input.location()));
+            "--source: %s is not a page of %s".formatted(source, input.location()));
       }
       controller.loop(
           Codec.BOOLEAN,

@@ -32,7 +32,9 @@ final class Urls {
   private final Dice paths;
   private final byte[][] words = new byte[VOCABULARY][];
 
-  /** For each region of {@link Sites} met so far, where its sites start, and where the last ends. */
+  /**
+   * For each region of {@link Sites} met so far, where its sites start, and where the last ends.
+   */
   private int[][] siteStarts = new int[0][];
 
   private long siteStart;

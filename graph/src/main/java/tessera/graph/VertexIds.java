@@ -1,0 +1,29 @@
+package tessera.graph;
+
+import java.util.OptionalLong;
+import tessera.api.Output;
+
+/**
+ * Converts between a graph's ids as its files spell them and the numbers that kernels work with.
+ * With {@code --ids text} those numbers count the vertices from 0, in an order that is the same on
+ * any cluster. Made by {@link Graph.View#ids}, and valid only while that kernel runs.
+ */
+public interface VertexIds {
+  /** Adds a field with a vertex's id, as it came in. Cheapest in the order of the ids. */
+  Output.Lines write(Output.Lines lines, long vertex);
+
+  /** A vertex's id as it came in, for a message. */
+  String format(long vertex);
+
+  /**
+   * The number for an id that a user typed, or nothing if no vertex can have that id. Use {@link
+   * Graph.View#hasVertex} to learn whether this partition has the vertex.
+   */
+  OptionalLong parse(String id);
+
+  /**
+   * Says that the first {@code count} of these vertices are about to be written. Text ids that
+   * other workers hold are then fetched together, where each would otherwise take a round trip.
+   */
+  default void prefetch(long[] vertices, int count) {}
+}
