@@ -2,6 +2,7 @@ package tessera.gateway;
 
 import static crawlercommons.urlfrontier.CrawlID.normaliseCrawlID;
 
+import com.google.protobuf.Message;
 import crawlercommons.urlfrontier.URLFrontierGrpc;
 import crawlercommons.urlfrontier.Urlfrontier;
 import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
@@ -41,6 +42,9 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
   private static final int USUAL_PAGE = 100;
   private static final int LARGEST_PAGE = 20_000;
 
+  /** A question is copied for each partition, and needs its room before their number is known. */
+  private static final long ASSUMED_PARTITIONS = 4096;
+
   private final SecureRandom tokens = new SecureRandom();
   private final AtomicLong unacknowledgedBytes = new AtomicLong();
   private final Partitions partitions;
@@ -56,7 +60,10 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
   @Override
   public StreamObserver<URLItem> putURLs(StreamObserver<AckMessage> acks) {
     return new PutStream(
-        partitions, (ServerCallStreamObserver<AckMessage>) acks, unacknowledgedBytes);
+        partitions,
+        OpenCall.current(),
+        (ServerCallStreamObserver<AckMessage>) acks,
+        unacknowledgedBytes);
   }
 
   @Override
@@ -64,6 +71,7 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
     int queues = unsigned(asked.getMaxQueues(), Integer.MAX_VALUE);
     Context call = Context.current();
     respond(
+        asked,
         out,
         () ->
             leasing.lease(
@@ -81,7 +89,7 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
 
   @Override
   public void listQueues(Pagination asked, StreamObserver<QueueList> out) {
-    answer(out, () -> page(asked));
+    answer(asked, out, () -> page(asked));
   }
 
   private QueueList page(Pagination asked) {
@@ -100,7 +108,7 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
 
   @Override
   public void getStats(QueueWithinCrawlParams asked, StreamObserver<Stats> out) {
-    answer(out, () -> stats(asked));
+    answer(asked, out, () -> stats(asked));
   }
 
   private Stats stats(QueueWithinCrawlParams asked) {
@@ -118,7 +126,7 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
 
   @Override
   public void countURLs(CountUrlParams asked, StreamObserver<Urlfrontier.Long> out) {
-    answer(out, () -> number(count(asked)));
+    answer(asked, out, () -> number(count(asked)));
   }
 
   private long count(CountUrlParams asked) {
@@ -137,6 +145,7 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
   @Override
   public void deleteQueue(QueueWithinCrawlParams asked, StreamObserver<Urlfrontier.Long> out) {
     answer(
+        asked,
         out,
         () -> {
           QueueName queue = queue(asked.getCrawlID(), asked.getKey());
@@ -147,6 +156,7 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
   @Override
   public void blockQueueUntil(BlockQueueParams asked, StreamObserver<Empty> out) {
     confirm(
+        asked,
         out,
         () -> {
           QueueName queue = queue(asked.getCrawlID(), asked.getKey());
@@ -158,6 +168,7 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
   public void setDelay(QueueDelayParams asked, StreamObserver<Empty> out) {
     int seconds = unsigned(asked.getDelayRequestable(), 0);
     confirm(
+        asked,
         out,
         () -> {
           if (asked.getKey().isEmpty()) {
@@ -171,12 +182,13 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
 
   @Override
   public void setActive(Active asked, StreamObserver<Empty> out) {
-    confirm(out, () -> changeAll(new Change.Activate(asked.getState())));
+    confirm(asked, out, () -> changeAll(new Change.Activate(asked.getState())));
   }
 
   @Override
   public void getActive(Local asked, StreamObserver<Urlfrontier.Boolean> out) {
     answer(
+        asked,
         out,
         () ->
             Urlfrontier.Boolean.newBuilder()
@@ -229,8 +241,9 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
     return Urlfrontier.Long.newBuilder().setValue(value).build();
   }
 
-  private static void confirm(StreamObserver<Empty> out, Runnable work) {
+  private static void confirm(Message asked, StreamObserver<Empty> out, Runnable work) {
     respond(
+        asked,
         out,
         () -> {
           work.run();
@@ -238,13 +251,13 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
         });
   }
 
-  private static <T> void answer(StreamObserver<T> out, Supplier<T> work) {
-    respond(out, () -> out.onNext(work.get()));
+  private static <T> void answer(Message asked, StreamObserver<T> out, Supplier<T> work) {
+    respond(asked, out, () -> out.onNext(work.get()));
   }
 
-  private static void respond(StreamObserver<?> out, Runnable work) {
+  private static void respond(Message asked, StreamObserver<?> out, Runnable work) {
     try {
-      work.run();
+      OpenCall.current().askCluster(ASSUMED_PARTITIONS * asked.getSerializedSize(), work);
       out.onCompleted();
     } catch (StatusRuntimeException e) {
       out.onError(e);

@@ -1,5 +1,6 @@
 package tessera.gateway;
 
+import io.grpc.Context;
 import io.grpc.Status;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +21,8 @@ import tessera.jobs.frontier.protocol.QueueName;
 final class Partitions {
   /** A call takes commands until it holds this much, so that the last cannot make it too large. */
   private static final long CALL_BYTES = 3 << 20;
+
+  private static final long OBJECT_BYTES = 128;
 
   private final FrontierJob job;
   private volatile int count;
@@ -52,7 +55,11 @@ final class Partitions {
         int partition = asked.next().partition();
         if (kind.isInstance(answer)) {
           answers.put(partition, kind.cast(answer));
+          OpenCall.holdInCurrent(heapBytes(answer));
         } else if (answer instanceof Answer.Later) {
+          if (Context.current().isCancelled()) {
+            throw Status.CANCELLED.asRuntimeException();
+          }
           unanswered.add(partition);
         } else if (answer instanceof Answer.Full) {
           throw Status.RESOURCE_EXHAUSTED
@@ -66,6 +73,19 @@ final class Partitions {
       }
     }
     return answers;
+  }
+
+  /** Roughly what an answer takes in memory, if it is of a kind that can be large. */
+  private static long heapBytes(Answer answer) {
+    return switch (answer) {
+      case Answer.Leased leased ->
+          leased.urls().stream()
+              .mapToLong(url -> OBJECT_BYTES + url.text().length() + url.metadata().length)
+              .sum();
+      case Answer.Keys keys ->
+          keys.keys().stream().mapToLong(key -> OBJECT_BYTES + key.length()).sum();
+      default -> 0;
+    };
   }
 
   private List<Envelope> takeCall(

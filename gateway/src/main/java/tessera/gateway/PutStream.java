@@ -2,12 +2,14 @@ package tessera.gateway;
 
 import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,7 @@ final class PutStream implements StreamObserver<URLItem> {
   private record Completing(QueueName queue, String url) {}
 
   private final Partitions partitions;
+  private final OpenCall call;
   private final ServerCallStreamObserver<AckMessage> acks;
   private final AtomicLong gatewayBytes;
   private final Deque<Pending> unsent = new ArrayDeque<>();
@@ -62,8 +65,12 @@ final class PutStream implements StreamObserver<URLItem> {
   private boolean closed;
 
   PutStream(
-      Partitions partitions, ServerCallStreamObserver<AckMessage> acks, AtomicLong gatewayBytes) {
+      Partitions partitions,
+      OpenCall call,
+      ServerCallStreamObserver<AckMessage> acks,
+      AtomicLong gatewayBytes) {
     this.partitions = partitions;
+    this.call = call;
     this.acks = acks;
     this.gatewayBytes = gatewayBytes;
     acks.disableAutoRequest();
@@ -83,6 +90,7 @@ final class PutStream implements StreamObserver<URLItem> {
         acknowledge(id, AckMessage.Status.SKIPPED);
       } else if (!closed) {
         unsent.add(new Pending(id, item.get(), size));
+        call.hold(size);
         account(size);
       }
       proceed();
@@ -136,7 +144,24 @@ final class PutStream implements StreamObserver<URLItem> {
 
   private void send(long gatherNanos) {
     LockSupport.parkNanos(gatherNanos);
-    List<Pending> batch = takeBatch();
+    long batchBytes = unsentBytes();
+    try {
+      call.askCluster(batchBytes, () -> save(takeBatch(batchBytes)));
+    } catch (StatusRuntimeException _) {
+      // The call ended while it waited for room, and what it had not sent was dropped.
+    }
+  }
+
+  /** How much the next batch can take of what has come so far. */
+  private synchronized long unsentBytes() {
+    long total = 0;
+    for (Iterator<Pending> next = unsent.iterator(); next.hasNext() && total < MOST_BATCH_BYTES; ) {
+      total += next.next().bytes;
+    }
+    return total;
+  }
+
+  private void save(List<Pending> batch) {
     AckMessage.Status status = AckMessage.Status.FAIL;
     try {
       long today = Dates.today();
@@ -157,11 +182,12 @@ final class PutStream implements StreamObserver<URLItem> {
     }
   }
 
-  private synchronized List<Pending> takeBatch() {
+  private synchronized List<Pending> takeBatch(long batchBytes) {
     List<Pending> batch = new ArrayList<>();
-    long room = MOST_BATCH_BYTES;
+    long room = Math.max(batchBytes, OpenCall.MIN_REQUEST_BYTES);
     while (room > 0 && !unsent.isEmpty() && !heldBack(unsent.element())) {
       room -= unsent.element().bytes;
+      call.hold(-unsent.element().bytes);
       batch.add(unsent.remove());
     }
     batch.forEach(pending -> pending.completing().ifPresent(completing::add));

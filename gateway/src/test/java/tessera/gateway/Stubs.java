@@ -10,30 +10,29 @@ import crawlercommons.urlfrontier.Urlfrontier.URLItem;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
-import io.grpc.Server;
-import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.BlockingClientCall;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** The API's own stubs, connected to a gateway's service on a loopback port. */
 final class Stubs implements AutoCloseable {
   final URLFrontierGrpc.URLFrontierBlockingStub api;
   final ManagedChannel channel;
   final String address;
-  private final Server server;
+  final FrontierServer server;
 
   Stubs(FrontierJob job) throws IOException {
-    server =
-        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
-            .maxInboundMessageSize(Gateway.MOST_MESSAGE_BYTES)
-            .addService(new FrontierService(new Partitions(job)))
-            .build()
-            .start();
-    address = "localhost:" + server.getPort();
+    this(job, FrontierServer.Limits.DEFAULT);
+  }
+
+  Stubs(FrontierJob job, FrontierServer.Limits limits) throws IOException {
+    InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    server = new FrontierServer(job, anyPort, Optional.empty(), limits);
+    address = "localhost:" + server.port();
     channel = Grpc.newChannelBuilder(address, InsecureChannelCredentials.create()).build();
     api = URLFrontierGrpc.newBlockingStub(channel);
   }
@@ -78,6 +77,6 @@ final class Stubs implements AutoCloseable {
   @Override
   public void close() {
     channel.shutdownNow();
-    server.shutdownNow();
+    server.close();
   }
 }

@@ -63,6 +63,9 @@ final class Logs {
     boolean debug = choice.equals("debug");
     setLevel("", Level.WARNING);
     setLevel("tessera", debug ? Level.FINE : choice.equals("info") ? Level.INFO : Level.WARNING);
+    // gRPC warns, with a stack trace, of every stream that a crawler breaks, which would let one
+    // fill the log.
+    setLevel("io.grpc.netty", debug ? Level.INFO : Level.SEVERE);
     // ZooKeeper warns, with a stack trace, of every attempt to reach a member that is down.
     setLevel("org.apache.zookeeper", debug ? Level.INFO : Level.SEVERE);
     for (String link : List.of("Learner", "LearnerHandler")) {

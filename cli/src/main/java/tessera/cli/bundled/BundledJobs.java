@@ -59,7 +59,7 @@ public final class BundledJobs {
           new Entry(
               Frontier.CODE,
               Frontier::new,
-              "--port PORT [--tls-certificate FILE --tls-key FILE [--tls-clients FILE]]",
+              "--port PORT [--tls-certificate FILE --tls-key FILE (--tls-clients FILE | --allow-any-client)]",
               "Serves the URLFrontier gRPC API on every controller until it is cancelled."));
 
   private BundledJobs() {}
