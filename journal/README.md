@@ -27,6 +27,7 @@ are those of the day it was written, often from a busy machine.
 
 - [snapshot-cut](snapshot-cut.md): why a checkpoint cuts at a barrier, and is written behind later rounds.
 - [publishing](publishing.md): why a deposed leader can change nothing in an output, even on S3.
+- [output-ownership](output-ownership.md): one job at a time in an output, under any name and from any cluster.
 - [stripes](stripes.md): what a checkpoint costs on one core, and which ways of making it cheaper paid.
 - [membership](membership.md): who is dead, slow or out of reach, and one remedy for all three.
 - [go-betweens](go-betweens.md): how controllers hear 1,000 workers on 66 connections, and how an empty round ends.

@@ -144,6 +144,40 @@ class SharedClusterIT {
   }
 
   @Test
+  void aSecondJobIsRefusedWhateverItCallsTheOutputAndFromAnyCluster() throws IOException {
+    Command owner = startTrapped(Trap.WAIT);
+    owner.awaitTrap(bait);
+    Path link = Files.createSymbolicLink(work.resolve(name + "-link"), work);
+    String alias = link.resolve(name).toString();
+
+    Command sameCluster = runLabelled("blue.jar", alias, "--overwrite");
+    Command ownCluster =
+        Command.start(
+            work,
+            List.of("run", "--jar", "blue.jar", Labelled.class.getName(), "--rounds", 4),
+            List.of("--workers", 1, "--output", alias, "--overwrite"));
+    try {
+      assertThat(sameCluster.exitsWith(2).err()).contains(name + " is writing to " + alias);
+      assertThat(ownCluster.exitsWith(2).err()).contains(name + " is writing to " + alias);
+    } finally {
+      Files.delete(bait);
+      Files.delete(link);
+    }
+    owner.succeeds();
+    assertThat(Results.lines(output)).containsExactly("red 10");
+    assertThat(Results.json(Files.readString(output.resolve("_SUCCESS"))).get("job").asText())
+        .isEqualTo(name);
+  }
+
+  @Test
+  void resumeDoesNotReportSuccessForAnOutputThatHasBeenReplaced() {
+    runLabelled("blue.jar", name, "--name", name).succeeds();
+    runLabelled("red.jar", name, "--name", name + "-later", "--overwrite").succeeds();
+
+    assertThat(cluster.start("resume", name).exitsWith(1).err()).contains(name + "-later");
+  }
+
+  @Test
   void anUpdateCountsOnceThroughARestartAndAnUnknownOutcome() throws Exception {
     assertThat(cluster.start("run", "counters", "--detach").succeeds().out())
         .isEqualTo("counters\n");

@@ -10,7 +10,9 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tessera.engine.output.Claims;
 import tessera.engine.output.OutputDirectory;
 import tessera.engine.output.Publication;
 import tessera.engine.port.FileStore;
@@ -33,6 +36,9 @@ class DeposedLeaderIT {
 
   /** It brings back a file of the old output, bit for bit, and drops one of the first job's. */
   private static final Map<String, String> LATER = Map.of("a", "later", "b", "same");
+
+  /** The claims of all jobs so far, so that none waits for another's lease. */
+  private static final Set<Long> STOPPED = new HashSet<>();
 
   @AfterEach
   void unhook() {
@@ -68,7 +74,7 @@ class DeposedLeaderIT {
     String location = Store.LOCAL.freshDirectory();
     Job first = new Job(location, 1, FIRST);
     new Job(location, 2, LATER).publish(FILES);
-    assertThat(new OutputDirectory(FILES, location, 1).isPending(first.publication)).isFalse();
+    assertThat(new OutputDirectory(FILES, location, first.claim).isPending(first.publication)).isFalse();
   }
 
   @Test
@@ -148,7 +154,10 @@ class DeposedLeaderIT {
 
   private static Map<String, String> published(String location) {
     Map<String, String> files = contents(location);
-    return "".equals(files.remove("_SUCCESS")) ? files : Map.of("no mark beside", files.toString());
+    String marker = String.valueOf(files.remove("_SUCCESS"));
+    return marker.startsWith("{\"job\":\"job-" + (files.equals(FIRST) ? 1 : 2) + "\"")
+        ? files
+        : Map.of("not its marker: " + marker, files.toString());
   }
 
   private static Map<String, String> contents(String location) {
@@ -175,13 +184,14 @@ class DeposedLeaderIT {
 
   /** A job whose publication has been recorded. */
   private static final class Job {
-    private final long id;
+    private final long claim;
     private final Publication publication;
 
     Job(String location, long id, Map<String, String> parts) throws IOException {
-      this.id = id;
-      OutputDirectory output = new OutputDirectory(FILES, location, id);
-      output.claim(true, id);
+      Claims claims = new Claims(FILES, new Claims.Known(Map.of(), STOPPED), _ -> {});
+      claim = claims.acquire(location, true, "job-" + id, id);
+      STOPPED.add(claim);
+      OutputDirectory output = new OutputDirectory(FILES, location, claim);
       Map<String, String> winners = new TreeMap<>();
       for (Map.Entry<String, String> part : parts.entrySet()) {
         winners.put(part.getKey(), output.stage(part.getKey(), part.getValue().getBytes(UTF_8), 1));
@@ -190,7 +200,7 @@ class DeposedLeaderIT {
     }
 
     void publish(FileStore files) throws IOException {
-      new OutputDirectory(files, publication.location(), id).publish(publication);
+      new OutputDirectory(files, publication.location(), claim).publish(publication);
     }
 
     /** A leader tries again, as it must if the sleeper has done a step under its feet. */

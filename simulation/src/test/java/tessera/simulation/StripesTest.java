@@ -21,6 +21,7 @@ import tessera.jobs.pagerank.PageRank;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.Shape;
 import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.invariant.Lines;
 import tessera.simulation.world.Disk;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
@@ -140,10 +141,7 @@ class StripesTest {
 
   /** In order, since where the parts are cut depends on the number of workers. */
   private static List<String> ranks(SoleJob.Ending ending) {
-    return ending.requireDone().files().values().stream()
-        .flatMap(part -> new String(part, UTF_8).lines())
-        .sorted()
-        .toList();
+    return Lines.ofParts(ending.requireDone().files());
   }
 
   private static final class Ambush implements Observer {

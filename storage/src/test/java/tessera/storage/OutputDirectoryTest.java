@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.api.BadInputException;
+import tessera.engine.output.Claims;
 import tessera.engine.output.OutputDirectory;
 import tessera.engine.output.Publication;
 
@@ -20,23 +22,25 @@ class OutputDirectoryTest {
   @Test
   void aDirectoryWhoseNameIsOnlyLikeThatOfStagingCountsAsContent() throws IOException {
     Files.createDirectory(directory.resolve("_staging-notes"));
-    assertThatThrownBy(() -> output().claim(false, 1))
+    assertThatThrownBy(this::claim)
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining("not empty");
   }
 
   @Test
   void anOutputThatAnotherProgramWroteMeanwhileKeepsItsMark() throws IOException {
-    output().claim(false, 1);
-    String staged = output().stage("part-00000", new byte[1], 1);
-    Publication publication = output().prepare(Map.of("part-00000", staged), false, 1);
+    OutputDirectory output = claim();
+    String staged = output.stage("part-00000", new byte[1], 1);
+    Publication publication = output.prepare(Map.of("part-00000", staged), false, 1);
     Files.createFile(directory.resolve("theirs"));
     Files.createFile(directory.resolve("_SUCCESS"));
-    assertThatThrownBy(() -> output().publish(publication)).isInstanceOf(BadInputException.class);
+    assertThatThrownBy(() -> output.publish(publication)).isInstanceOf(BadInputException.class);
     assertThat(directory.toFile().list()).contains("theirs", "_SUCCESS");
   }
 
-  private OutputDirectory output() {
-    return new OutputDirectory(Storage.files(), directory.toString(), 7);
+  private OutputDirectory claim() throws IOException {
+    Claims claims = new Claims(Storage.files(), new Claims.Known(Map.of(), Set.of()), _ -> {});
+    long claim = claims.acquire(directory.toString(), false, "job", 7);
+    return new OutputDirectory(Storage.files(), directory.toString(), claim);
   }
 }

@@ -71,8 +71,11 @@ public final class JobResult {
     }
   }
 
+  /** Without {@code _SUCCESS}, which names its own run. */
   private List<String> otherFiles() {
-    return files.keySet().stream().filter(name -> !name.startsWith("part-")).toList();
+    return files.keySet().stream()
+        .filter(name -> !name.startsWith("part-") && !name.equals("_SUCCESS"))
+        .toList();
   }
 
   /** Keeps every byte, so that files that are not text still differ. */

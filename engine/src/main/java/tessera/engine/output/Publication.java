@@ -9,7 +9,7 @@ import java.util.Map;
  *
  * @param winners each final name, and the staged file that gets it
  * @param bin the name, in the staging directory, of the bin that old files go to
- * @param earlierStagings what earlier jobs staged; never a later job's, however late it goes
+ * @param earlierStagings the lower claims, to be revoked; never a later job's, however late they go
  */
 public record Publication(
     String location,

@@ -28,7 +28,7 @@ public final class JobRecord {
    * A job that was accepted.
    *
    * @param output its output directory, or empty
-   * @param staging what its staging directory there is named by
+   * @param staging the number of its claim on that directory
    * @param serves whether it takes outside updates, which nothing could make again
    */
   public record Submitted(JobSpec spec, String output, long staging, boolean serves) {}

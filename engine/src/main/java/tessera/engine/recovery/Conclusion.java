@@ -137,6 +137,10 @@ final class Conclusion {
   }
 
   private OutputDirectory output() {
+    return output(cluster, record);
+  }
+
+  static OutputDirectory output(Cluster cluster, JobRecord record) {
     return new OutputDirectory(
         cluster.ports().files(), record.job().output(), record.job().staging());
   }

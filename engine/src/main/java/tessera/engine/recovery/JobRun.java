@@ -8,6 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.engine.checkpoint.Checkpoints;
 import tessera.engine.checkpoint.Manifest;
+import tessera.engine.output.Lease;
 import tessera.engine.output.Publication;
 import tessera.engine.port.Network.Connection;
 import tessera.engine.program.Calls;
@@ -40,6 +41,7 @@ public final class JobRun {
   private final JobRecord record;
   private final Calls calls = new Calls();
   private final Recovery recovery;
+  private final Optional<Lease> lease;
   private @Nullable Conclusion conclusion;
 
   /** The job's ending, but only once the record is known to have it. */
@@ -51,6 +53,17 @@ public final class JobRun {
     this.record = record;
     ended = record.ending.get();
     recovery = new Recovery(cluster, record, calls, cause, new RecoveryOutcome());
+    boolean staging =
+        ended.isEmpty() && !record.job().output().isEmpty() && record.publication.get().isEmpty();
+    lease = staging ? Optional.of(startLease()) : Optional.empty();
+  }
+
+  private Lease startLease() {
+    return Lease.start(
+        cluster.ports(),
+        Conclusion.output(cluster, record),
+        cluster.term().nextStamp(),
+        recovery::failed);
   }
 
   public JobRecord record() {
@@ -81,9 +94,9 @@ public final class JobRun {
     return ended.isPresent() && !isStopping();
   }
 
-  /** A staging directory that was given up is never used again: its removal may come late. */
-  public long stagingOnResume() {
-    return record.job().staging() + (Conclusion.needsStaging(record) ? 0 : 1);
+  /** Whether going on with the job would need files that it has staged. */
+  public boolean needsStaging() {
+    return Conclusion.needsStaging(record);
   }
 
   public void tick() {
@@ -140,6 +153,7 @@ public final class JobRun {
   /** The leader's term is over. */
   public void close() {
     recovery.end();
+    lease.ifPresent(Lease::close);
     if (conclusion != null) {
       conclusion.close();
     }
@@ -208,6 +222,7 @@ public final class JobRun {
 
   private Conclusion conclude() {
     recovery.end();
+    lease.ifPresent(Lease::close);
     calls.refuseAll(notRunning());
     conclusion =
         new Conclusion(

@@ -53,6 +53,15 @@ public record Failure(Kind kind, String message, String stack) {
     }
   }
 
+  /** An error that is nobody's bug, so that its message is shown alone. */
+  public static final class Expected extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    public Expected(String message) {
+      super(message);
+    }
+  }
+
   public static Failure of(Throwable thrown) {
     if (thrown.getCause() != null && thrown instanceof CompletionException) {
       return of(thrown.getCause());
@@ -72,6 +81,7 @@ public record Failure(Kind kind, String message, String stack) {
     String message = String.valueOf(thrown.getMessage());
     return switch (thrown) {
       case BadInputException _ -> new Failure(Kind.BAD_INPUT, message, "");
+      case Expected _ -> new Failure(Kind.ERROR, message, "");
       case Violation _ -> new Failure(Kind.VIOLATION, message, stack.toString());
       case IOException _, UncheckedIOException _ ->
           new Failure(Kind.STORAGE, thrown.toString(), stack.toString());

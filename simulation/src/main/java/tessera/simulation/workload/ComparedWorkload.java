@@ -42,7 +42,10 @@ public final class ComparedWorkload extends Batch {
     List<String> lines = new ArrayList<>(Lines.ofParts(files));
     files.forEach(
         (name, content) -> {
-          if (!name.startsWith("part-")) {
+          if (name.equals("_SUCCESS")) {
+            // It names its own run.
+            lines.add(name);
+          } else if (!name.startsWith("part-")) {
             lines.add(name + " with hash " + Arrays.hashCode(content));
           }
         });

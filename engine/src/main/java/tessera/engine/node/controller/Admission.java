@@ -5,13 +5,16 @@ import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.api.Input;
 import tessera.api.Output;
+import tessera.api.Partitioner;
 import tessera.engine.checkpoint.PieceDirectory;
 import tessera.engine.job.Declarations;
+import tessera.engine.output.Claims;
 import tessera.engine.output.OutputDirectory;
 import tessera.engine.output.Publication;
 import tessera.engine.port.FileStore;
 import tessera.engine.port.Ports;
 import tessera.engine.record.JobRecord;
+import tessera.engine.wire.Failure;
 import tessera.engine.wire.Frames;
 import tessera.engine.wire.JobSpec;
 
@@ -19,8 +22,66 @@ import tessera.engine.wire.JobSpec;
 final class Admission {
   private Admission() {}
 
-  /** Checks a job and makes its directories, or throws {@link BadInputException}. */
-  static JobRecord.Submitted admit(JobSpec spec, long staging, long stamp, Ports ports) {
+  /**
+   * Checks a job and makes its directories, or throws {@link BadInputException}.
+   *
+   * @param stamp differs from that of every other attempt to admit this job
+   */
+  static JobRecord.Submitted admit(JobSpec spec, long stamp, Claims claims, Ports ports) {
+    Declarations job = check(spec, ports);
+    Optional<Output> output = job.declaredOutput();
+    long claim = 0;
+    if (output.isPresent()) {
+      long seed = Partitioner.mix(spec.submission()) + Partitioner.mix(stamp);
+      try {
+        claim =
+            claims.acquire(output.get().location(), output.get().overwrite(), spec.name(), seed);
+      } catch (IOException e) {
+        throw unusableOutput(e);
+      }
+    }
+    return new JobRecord.Submitted(
+        spec, output.map(Output::location).orElse(""), claim, !job.allServices().isEmpty());
+  }
+
+  /** Checks that a failed job can go on with the files that it has staged, or has published. */
+  static JobRecord.Submitted readmit(
+      JobRecord.Submitted job, Optional<Publication> publication, Claims claims, Ports ports) {
+    OutputDirectory output = new OutputDirectory(ports.files(), job.output(), job.staging());
+    if (publication.isEmpty()) {
+      check(job.spec(), ports);
+    }
+    try {
+      if (publication.isPresent() ? output.isPending(publication.get()) : output.isClaimed()) {
+        claims.reacquire(job.output());
+      } else {
+        requirePublished(job, ports);
+      }
+    } catch (IOException e) {
+      throw unusableOutput(e);
+    }
+    return job;
+  }
+
+  /** Checks that the job's output is there, and has not been replaced. */
+  static JobRecord.Submitted requirePublished(JobRecord.Submitted job, Ports ports) {
+    try {
+      Optional<String> problem =
+          new OutputDirectory(ports.files(), job.output(), job.staging()).whyNotPublished();
+      if (problem.isPresent()) {
+        throw new Failure.Expected(problem.get());
+      }
+    } catch (IOException e) {
+      throw unusableOutput(e);
+    }
+    return job;
+  }
+
+  private static BadInputException unusableOutput(IOException cause) {
+    return new BadInputException("cannot use the job's output: " + cause);
+  }
+
+  private static Declarations check(JobSpec spec, Ports ports) {
     if (!spec.name().matches("[A-Za-z0-9][A-Za-z0-9._-]{0,99}")) {
       throw new BadInputException(
           "--name takes letters, digits, dots, dashes and underscores, not \""
@@ -44,36 +105,12 @@ final class Admission {
               location, job.declaredOutput().filter(_ -> !input.mayBeOutput()), ports.files());
         }
       }
-      if (job.declaredOutput().isPresent()) {
-        Output output = job.declaredOutput().get();
-        new OutputDirectory(ports.files(), output.location(), staging)
-            .claim(output.overwrite(), stamp);
-      }
       Optional<PieceDirectory> checkpoints = PieceDirectory.shared(ports.files(), spec);
       if (checkpoints.isPresent()) {
         ports.files().makeDirectory(checkpoints.get().location());
       }
     } catch (IOException e) {
       throw new BadInputException("cannot use the job's input, output or checkpoints: " + e);
-    }
-    return new JobRecord.Submitted(
-        spec,
-        job.declaredOutput().map(Output::location).orElse(""),
-        staging,
-        !job.allServices().isEmpty());
-  }
-
-  /** Checks that a job which failed while it was publishing can still finish that. */
-  static JobRecord.Submitted readmit(
-      JobRecord.Submitted job, Publication publication, Ports ports) {
-    OutputDirectory output = new OutputDirectory(ports.files(), job.output(), job.staging());
-    try {
-      if (!output.isPending(publication)) {
-        throw new BadInputException(
-            output.staging() + " is gone, perhaps removed by a later job; run this one again");
-      }
-    } catch (IOException e) {
-      throw new BadInputException("cannot use the job's output: " + e);
     }
     return job;
   }

@@ -1,6 +1,7 @@
 package tessera.engine.node.controller;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -8,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import tessera.engine.output.Claims;
 import tessera.engine.output.Publication;
 import tessera.engine.record.JobRecord;
 import tessera.engine.record.Term;
@@ -16,6 +18,7 @@ import tessera.engine.recovery.JobRun;
 import tessera.engine.task.Scope;
 import tessera.engine.wire.Failure;
 import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.JobState;
 import tessera.engine.wire.Reply;
 
 /**
@@ -35,7 +38,6 @@ final class Submissions {
   private final Jobs jobs;
   private final Scope scope;
   private final Set<String> reserved = new HashSet<>();
-  private final List<JobRecord.Submitted> recording = new ArrayList<>();
 
   Submissions(Cluster cluster, Jobs jobs) {
     this.cluster = cluster;
@@ -64,15 +66,25 @@ final class Submissions {
                   + spec.name()
                   + " already, running or with saved updates; resume it, cancel it, or choose another --name"));
     } else {
-      check(spec, admission(spec, spec.submission()), client, job -> recordNew(job, client));
+      check(spec, admission(spec), client, job -> recordNew(job, client));
     }
   }
 
-  /** Restarts a job that failed. For any other there is nothing to do, and the client attaches. */
+  /**
+   * Restarts a job that failed. To any other the client attaches, unless it would then report
+   * success for an output that is no longer there.
+   */
   void resume(JobRun job, Consumer<Reply> client) {
     JobRecord record = job.record();
+    JobRecord.Submitted submitted = record.job();
     if (job.isStopping()) {
       client.accept(new Reply.Busy());
+    } else if (job.state() == JobState.DONE && !submitted.output().isEmpty()) {
+      check(
+          record.spec(),
+          () -> Admission.requirePublished(submitted, cluster.ports()),
+          client,
+          _ -> answer(record.spec(), new Reply.Accepted(), client));
     } else if (job.failure().filter(why -> why.kind() != Failure.Kind.VIOLATION).isEmpty()) {
       client.accept(new Reply.Accepted());
     } else {
@@ -84,17 +96,33 @@ final class Submissions {
     scope.abort();
   }
 
-  private Supplier<JobRecord.Submitted> admission(JobSpec spec, long staging) {
+  private Supplier<JobRecord.Submitted> admission(JobSpec spec) {
     long stamp = cluster.term().nextStamp();
-    return () -> Admission.admit(spec, staging, stamp, cluster.ports());
+    Claims claims = claims();
+    return () -> Admission.admit(spec, stamp, claims, cluster.ports());
   }
 
+  /** A staging directory that was given up is never used again: its removal may come late. */
   private Supplier<JobRecord.Submitted> readmission(JobRun job) {
     JobRecord.Submitted submitted = job.record().job();
+    if (!job.needsStaging()) {
+      return admission(submitted.spec());
+    }
     Optional<Publication> publication = job.record().publication.get();
-    return publication.isPresent()
-        ? () -> Admission.readmit(submitted, publication.get(), cluster.ports())
-        : admission(submitted.spec(), job.stagingOnResume());
+    Claims claims = claims();
+    return () -> Admission.readmit(submitted, publication, claims, cluster.ports());
+  }
+
+  private Claims claims() {
+    Claims.Known known = new Claims.Known(new HashMap<>(), new HashSet<>());
+    for (JobRun job : jobs.all()) {
+      if (job.state().stopped()) {
+        known.stopped().add(job.record().job().staging());
+      } else {
+        known.running().put(job.record().job().staging(), job.name());
+      }
+    }
+    return new Claims(cluster.ports().files(), known, scope::sleep);
   }
 
   private void check(
@@ -108,34 +136,17 @@ final class Submissions {
         () -> {
           try {
             JobRecord.Submitted job = checks.get();
-            scope.post(
-                () ->
-                    rivalry(job)
-                        .ifPresentOrElse(why -> refuse(spec, why, client), () -> then.accept(job)));
+            scope.post(() -> then.accept(job));
           } catch (Throwable thrown) {
             // The job's own code ran. Whatever it threw, the client is told and the name is freed.
-            scope.post(() -> refuse(spec, Failure.of(thrown), client));
+            scope.post(() -> answer(spec, new Reply.Refused(Failure.of(thrown)), client));
           }
         });
   }
 
-  /** Two jobs must not write to one output. Only the loop knows of all the others. */
-  private Optional<Failure> rivalry(JobRecord.Submitted job) {
-    return Stream.concat(jobs.underWay().map(other -> other.record().job()), recording.stream())
-        .filter(other -> !job.output().isEmpty() && other.output().equals(job.output()))
-        .findFirst()
-        .map(
-            rival ->
-                rival.spec().name()
-                    + " is writing to "
-                    + job.output()
-                    + "; choose another --output")
-        .map(message -> new Failure(Failure.Kind.BAD_INPUT, message, ""));
-  }
-
-  private void refuse(JobSpec spec, Failure failure, Consumer<Reply> client) {
+  private void answer(JobSpec spec, Reply reply, Consumer<Reply> client) {
     reserved.remove(spec.name());
-    client.accept(new Reply.Refused(failure));
+    client.accept(reply);
   }
 
   private void recordNew(JobRecord.Submitted submitted, Consumer<Reply> client) {
@@ -149,7 +160,6 @@ final class Submissions {
       reserved.add(job.name());
       tidying.add(job.erase(changes));
     }
-    recording.add(submitted);
     cluster
         .term()
         .write(
@@ -168,12 +178,10 @@ final class Submissions {
     Term.Changes changes = new Term.Changes();
     record.submitted.set(again, changes);
     record.ending.clear(changes);
-    recording.add(again);
     cluster.term().write(changes, () -> start(record, client));
   }
 
   private void start(JobRecord record, Consumer<Reply> client) {
-    recording.remove(record.job());
     JobRun job = jobs.add(record, "it was resumed");
     reserved.remove(job.name());
     client.accept(new Reply.Accepted());

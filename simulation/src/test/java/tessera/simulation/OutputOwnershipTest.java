@@ -1,0 +1,148 @@
+package tessera.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.simulation.world.Timeline.SECOND;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import tessera.api.Codec;
+import tessera.api.Kernel;
+import tessera.api.Options;
+import tessera.api.Output;
+import tessera.api.Program;
+import tessera.api.Tables;
+import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.JobState;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.cluster.Shape;
+import tessera.simulation.cluster.Submission;
+import tessera.simulation.world.Chance;
+import tessera.simulation.world.Disk;
+import tessera.simulation.world.Machine;
+import tessera.simulation.world.Observer;
+import tessera.simulation.world.Pace;
+import tessera.simulation.world.World;
+
+/** Who may write to an output, and what {@code resume} makes of the one that is there. */
+class OutputOwnershipTest {
+  private static final String OUTPUT = World.SHARED + "/output";
+  private static final String FOREIGN_CLAIM = OUTPUT + "/_staging-1000000000abc";
+
+  @AutoClose private final World world = new World(new Chance(1), Pace.USUAL);
+
+  private final Cluster cluster = new Cluster(world, Shape.plain(3));
+
+  @Test
+  void theClaimOfAJobThatDiedWithItsClusterIsTakenOverAndRemoved() {
+    world.shared().put(FOREIGN_CLAIM + "/_lease-1-7", new byte[0]);
+    world.shared().makeDirectory(FOREIGN_CLAIM + "/_owner-dead");
+
+    assertThat(awaitStop(submit("next", 3))).isEqualTo(JobState.DONE);
+    assertThat(marker()).contains("\"next\"");
+    assertThat(world.shared().filesUnder(FOREIGN_CLAIM)).isEmpty();
+  }
+
+  @Test
+  void aJobIsRefusedWhileAnotherClusterRenewsItsLease() {
+    world.shared().makeDirectory(FOREIGN_CLAIM + "/_owner-theirs");
+    world
+        .timeline()
+        .after(8 * SECOND, () -> world.shared().put(FOREIGN_CLAIM + "/_lease-1-1", new byte[0]));
+
+    Submission refused = submit("ours", 3);
+
+    assertThat(awaitStop(refused)).isEqualTo(JobState.FAILED);
+    assertThat(refused.failure().orElseThrow().message()).startsWith("theirs is writing to");
+  }
+
+  @Test
+  void ofTwoJobsSubmittedAtOnceExactlyOneIsAdmitted() {
+    List<Submission> both = List.of(submit("red", 4), submit("blue", 4));
+
+    world.timeline().runFor(30 * SECOND);
+
+    assertThat(both).filteredOn(Submission::accepted).hasSize(1);
+  }
+
+  @Test
+  void aJobWhoseClaimWasRevokedFailsWithoutRunningToItsEnd() {
+    Submission waiting = submit("waiting", 4);
+    world.timeline().runFor(5 * SECOND);
+
+    world.shared().erase();
+
+    assertThat(awaitStop(waiting)).isEqualTo(JobState.FAILED);
+    assertThat(waiting.failure().orElseThrow().message()).contains("taken over the output");
+  }
+
+  @Test
+  void resumeAcceptsItsOwnMarker() {
+    Submission job = failJustAfterTheMarker();
+
+    job.resume();
+
+    assertThat(awaitStop(job)).isEqualTo(JobState.DONE);
+    assertThat(marker()).contains("\"first\"");
+  }
+
+  @Test
+  void resumeRefusesALaterJobsMarker() {
+    Submission job = failJustAfterTheMarker();
+    assertThat(awaitStop(submit("later", 3, "--overwrite"))).isEqualTo(JobState.DONE);
+
+    job.resume();
+
+    assertThat(awaitStop(job)).isEqualTo(JobState.FAILED);
+    assertThat(job.failure().orElseThrow().message()).contains("another job, named later");
+    assertThat(marker()).contains("\"later\"");
+  }
+
+  /** The store goes down before the leader has seen that its last move worked. */
+  private Submission failJustAfterTheMarker() {
+    Submission job = submit("first", 3);
+    world.addObserver(
+        new Observer() {
+          @Override
+          public void created(Machine machine, Disk disk, String location) {
+            if (location.equals(OUTPUT + "/_SUCCESS") && marker().contains("first")) {
+              world.timeline().after(40 * SECOND, disk.health().takeDown());
+            }
+          }
+        });
+    assertThat(awaitStop(job)).isEqualTo(JobState.FAILED);
+    world.timeline().runFor(40 * SECOND);
+    return job;
+  }
+
+  private String marker() {
+    return new String(world.shared().read(OUTPUT + "/_SUCCESS").orElseThrow(), UTF_8);
+  }
+
+  /** A job that asks for more than three workers stays under way. */
+  private Submission submit(String name, int minWorkers, String... options) {
+    cluster.offer(name, () -> OutputOwnershipTest::writeIndexes);
+    List<String> arguments =
+        Stream.concat(Stream.of("--output", OUTPUT), Stream.of(options)).toList();
+    JobSpec spec =
+        new JobSpec(
+            name, name.hashCode(), name, new byte[0], arguments, World.SHARED, minWorkers, 1, "", 3);
+    Submission submission = new Submission(cluster, spec);
+    submission.submit();
+    return submission;
+  }
+
+  private JobState awaitStop(Submission submission) {
+    world.timeline().runUntil(() -> submission.state().stopped(), 60 * SECOND);
+    return submission.state();
+  }
+
+  private static Program writeIndexes(Tables tables, Options options) {
+    Output output = tables.output();
+    Kernel<Codec.Nothing> write =
+        tables.kernel("write", partition -> partition.of(output).add(partition.index()).endLine());
+    return controller -> controller.pass(write);
+  }
+}
