@@ -74,7 +74,8 @@ class DeposedLeaderIT {
     String location = Store.LOCAL.freshDirectory();
     Job first = new Job(location, 1, FIRST);
     new Job(location, 2, LATER).publish(FILES);
-    assertThat(new OutputDirectory(FILES, location, first.claim).isPending(first.publication)).isFalse();
+    assertThat(new OutputDirectory(FILES, location, first.claim).isPending(first.publication))
+        .isFalse();
   }
 
   @Test

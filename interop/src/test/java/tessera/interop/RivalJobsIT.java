@@ -158,7 +158,10 @@ class RivalJobsIT {
               return null;
             }
             if (method.getName().equals("delete")
-                && FILES.describe((String) arguments[0]).filter(FileStore.Entry::directory).isPresent()) {
+                && FILES
+                    .describe((String) arguments[0])
+                    .filter(FileStore.Entry::directory)
+                    .isPresent()) {
               for (FileStore.Entry child : FILES.list((String) arguments[0]).reversed()) {
                 ((FileStore) self).delete(child.location());
               }

@@ -128,7 +128,16 @@ class OutputOwnershipTest {
         Stream.concat(Stream.of("--output", OUTPUT), Stream.of(options)).toList();
     JobSpec spec =
         new JobSpec(
-            name, name.hashCode(), name, new byte[0], arguments, World.SHARED, minWorkers, 1, "", 3);
+            name,
+            name.hashCode(),
+            name,
+            new byte[0],
+            arguments,
+            World.SHARED,
+            minWorkers,
+            1,
+            "",
+            3);
     Submission submission = new Submission(cluster, spec);
     submission.submit();
     return submission;

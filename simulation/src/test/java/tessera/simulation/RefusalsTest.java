@@ -66,10 +66,8 @@ class RefusalsTest {
                   cluster -> {
                     Machine controller = cluster.controllers().getFirst();
                     controller.kill();
-                    cluster.ensemble().depose(0);
                     latest.putAll(cluster.ensemble().record());
-                    cluster.ensemble().record().clear();
-                    cluster.ensemble().record().putAll(backup);
+                    cluster.ensemble().restore(backup);
                     cluster.start(controller);
                     workers.addAll(cluster.workers());
                   });

@@ -133,6 +133,9 @@ public final class Claims {
 
   private static BadInputException inUse(String job, String location) {
     return new BadInputException(
-        job + " is writing to " + location + "; wait for it, cancel it, or choose another --output");
+        job
+            + " is writing to "
+            + location
+            + "; wait for it, cancel it, or choose another --output");
   }
 }

@@ -243,7 +243,8 @@ public final class OutputDirectory {
 
   Failure.Expected revoked() {
     return new Failure.Expected(
-        staging + " is gone: another job has taken over the output, or it was removed; run this job again");
+        staging
+            + " is gone: another job has taken over the output, or it was removed; run this job again");
   }
 
   static void refuseContent(String location, boolean overwrite, List<FileStore.Entry> present) {

@@ -66,6 +66,19 @@ public final class Ensemble {
     terms = 0;
   }
 
+  /**
+   * Puts a backup in the place of the record. That takes a restart, which ends the leader's session
+   * and drops the writes that were on their way.
+   */
+  public void restore(Map<String, byte[]> backup) {
+    if (leader != null) {
+      leader.writesDropped = true;
+    }
+    depose(0);
+    record.clear();
+    record.putAll(backup);
+  }
+
   /** The machine of the controller that holds the present term, if its session has not ended. */
   public @Nullable Machine leader() {
     return leader == null ? null : leader.holder.life.machine();
@@ -130,6 +143,7 @@ public final class Ensemble {
     private final Map<String, byte[]> initial;
     private final Queue<Write> writes = new ArrayDeque<>();
     private boolean ended;
+    private boolean writesDropped;
 
     Term(Candidate holder, long number, Map<String, byte[]> initial) {
       this.holder = holder;
@@ -166,7 +180,7 @@ public final class Ensemble {
 
     /** A write that is never removed from the queue holds up all later ones for good. */
     private void apply() {
-      if (number != terms) {
+      if (number != terms || writesDropped) {
         world.reach("a deposed leader's write was fenced");
         return;
       } else if (!holder.life.alive() && world.chance().oneIn(2)) {
