@@ -29,6 +29,7 @@ are those of the day it was written, often from a busy machine.
 - [publishing](publishing.md): why a deposed leader can change nothing in an output, even on S3.
 - [output-ownership](output-ownership.md): one job at a time in an output, under any name and from any cluster.
 - [stripes](stripes.md): what a checkpoint costs on one core, and which ways of making it cheaper paid.
+- [re-replication](re-replication.md): repairing and moving saved data with no job running; a controller with a full disk.
 - [membership](membership.md): who is dead, slow or out of reach, and one remedy for all three.
 - [go-betweens](go-betweens.md): how controllers hear 1,000 workers on 66 connections, and how an empty round ends.
 - [record-on-zookeeper](record-on-zookeeper.md): who leads, and how a former leader is fenced.

@@ -38,6 +38,9 @@ final class LeaderLine implements ControllerLine.Listener {
   /** The controllers whose last answer came from another build. */
   private final Set<ControllerLine> strangers = new HashSet<>();
 
+  /** Why controllers last said that they cannot lead. */
+  private final Map<ControllerLine, String> problems = new LinkedHashMap<>();
+
   private @Nullable CompletableFuture<Void> closing;
   private @Nullable ControllerLine leading;
   private long lastId = ControllerLine.PROBE;
@@ -99,7 +102,7 @@ final class LeaderLine implements ControllerLine.Listener {
     for (Question question : List.copyOf(open.values())) {
       if (question.expired(now)) {
         open.remove(question.id);
-        question.expire(addresses);
+        question.expire(addresses, problems.values());
       } else {
         oldestNanos = Math.max(oldestNanos, question.ageNanos(now));
         sendIfDue(question, now);
@@ -138,7 +141,11 @@ final class LeaderLine implements ControllerLine.Listener {
   public void answered(ControllerLine line, long id, Reply reply) {
     strangers.remove(line);
     Question question = open.get(id);
-    if (reply instanceof Reply.NotLeader) {
+    problems.remove(line);
+    if (reply instanceof Reply.NotLeader(String problem)) {
+      if (!problem.isEmpty()) {
+        problems.put(line, problem);
+      }
       broke(line);
     } else if (id == ControllerLine.PROBE) {
       follow(line);

@@ -2,6 +2,8 @@ package tessera.client;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import tessera.client.RequestException.Reason;
 import tessera.engine.wire.Failure;
@@ -94,11 +96,14 @@ final class Question {
     fail(Reason.BAD_REQUEST, "a request of " + bytes + " bytes is too large to send; split it");
   }
 
-  void expire(String controllers) {
-    abandon(
+  void expire(String controllers, Collection<String> problems) {
+    StringJoiner why = new StringJoiner("; ");
+    why.add(
         copies == 0
             ? "no controller at " + controllers + " was leading within " + seconds(timeout)
             : silence(timeout));
+    problems.forEach(why::add);
+    abandon(why.toString());
   }
 
   static String silence(Duration timeout) {

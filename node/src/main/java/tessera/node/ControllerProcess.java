@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.engine.exchange.Tuning;
@@ -78,14 +77,14 @@ public final class ControllerProcess extends NodeProcess {
             state.path().toString(),
             options.dashboard(),
             cluster.controllers());
-    BooleanSupplier voting = () -> ensemble.seat() != Ensemble.Seat.UNKNOWN;
+
     Candidate candidate = new Candidate(ensemble);
     process
         .scheduler()
         .post(
             () ->
                 candidate.start(
-                    new ControllerNode(ports, settings, Tuning.DEFAULT, voting),
+                    new ControllerNode(ports, settings, Tuning.DEFAULT, ensemble),
                     process.scheduler()));
     new Leadership(ensemble, process.scheduler(), candidate).start(NodeProcess::halt);
     LOG.info("{} listens at {}", name, process.address());

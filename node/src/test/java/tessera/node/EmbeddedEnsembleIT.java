@@ -225,6 +225,29 @@ class EmbeddedEnsembleIT {
   }
 
   @Test
+  void aMemberWithAFullDiskStaysOutOfElectionsUntilItHasRoom() throws IOException {
+    try (Keepers keepers = new Keepers(directory, 3)) {
+      keepers.leader().write("before", 10);
+      // Of members with equal logs, ZooKeeper elects the one with the highest id.
+      Keeper full = keepers.all.getLast();
+      List<Keeper> others = keepers.except(full);
+      keepers.leader();
+      full.limitFileSize("1");
+      others.forEach(Keeper::kill);
+      others.forEach(Keeper::start);
+      keepers.await(() -> others.stream().anyMatch(Keeper::leads));
+      keepers.await(() -> full.said("cannot write to its disk"));
+
+      full.limitFileSize("unlimited");
+      Keeper next = keepers.leader();
+      assertThat(next.keys()).contains("before");
+      next.limitFileSize("1");
+      next.tell("write refused 10");
+      keepers.await(() -> keepers.except(next).stream().anyMatch(Keeper::leads));
+    }
+  }
+
+  @Test
   void everyPortRefusesAPeerWithoutTheClustersKey() throws Exception {
     Credentials strangers =
         ClusterDirectory.createLocal(directory.resolve("other"), 1, "").credentials();

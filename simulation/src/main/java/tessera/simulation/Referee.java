@@ -2,6 +2,7 @@ package tessera.simulation;
 
 import static tessera.simulation.world.Timeline.SECOND;
 
+import java.util.ArrayList;
 import java.util.List;
 import tessera.engine.wire.Failure;
 import tessera.engine.wire.JobState;
@@ -24,6 +25,8 @@ final class Referee {
   private final Damage damage;
   private final SavedMeansDurable saved;
   private final JobsFinish jobsFinish;
+  private final List<Workload> leftFailed = new ArrayList<>();
+  private boolean faultsOver;
 
   Referee(Cluster cluster, List<Workload> workloads, Damage damage) {
     this.cluster = cluster;
@@ -46,14 +49,23 @@ final class Referee {
     Submission job = workload.submission();
     if (workload.failsOnPurpose(failure.message())
         || (damage.storeFailed() && isFromStore(failure))) {
-      world.reach("a failed job was resumed");
-      job.resume();
+      if (!faultsOver && world.chance().oneIn(2)) {
+        world.reach("a failed job was left until the faults were over");
+        leftFailed.add(workload);
+      } else {
+        resume(job);
+      }
     } else if (isBeyondRepair(workload) && failure.message().contains("cannot be restored")) {
       world.reach("a serving job stopped for want of its checkpoint");
       job.cancel();
     } else {
       jobsFinish.failed(job, failure);
     }
+  }
+
+  private void resume(Submission job) {
+    world.reach("a failed job was resumed");
+    job.resume();
   }
 
   private static boolean isFromStore(Failure failure) {
@@ -67,6 +79,14 @@ final class Referee {
 
   /** Once the faults have ended: lets time pass until every job has. */
   void awaitEnd() {
+    faultsOver = true;
+    for (Workload workload : leftFailed) {
+      Submission job = workload.submission();
+      if (workload.serves()) {
+        new LostCopiesAreMadeAgain(world).await(saved, job.spec().name(), usableWorkers());
+      }
+      resume(job);
+    }
     for (Workload workload : workloads) {
       Submission job = workload.submission();
       if (workload.serves() && world.chance().oneIn(2)) {

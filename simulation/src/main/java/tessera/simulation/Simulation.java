@@ -14,6 +14,7 @@ import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.Shape;
 import tessera.simulation.fault.Fault;
 import tessera.simulation.fault.Nemesis;
+import tessera.simulation.invariant.DrainedMeansUnneeded;
 import tessera.simulation.invariant.Invariant;
 import tessera.simulation.invariant.NobodyIsEvicted;
 import tessera.simulation.invariant.NobodyIsGivenUp;
@@ -109,6 +110,7 @@ public final class Simulation {
   private void play() {
     Timeline timeline = world.timeline();
     world.addObserver(new RareTraffic(cluster));
+    world.addObserver(new DrainedMeansUnneeded(cluster));
     if (steady) {
       world.keepKernelsSteady();
       world.addObserver(new NobodyIsEvicted(cluster));

@@ -19,6 +19,7 @@ class SimulationTest {
           "a closed connection lost frames",
           "a deposed leader's write was fenced",
           "a drained worker was taken away",
+          "a failed job was left until the faults were over",
           "a failed job was resumed",
           "a go-between reported a refusal",
           "a machine's speed was measured",
@@ -43,6 +44,7 @@ class SimulationTest {
           "output parts were kept",
           "outside reads answered",
           "outside updates acknowledged",
+          "pieces were re-replicated",
           "two controllers believed that they led");
 
   @Test

@@ -15,7 +15,7 @@ import tessera.client.Client;
 @Command(
     name = "drain",
     description = {
-      "Moves a worker's partitions away with no rollback, and returns once it can be stopped.",
+      "Moves a worker's partitions and saved data away, and returns once nothing needs it.",
       "It gets no more work until it is started again."
     },
     footer = {"%nExample:", "  tessera drain worker-3 --cluster prod"})

@@ -37,7 +37,8 @@ public final class StatusJson {
         .put("state_dir", controller.stateDirectory())
         .put("leader", controller.leader())
         .put("address", controller.address())
-        .put("dashboard", controller.dashboard());
+        .put("dashboard", controller.dashboard())
+        .put("problem", controller.problem());
   }
 
   private static Json worker(Status.Worker worker) {

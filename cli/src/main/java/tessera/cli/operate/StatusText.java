@@ -25,11 +25,15 @@ public final class StatusText {
     }
     text.add(
         table(
-            List.of("CONTROLLER", "ADDRESS", "PID", "ROLE"),
+            List.of("CONTROLLER", "ADDRESS", "PID", "ROLE", ""),
             status.controllers(),
             each ->
                 List.of(
-                    each.id(), each.address(), each.pid(), each.leader() ? "leader" : "standby")));
+                    each.id(),
+                    each.address(),
+                    each.pid(),
+                    each.leader() ? "leader" : "standby",
+                    each.problem())));
     text.add(
         table(
             List.of("WORKER", "ADDRESS", "PID", "RACK", "THREADS", "HEAP", "PARTITIONS", ""),

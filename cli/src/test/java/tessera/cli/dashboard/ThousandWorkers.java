@@ -47,7 +47,7 @@ final class ThousandWorkers implements Source {
     List<Status.Tally> tallies =
         List.of(new Status.Tally(1, events.getFirst()), new Status.Tally(30, events.getLast()));
     return new Status(
-        List.of(new Status.Controller("controller-0", "a:7400", 1, "/", "", true)),
+        List.of(new Status.Controller("controller-0", "a:7400", 1, "/", "", true, "")),
         workers,
         List.of(
             new Status.Job(

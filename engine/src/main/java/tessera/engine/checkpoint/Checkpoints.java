@@ -1,7 +1,9 @@
 package tessera.engine.checkpoint;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +42,13 @@ public final class Checkpoints {
 
   private final int every;
   private Optional<Manifest> recorded;
-  private Optional<Manifest> recording = Optional.empty();
+
+  /** In the order of their writes. A relocation's may overlap a checkpoint's. */
+  private final Deque<Manifest> recording = new ArrayDeque<>();
+
+  /** What the present epoch is reading, which a relocation must not take away. */
+  private Optional<Manifest> restoring = Optional.empty();
+
   private Optional<Begun> saving = Optional.empty();
   private Manifest base = Manifest.EMPTY;
   private Map<String, List<PieceName>> needed = Map.of();
@@ -62,7 +70,7 @@ public final class Checkpoints {
   }
 
   public boolean isRecording() {
-    return recording.isPresent();
+    return !recording.isEmpty();
   }
 
   public boolean isIdle() {
@@ -74,6 +82,22 @@ public final class Checkpoints {
     saving = Optional.empty();
     base = Manifest.EMPTY;
     settled = stamp;
+    endRestore();
+  }
+
+  /** An epoch begins, which will restore the recorded checkpoint. */
+  public void beginRestore() {
+    restoring = recorded;
+  }
+
+  /** Whether pieces have been relocated since the present epoch was told where they are. */
+  public boolean isRestoreOutdated() {
+    return restoring.isPresent() && (isRecording() || !restoring.equals(recorded));
+  }
+
+  private void endRestore() {
+    restoring = Optional.empty();
+    index();
   }
 
   /** What the next checkpoint builds on. */
@@ -86,6 +110,7 @@ public final class Checkpoints {
     base = restored.map(Manifest::lastingPart).orElse(Manifest.EMPTY);
     begunNanos = nowNanos;
     factor = restored.isPresent() ? FACTOR_AFTER_RECOVERY : USUAL_FACTOR;
+    endRestore();
   }
 
   /**
@@ -111,20 +136,39 @@ public final class Checkpoints {
     Begun cut = saving.filter(each -> each.id == saved.checkpoint()).orElseThrow();
     saving = Optional.empty();
     base = base.next(cut.id, cut.round, cut.history, saved.pieces());
-    recording = Optional.of(base);
+    recording.add(base);
     index();
     return base;
   }
 
   /** The record is written: returns how long it has been since the barrier. */
   public long written(long nowNanos) {
-    recorded = recording;
-    recording = Optional.empty();
+    recorded = Optional.of(recording.remove());
     settled = Math.max(settled, recorded.orElseThrow().id() + 1);
     lastTookNanos = nowNanos - begunNanos;
     factor = Math.min(2 * factor, USUAL_FACTOR);
     index();
     return lastTookNanos;
+  }
+
+  /** Some pieces have durable copies elsewhere: returns the manifest to record. */
+  public Manifest relocate(List<Manifest.Relocation> relocations) {
+    Manifest latest = recording.isEmpty() ? recorded.orElseThrow() : recording.getLast();
+    recording.add(latest.relocated(relocations));
+    base = base.relocated(relocations);
+    index();
+    return recording.getLast();
+  }
+
+  /** The record has that manifest. */
+  public void relocationWritten() {
+    recorded = Optional.of(recording.remove());
+    index();
+  }
+
+  /** Lets unlisted pieces from before the stamp go, but for those of the checkpoint in flight. */
+  public void settle(long stamp) {
+    settled = Math.max(settled, saving.map(Begun::id).orElse(stamp));
   }
 
   /** The record no longer has a checkpoint. */
@@ -152,7 +196,8 @@ public final class Checkpoints {
 
   private void index() {
     Map<String, List<PieceName>> byHolder = new HashMap<>();
-    Stream.concat(recorded.stream(), recording.stream())
+    Stream.of(recorded.stream(), recording.stream(), restoring.stream())
+        .flatMap(manifests -> manifests)
         .flatMap(manifest -> manifest.pieces().stream())
         .distinct()
         .forEach(

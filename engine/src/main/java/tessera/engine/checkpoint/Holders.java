@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import tessera.engine.exchange.Grid;
 import tessera.engine.wire.Member;
@@ -71,17 +72,23 @@ public record Holders(List<Integer> copies, List<Integer> striped) {
       List<Member> members, List<Integer> among, int self, int count) {
     List<Integer> left = groupOf(members, among, self, count);
     Collections.rotate(left, -left.indexOf(self));
-    List<Integer> chosen = new ArrayList<>();
+    return acrossRacks(left, member -> rack(members.get(member)), count);
+  }
+
+  /** The first few, in order, but those on further racks before any that share one. */
+  static <T> List<T> acrossRacks(List<T> preferred, Function<T, String> rackOf, int count) {
+    List<T> left = new ArrayList<>(preferred);
+    List<T> chosen = new ArrayList<>();
     Set<String> racks = new HashSet<>();
     while (chosen.size() < count && !left.isEmpty()) {
-      Integer next =
+      T next =
           left.stream()
-              .filter(other -> !racks.contains(rack(members.get(other))))
+              .filter(other -> !racks.contains(rackOf.apply(other)))
               .findFirst()
               .orElse(left.getFirst());
-      left.remove(/* element */ next);
+      left.remove(next);
       chosen.add(next);
-      racks.add(rack(members.get(next)));
+      racks.add(rackOf.apply(next));
     }
     return chosen;
   }
@@ -104,7 +111,7 @@ public record Holders(List<Integer> copies, List<Integer> striped) {
   }
 
   /** Without a label, a machine is a rack of its own. */
-  private static String rack(Member member) {
+  static String rack(Member member) {
     return member.rack().isEmpty() ? member.host() : member.rack();
   }
 }

@@ -2,12 +2,15 @@ package tessera.engine.checkpoint;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.PieceName;
@@ -75,6 +78,25 @@ public record Manifest(
     }
   }
 
+  /**
+   * A piece that stands in for another, on other disks.
+   *
+   * @param segments where each segment of the source that was still in use now lies
+   */
+  public record Relocation(PieceName source, Piece piece, Map<Segment, Segment> segments) {
+    /** Lays the segments end to end, in a piece that each holder has whole. */
+    static Relocation of(
+        PieceName source, List<Segment> live, PieceName name, List<String> holders) {
+      Map<Segment, Segment> moved = new HashMap<>();
+      long bytes = 0;
+      for (Segment segment : live) {
+        moved.put(segment, new Segment(name, bytes, segment.bytes, segment.crc));
+        bytes += segment.bytes;
+      }
+      return new Relocation(source, new Piece(name, holders, 0, bytes), moved);
+    }
+  }
+
   /** What a job's first checkpoint builds on. */
   static final Manifest EMPTY = new Manifest(0, 0, new byte[0], List.of(), List.of(), 0);
 
@@ -105,6 +127,31 @@ public record Manifest(
     nextChains.values().removeIf(chain -> chain.segments.isEmpty());
     List<Chain> kept = List.copyOf(nextChains.values());
     return new Manifest(nextId, nextRound, nextHistory, neededBy(kept, nextPieces), kept, written);
+  }
+
+  /** The same checkpoint, with some of its pieces elsewhere. */
+  Manifest relocated(List<Relocation> relocations) {
+    Map<Segment, Segment> moved = new HashMap<>();
+    List<Piece> all = new ArrayList<>(pieces);
+    for (Relocation relocation : relocations) {
+      moved.putAll(relocation.segments);
+      all.add(relocation.piece);
+    }
+    List<Chain> next = new ArrayList<>();
+    for (Chain chain : chains) {
+      List<Segment> segments =
+          chain.segments.stream().map(each -> moved.getOrDefault(each, each)).toList();
+      next.add(new Chain(chain.table, chain.partition, chain.lasting, segments));
+    }
+    return new Manifest(id, round, history, neededBy(next, all), next, bytes);
+  }
+
+  /** The segments that are in use, in the order in which they lie in their pieces. */
+  Map<PieceName, List<Segment>> segmentsByPiece() {
+    return chains.stream()
+        .flatMap(chain -> chain.segments.stream())
+        .sorted(Comparator.comparingLong(Segment::offset))
+        .collect(Collectors.groupingBy(Segment::piece));
   }
 
   private static List<Piece> neededBy(List<Chain> chains, List<Piece> pieces) {

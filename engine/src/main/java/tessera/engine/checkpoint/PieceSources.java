@@ -17,12 +17,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import tessera.engine.exchange.Grid;
 import tessera.engine.exchange.Seat;
 import tessera.engine.port.FileStore;
+import tessera.engine.task.Scope;
+import tessera.engine.wire.Member;
 import tessera.engine.wire.Payload;
 import tessera.engine.wire.Plan;
 
 /**
- * Reads pieces wherever they are, for one worker's restore: on its own disk, in shared storage or
- * on another worker's. Safe to use from any task.
+ * Reads pieces wherever they are, for one worker: on its own disk, in shared storage or on another
+ * worker's. Safe to use from any task.
  */
 final class PieceSources {
   private static final int FETCHES_AHEAD = 16;
@@ -41,24 +43,56 @@ final class PieceSources {
     THROUGH_THE_SEAT_AFTER
   }
 
-  private final Seat seat;
-  private final Plan plan;
+  /**
+   * The worker that reads, among those that can relay its requests.
+   *
+   * @param self its place in {@code relays}
+   */
+  private record Reader(List<String> relays, Grid grid, int self) {}
+
+  private final Scope scope;
   private final Fetches fetches;
   private final PieceDirectory directory;
+  private final long dataset;
+  private final Reader reader;
   private final Map<String, String> addresses;
   private final Map<String, Integer> members = new HashMap<>();
   private final Set<Fetches.Route> silent = ConcurrentHashMap.newKeySet();
 
-  /** The addresses are those of the holders that are alive, by name. */
-  PieceSources(Seat seat, PieceStore store, Map<String, String> addresses) {
-    this.seat = seat;
+  private PieceSources(
+      Scope scope,
+      Fetches fetches,
+      PieceDirectory directory,
+      long dataset,
+      Reader reader,
+      Map<String, String> addresses) {
+    this.scope = scope;
+    this.fetches = fetches;
+    this.directory = directory;
+    this.dataset = dataset;
+    this.reader = reader;
     this.addresses = addresses;
-    plan = seat.plan();
-    fetches = store.fetches();
-    directory = store.directoryFor(plan);
-    for (int member = 0; member < plan.members().size(); member++) {
-      members.put(plan.nameOf(member), member);
-    }
+    reader.relays.forEach(name -> members.put(name, members.size()));
+  }
+
+  /** For a restore. The addresses are those of the holders that are alive, by name. */
+  static PieceSources inEpoch(Seat seat, PieceStore store, Map<String, String> holders) {
+    Plan plan = seat.plan();
+    Map<String, String> addresses = new HashMap<>(holders);
+    plan.members().forEach(member -> addresses.put(member.name(), member.address()));
+    List<String> names = plan.members().stream().map(Member::name).toList();
+    Reader reader = new Reader(names, Grid.of(plan), seat.self());
+    return new PieceSources(
+        seat.scope(), store.fetches(), store.directoryFor(plan), plan.job(), reader, addresses);
+  }
+
+  /** For re-replication. The addresses include this worker's own. */
+  static PieceSources outsideAnEpoch(
+      Scope scope, PieceStore store, long dataset, String self, Map<String, String> addresses) {
+    List<String> names = addresses.keySet().stream().sorted().toList();
+    Reader reader = new Reader(names, new Grid(names.size(), 1), names.indexOf(self));
+    return new PieceSources(
+        scope, store.fetches(), store.onDisk(dataset), dataset, reader, addresses);
   }
 
   /** A piece's places, in the order in which to ask them. */
@@ -66,7 +100,7 @@ final class PieceSources {
     List<String> places = new ArrayList<>(piece.places());
     if (!piece.isStriped()) {
       // Readers spread over the copies, but one's own is best.
-      Collections.rotate(places, seat.self());
+      Collections.rotate(places, reader.self);
       places.sort(Comparator.comparing(holder -> !isSelf(holder)));
     }
     // A holder that was left out of the epoch is likely to be slow, or hard to reach.
@@ -77,43 +111,43 @@ final class PieceSources {
   /** As much of a stretch as a holder has, or nothing if it does not answer by that way. */
   Optional<List<Payload>> read(String holder, Way way, Stretch stretch) throws IOException {
     if (holder.equals(Manifest.Piece.SHARED) || isSelf(holder)) {
-      return Optional.of(readHere(stretch));
+      return Optional.of(readHere(stretch, !isSelf(holder)));
     }
     String address = addresses.get(holder);
     if (address == null) {
       return Optional.empty();
     }
     int first = firstHop(holder, way);
-    Fetches.Route route =
-        new Fetches.Route(first == seat.self() ? address : plan.addressOf(first), address);
+    String via = first == reader.self ? holder : reader.relays.get(first);
+    Fetches.Route route = new Fetches.Route(addresses.getOrDefault(via, address), address);
     return silent.contains(route) ? Optional.empty() : fetch(route, stretch);
   }
 
   private boolean isSelf(String holder) {
-    return holder.equals(seat.member().name());
+    return holder.equals(reader.relays.get(reader.self));
   }
 
   /** The member to send a request to; this worker itself stands for going straight. */
   private int firstHop(String holder, Way way) {
-    int self = seat.self();
+    int self = reader.self;
     return switch (way) {
-      case ALONG_THE_GRID -> Grid.of(plan).next(self, members.getOrDefault(holder, self));
+      case ALONG_THE_GRID -> reader.grid.next(self, members.getOrDefault(holder, self));
       case STRAIGHT -> self;
-      case THROUGH_THE_NEXT_SEAT -> (self + 1) % plan.members().size();
-      case THROUGH_THE_SEAT_AFTER -> (self + 2) % plan.members().size();
+      case THROUGH_THE_NEXT_SEAT -> (self + 1) % members.size();
+      case THROUGH_THE_SEAT_AFTER -> (self + 2) % members.size();
     };
   }
 
-  private List<Payload> readHere(Stretch stretch) throws IOException {
+  private List<Payload> readHere(Stretch stretch, boolean shared) throws IOException {
     List<Payload> chunks = new ArrayList<>();
-    try (FileStore.Reader reader = directory.files().open(directory.locationOf(stretch.piece()))) {
+    try (FileStore.Reader file = directory.files().open(directory.locationOf(stretch.piece()))) {
       for (long at = 0; at < stretch.bytes(); at += stretch.chunkBytes()) {
-        PieceDirectory.read(reader, stretch.offset() + at, stretch.lengthAt(at))
+        PieceDirectory.read(file, stretch.offset() + at, stretch.lengthAt(at))
             .ifPresent(chunks::add);
       }
     } catch (IOException e) {
       // A worker's failing disk is one bad copy of several, but shared storage may yet come back.
-      if (!plan.spec().savesOnWorkers() && !(e instanceof NoSuchFileException)) {
+      if (shared && !(e instanceof NoSuchFileException)) {
         throw e;
       }
     }
@@ -127,9 +161,9 @@ final class PieceSources {
       for (; at < stretch.bytes() && asked.size() < FETCHES_AHEAD; at += stretch.chunkBytes()) {
         asked.add(
             fetches.ask(
-                route, plan.job(), stretch.piece(), stretch.offset() + at, stretch.lengthAt(at)));
+                route, dataset, stretch.piece(), stretch.offset() + at, stretch.lengthAt(at)));
       }
-      Fetches.Outcome outcome = seat.scope().await(asked.remove());
+      Fetches.Outcome outcome = scope.await(asked.remove());
       if (!outcome.answered()) {
         silent.add(route);
         return Optional.empty();

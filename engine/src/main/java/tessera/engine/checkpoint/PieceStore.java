@@ -116,7 +116,7 @@ public final class PieceStore {
     payload.recycle();
   }
 
-  private PieceDirectory onDisk(long job) {
+  PieceDirectory onDisk(long job) {
     return new PieceDirectory(files, root + "/" + Long.toHexString(job));
   }
 

@@ -38,7 +38,7 @@ public final class RestoreStep implements Step {
         order.length == 0
             ? new Restoration.Order(List.of(), List.of(), Map.of())
             : Wire.decode(Restoration.Order.class, order);
-    sources = new PieceSources(seat, store, this.order.addresses());
+    sources = PieceSources.inEpoch(seat, store, this.order.addresses());
     this.order.pieces().forEach(piece -> pieces.put(piece.name(), piece));
   }
 

@@ -12,5 +12,9 @@
  * the manifest. Its {@link tessera.engine.checkpoint.RestoreStep} runs a {@code SegmentSearch} for
  * each segment, which reads through {@code PieceSources}: from a disk, or by {@code Fetches} from
  * another worker's {@link tessera.engine.checkpoint.PieceStore}.
+ *
+ * <p><b>Repairing.</b> The leader's {@link tessera.engine.checkpoint.Rereplication} has the
+ * workers' {@link tessera.engine.checkpoint.Replicator}s check and copy pieces, with no job
+ * running.
  */
 package tessera.engine.checkpoint;

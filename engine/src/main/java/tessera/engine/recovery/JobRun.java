@@ -1,5 +1,6 @@
 package tessera.engine.recovery;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -7,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.engine.checkpoint.Checkpoints;
+import tessera.engine.checkpoint.Holders;
 import tessera.engine.checkpoint.Manifest;
+import tessera.engine.checkpoint.Rereplication;
 import tessera.engine.output.Lease;
 import tessera.engine.output.Publication;
 import tessera.engine.port.Network.Connection;
@@ -18,6 +21,7 @@ import tessera.engine.wire.Failure;
 import tessera.engine.wire.JobState;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
+import tessera.engine.wire.PieceName;
 import tessera.engine.wire.Reply;
 import tessera.engine.wire.Request;
 import tessera.engine.wire.Status;
@@ -42,6 +46,7 @@ public final class JobRun {
   private final Calls calls = new Calls();
   private final Recovery recovery;
   private final Optional<Lease> lease;
+  private final Rereplication rereplication;
   private @Nullable Conclusion conclusion;
 
   /** The job's ending, but only once the record is known to have it. */
@@ -53,6 +58,9 @@ public final class JobRun {
     this.record = record;
     ended = record.ending.get();
     recovery = new Recovery(cluster, record, calls, cause, new RecoveryOutcome());
+    rereplication =
+        new Rereplication(
+            new SavedData(), cluster.roster(), cluster.exclusions(), cluster.term()::nextStamp);
     boolean staging =
         ended.isEmpty() && !record.job().output().isEmpty() && record.publication.get().isEmpty();
     lease = staging ? Optional.of(startLease()) : Optional.empty();
@@ -64,6 +72,11 @@ public final class JobRun {
         Conclusion.output(cluster, record),
         cluster.term().nextStamp(),
         recovery::failed);
+  }
+
+  /** Looks after the job's checkpoint in every state from which the job may run again. */
+  public Rereplication rereplication() {
+    return rereplication;
   }
 
   public JobRecord record() {
@@ -101,6 +114,7 @@ public final class JobRun {
 
   public void tick() {
     recovery.tick();
+    rereplication.tick();
   }
 
   public void received(Connection from, Message.Envelope envelope) {
@@ -162,10 +176,8 @@ public final class JobRun {
 
   /** Whether the job still has partitions or checkpoint copies on a worker. */
   public boolean needs(Member worker) {
-    boolean member =
-        record.owners.get().filter(owners -> owners.members().contains(worker)).isPresent();
-    return ended.isEmpty()
-        && (member || !recovery.checkpoints().neededFrom(worker.name()).isEmpty());
+    boolean member = recovery.epoch().filter(epoch -> epoch.has(worker)).isPresent();
+    return member || (mayRunAgain() && !recovery.checkpoints().neededFrom(worker.name()).isEmpty());
   }
 
   public int partitionsOf(Member worker) {
@@ -180,13 +192,11 @@ public final class JobRun {
     // Between epochs every worker keeps what it has loaded, since the next one may want it.
     boolean member = recovery.epoch().map(epoch -> epoch.has(worker)).orElse(!recovery.isOver());
     Checkpoints checkpoints = recovery.checkpoints();
+    List<PieceName> keep = new ArrayList<>(checkpoints.neededFrom(worker.name()));
+    keep.addAll(rereplication.unfinishedOn(worker));
     return Optional.of(
         new Message.JobDirective(
-            record.id,
-            recovery.endedBefore(),
-            member,
-            checkpoints.settled(),
-            checkpoints.neededFrom(worker.name())));
+            record.id, recovery.endedBefore(), member, checkpoints.settled(), keep));
   }
 
   public Status.Job status() {
@@ -237,6 +247,47 @@ public final class JobRun {
 
   private Reply notRunning() {
     return new Reply.Refused(new Failure(Failure.Kind.ERROR, name() + " is not running", ""));
+  }
+
+  private final class SavedData implements Rereplication.Dataset {
+    @Override
+    public long id() {
+      return record.id;
+    }
+
+    /**
+     * A batch job's epoch saves everything again as soon as it is set up. A job that is being
+     * resumed gets a new run, which must find the record as it is.
+     */
+    @Override
+    public Optional<Manifest> manifest() {
+      boolean resuming = ended.isPresent() && record.ending.get().isEmpty();
+      boolean savesItself = recovery.epoch().isPresent() && !record.job().serves();
+      return resuming || savesItself || !record.spec().savesOnWorkers()
+          ? Optional.empty()
+          : record.checkpoint.get();
+    }
+
+    @Override
+    public Optional<List<Member>> writers() {
+      return recovery.epoch().map(epoch -> epoch.plan.members());
+    }
+
+    @Override
+    public int leastCopies() {
+      int members = writers().map(List::size).orElse(0);
+      return Math.max(Readiness.leastWorkers(record), Math.min(Holders.COPIES, members));
+    }
+
+    @Override
+    public void relocate(List<Manifest.Relocation> relocations) {
+      recovery.saving().relocate(relocations);
+    }
+
+    @Override
+    public void discardAbandoned() {
+      recovery.checkpoints().settle(cluster.term().nextStamp());
+    }
   }
 
   private final class RecoveryOutcome implements Recovery.Outcome {

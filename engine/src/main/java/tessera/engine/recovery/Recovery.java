@@ -138,13 +138,16 @@ final class Recovery implements Epoch.Outcome {
     hadEpoch = true;
     epoch = new Epoch(cluster, record, saving, calls, paces, this);
     endedBefore = epoch.stamp;
+    saving.checkpoints().beginRestore();
     epoch.start();
   }
 
   @Override
   public void restored(Restoration.Result result) {
     missingPieces.noteBadCopies(result);
-    if (!result.lost().isEmpty()) {
+    if (!result.isWhole() && saving.checkpoints().isRestoreOutdated()) {
+      broken("its checkpoint was re-replicated during the restore");
+    } else if (!result.lost().isEmpty()) {
       lose("every copy of piece " + result.lost().getFirst().fileName() + " is missing or corrupt");
     } else if (!result.unavailable().isEmpty()) {
       String piece = result.unavailable().getFirst().fileName();
@@ -249,6 +252,10 @@ final class Recovery implements Epoch.Outcome {
   /** The last round to reach its barrier. */
   long round() {
     return epoch != null ? epoch.round() : lastEpochsRound;
+  }
+
+  Saving saving() {
+    return saving;
   }
 
   Checkpoints checkpoints() {

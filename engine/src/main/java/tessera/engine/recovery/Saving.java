@@ -139,6 +139,22 @@ final class Saving {
     rest = null;
   }
 
+  /** Records that some pieces are elsewhere. The old ones go only once that is written. */
+  void relocate(List<Manifest.Relocation> relocations) {
+    Term.Changes changes = new Term.Changes();
+    record.checkpoint.set(checkpoints.relocate(relocations), changes);
+    cluster
+        .term()
+        .write(
+            changes,
+            () -> {
+              checkpoints.relocationWritten();
+              checkpoints.settle(cluster.term().nextStamp());
+              consider(false);
+              onRecorded.run();
+            });
+  }
+
   /** Begins a checkpoint if there is a reason for one, and nothing stands in its way. */
   private void consider(boolean due) {
     if (rest != null

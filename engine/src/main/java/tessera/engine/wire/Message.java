@@ -40,7 +40,8 @@ public sealed interface Message {
       String stateDirectory,
       boolean starved,
       Mark seen,
-      List<JobProgress> jobs)
+      List<JobProgress> jobs,
+      List<ReplicaReport> replicaReports)
       implements Message {}
 
   /**
@@ -54,7 +55,8 @@ public sealed interface Message {
       long horizon,
       int heartbeatTicks,
       Route route,
-      List<JobDirective> jobs)
+      List<JobDirective> jobs,
+      List<ReplicaTask> replicaTasks)
       implements Message {
     public Optional<JobDirective> about(long job) {
       return jobs.stream().filter(each -> each.job() == job).findFirst();
@@ -136,6 +138,21 @@ public sealed interface Message {
    * @param settled pieces of checkpoints before this one can go, but for those in {@code keep}
    */
   record JobDirective(long job, long epoch, boolean member, long settled, List<PieceName> keep) {}
+
+  /** A piece for a worker to copy or check. It is repeated until its result has been heard. */
+  record ReplicaTask(long id, byte[] work) {}
+
+  /** The result of a {@link ReplicaTask}. It is repeated for as long as the task is. */
+  record ReplicaReport(long task, Outcome outcome, String problem) {
+    /** How a task ended. */
+    public enum Outcome {
+      DONE,
+      /** The piece that was to be copied or checked is missing, corrupt or out of reach. */
+      UNREADABLE,
+      /** The worker could not do it, as on a full disk. */
+      FAILED
+    }
+  }
 
   /**
    * How one job stands on one worker.

@@ -5,8 +5,12 @@ import java.util.Optional;
 
 /** What a controller answers a client. */
 public sealed interface Reply {
-  /** Try another controller. */
-  record NotLeader() implements Reply {}
+  /** Try another controller. The problem is why this one cannot lead, if it knows of a reason. */
+  record NotLeader(String problem) implements Reply {
+    public NotLeader() {
+      this("");
+    }
+  }
 
   /** Not yet: ask again shortly. */
   record Busy() implements Reply {}

@@ -5,16 +5,22 @@ import tessera.engine.step.Activity;
 
 /** The cluster as its leader sees it. Only workers that are answering are listed. */
 public record Status(List<Controller> controllers, List<Worker> workers, List<Job> jobs) {
-  /** A controller. The dashboard is its URL, or empty. */
+  /**
+   * A controller.
+   *
+   * @param dashboard its URL, or empty
+   * @param problem why it cannot vote or lead, in words that follow its name; or empty
+   */
   public record Controller(
       String id,
       String address,
       long pid,
       String stateDirectory,
       String dashboard,
-      boolean leader) {
+      boolean leader,
+      String problem) {
     public Controller standingBy() {
-      return new Controller(id, address, pid, stateDirectory, dashboard, false);
+      return new Controller(id, address, pid, stateDirectory, dashboard, false, problem);
     }
   }
 

@@ -51,7 +51,14 @@ class BrokenPathsTest {
             Optional.empty());
     roster.heard(
         new Message.Heartbeat(
-            members.get(worker), 1, 1, "", false, new Message.Mark(1, 1, 1), List.of(progress)));
+            members.get(worker),
+            1,
+            1,
+            "",
+            false,
+            new Message.Mark(1, 1, 1),
+            List.of(progress),
+            List.of()));
   }
 
   private List<Member> culprits() {

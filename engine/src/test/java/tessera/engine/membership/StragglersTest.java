@@ -89,6 +89,6 @@ class StragglersTest {
             "",
             Optional.empty());
     return new Message.Heartbeat(
-        worker, round, 1, "", false, new Message.Mark(1, 1, 1), List.of(progress));
+        worker, round, 1, "", false, new Message.Mark(1, 1, 1), List.of(progress), List.of());
   }
 }

@@ -6,6 +6,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,6 +16,8 @@ import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.persistence.SnapshotInfo;
 import org.apache.zookeeper.server.persistence.Util;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.node.cluster.DurableFiles;
 
 /**
@@ -33,12 +36,19 @@ final class DataDirectory {
   private static final int SNAPSHOTS_KEPT = 3;
 
   private static final String DRAFT = "draft";
+  private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
   private static final long ROOM_BYTES = 16 << 20;
+
+  /** More than ZooKeeper allocates for a log at a time. */
+  private static final int PROBE_BYTES = 2 << 20;
+
+  private static final Duration PROBE_PERIOD = Duration.ofSeconds(1);
 
   private final Path state;
   private final Path path;
   private final Path files;
   private Set<Path> lastPurged = Set.of();
+  private volatile String writeProblem = "";
 
   DataDirectory(Path state) {
     this.state = state;
@@ -112,6 +122,37 @@ final class DataDirectory {
       PurgeTxnLog.purge(path.toFile(), path.toFile(), SNAPSHOTS_KEPT);
       lastPurged = snapshots();
     }
+  }
+
+  /** Tries a write, and returns whether the disk took it. */
+  boolean probe() {
+    Path probe = state.resolve("write-probe");
+    String problem = "";
+    try {
+      try {
+        Files.write(probe, new byte[PROBE_BYTES]);
+      } finally {
+        Files.deleteIfExists(probe);
+      }
+    } catch (IOException e) {
+      problem = "cannot write to its disk: " + e.getMessage();
+    }
+    if (!problem.isEmpty() && writeProblem.isEmpty()) {
+      LOG.warn("this controller {}; it neither votes nor leads until it can", problem);
+    }
+    writeProblem = problem;
+    return problem.isEmpty();
+  }
+
+  void awaitWritable() throws InterruptedException {
+    while (!probe()) {
+      Thread.sleep(PROBE_PERIOD);
+    }
+  }
+
+  /** Why the last {@link #probe} failed, or empty. */
+  String writeProblem() {
+    return writeProblem;
   }
 
   /** Tells a full disk from a damaged one. */

@@ -81,6 +81,11 @@ public final class EmbeddedEnsemble implements Ensemble {
   }
 
   @Override
+  public String problem() {
+    return data.writeProblem();
+  }
+
+  @Override
   public Session connect() throws IOException {
     return Optional.ofNullable(member)
         .flatMap(EnsembleMember::leadingServer)
@@ -105,8 +110,9 @@ public final class EmbeddedEnsemble implements Ensemble {
           LOG.warn("ZooKeeper cannot start, and tries again: {}", rootCause(e).toString());
           failedStarts++;
         }
+        boolean writable = data.probe();
         Thread.sleep(RESTART_DELAY);
-        if (failedStarts >= FAILURES_OF_A_DAMAGED_DISK && replaceDamagedFiles()) {
+        if (writable && failedStarts >= FAILURES_OF_A_DAMAGED_DISK && replaceDamagedFiles()) {
           failedStarts = 0;
         }
       }

@@ -9,6 +9,7 @@ import tessera.node.record.Ensemble;
 final class LoneMember extends ZooKeeperServer implements EnsembleMember {
   @Override
   public void begin(DataDirectory data) throws IOException, InterruptedException {
+    data.awaitWritable();
     setTxnLogFactory(data.open());
     setZKDatabase(new Database(getTxnLogFactory()));
     setTickTime(DEFAULT_TICK_TIME);

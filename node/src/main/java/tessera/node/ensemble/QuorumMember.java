@@ -48,6 +48,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
   private final Guard guard;
   private volatile @Nullable EpochFile current;
   private volatile @Nullable EpochFile accepted;
+  private volatile boolean writeFailed;
   private volatile Position settled = Position.START;
   private volatile Ensemble.Seat seat = Ensemble.Seat.UNKNOWN;
   private volatile long lookingSinceNanos = System.nanoTime();
@@ -88,6 +89,9 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
     data.requireNewestSnapshot(getTxnFactory());
     noteEpochs(ZxidUtils.getEpochFromZxid(zxid));
     settle();
+    // It would win every election in which it has the best log or id, and then fail to lead. The
+    // others can hear its log position meanwhile, which they need if they restart.
+    data.awaitWritable();
     if (getQuorumSize() > 3) {
       // A member that does not answer may still be counting a promise from this one's last life.
       guard.awaitEveryone(LONGEST_CANDIDACY);
@@ -121,12 +125,22 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
 
   @Override
   public void setCurrentEpoch(long epoch) throws IOException {
-    Objects.requireNonNull(current).set(epoch);
+    write(current, epoch);
   }
 
   @Override
   public long getAcceptedEpoch() {
     return Objects.requireNonNull(accepted).get();
+  }
+
+  /** ZooKeeper answers a failure by holding another election, so the member must be stopped. */
+  private void write(@Nullable EpochFile file, long epoch) throws IOException {
+    try {
+      Objects.requireNonNull(file).set(epoch);
+    } catch (IOException e) {
+      writeFailed = true;
+      throw e;
+    }
   }
 
   private void settle() {
@@ -178,7 +192,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
   /** A would-be leader sets this before it asks for promises, which their givers may forget. */
   @Override
   public void setAcceptedEpoch(long epoch) throws IOException {
-    Objects.requireNonNull(accepted).set(epoch);
+    write(accepted, epoch);
     guard.stand(Standing.atRest(epoch, settled));
   }
 
@@ -221,7 +235,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
       lookingSinceNanos = now;
       getQuorumCnxManager().softHalt();
     }
-    return isAlive();
+    return isAlive() && !writeFailed;
   }
 
   @Override

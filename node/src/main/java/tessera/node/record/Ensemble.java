@@ -1,11 +1,17 @@
 package tessera.node.record;
 
 import java.io.IOException;
+import tessera.engine.node.controller.Voter;
 
 /** A ZooKeeper ensemble as one controller sees it. */
-public interface Ensemble {
+public interface Ensemble extends Voter {
   /** Whether this controller ought to lead. It is advice: safety rests on the term alone. */
   Seat seat();
+
+  @Override
+  default boolean isVoting() {
+    return seat() != Seat.UNKNOWN;
+  }
 
   /**
    * Lets another controller have the seat, if one wants it. Returns at once. An ensemble inside the

@@ -101,7 +101,10 @@ final class ProcessFaults {
     strike.afterwards(() -> machine.setSlowness(1));
   }
 
-  /** An operator drains a worker and, told that nothing needs it, throws its disk away. */
+  /**
+   * An operator drains a worker and, told that nothing needs it, throws its disk away, or else
+   * leaves it running.
+   */
   private static void drain(Strike strike) {
     Machine worker = strike.worker();
     if (!strike.canSpare(worker) || !strike.damage().drained.add(worker)) {
@@ -113,7 +116,9 @@ final class ProcessFaults {
         new Request.Drain(name),
         reply -> {
           strike.world().log("  the drain of " + name + " ends with " + reply);
-          if (reply instanceof Reply.Accepted && worker.life().isPresent()) {
+          if (reply instanceof Reply.Accepted
+              && worker.life().isPresent()
+              && strike.chance().oneIn(2)) {
             strike.world().reach("a drained worker was taken away");
             strike.damage().goneForGood.add(worker);
             worker.cutPower();

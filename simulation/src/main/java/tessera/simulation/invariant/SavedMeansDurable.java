@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.zip.CRC32C;
 import tessera.engine.checkpoint.Manifest;
 import tessera.engine.record.JobRecord;
 import tessera.engine.wire.Event;
 import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.PieceName;
 import tessera.engine.wire.Wire;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.fault.Damage;
@@ -35,10 +37,14 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   private final Map<String, Set<Long>> roundsRecorded = new HashMap<>();
   private final Map<String, Long> roundsAnnounced = new HashMap<>();
 
-  /** Jobs that have had a checkpoint of which some piece had no intact copy. */
-  private final Set<String> ruined = new HashSet<>();
+  /** Pieces that at some time had no intact copy. They excuse only checkpoints that need them. */
+  private final Set<SavedPiece> ruined = new HashSet<>();
 
-  private record Saved(long job, JobSpec spec, long round, List<SavedPiece> pieces) {}
+  private record Saved(long job, JobSpec spec, Manifest manifest, List<SavedPiece> pieces) {
+    long round() {
+      return manifest.round();
+    }
+  }
 
   public SavedMeansDurable(Cluster cluster, Damage damage) {
     super(cluster.world());
@@ -51,7 +57,12 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   /** Whether faults destroyed more copies than the job's checkpoint could lose. */
   public boolean isRuined(String job) {
     noteRuins();
-    return ruined.contains(job);
+    Saved saved = byJob.get(job);
+    return saved != null && isRuined(saved);
+  }
+
+  private boolean isRuined(Saved saved) {
+    return saved.pieces.stream().anyMatch(ruined::contains);
   }
 
   /** How many copies the least copied piece has on the disks that remain. */
@@ -118,11 +129,18 @@ public final class SavedMeansDurable extends Invariant implements Observer {
         manifest.pieces().stream()
             .map(piece -> new SavedPiece(Copies.placesOf(job, spec, piece), piece.cellBytes()))
             .toList();
+    Saved before = byJob.put(spec.name(), new Saved(job, spec, manifest, pieces));
+    int due = Math.min(COPIES, workers);
+    if (before != null && before.manifest.id() == manifest.id()) {
+      checkRelocation(before, manifest);
+      // The job's last members say nothing of how many workers there are now.
+      due = mayHaveOneCopy(job) ? 1 : 2;
+    }
     for (SavedPiece piece : pieces) {
       List<Place> places = piece.places();
       if (spec.checkpoints().isEmpty()
           && (Set.copyOf(places).size() < places.size()
-              || piece.lossesThatDestroyIt(_ -> true) < Math.min(COPIES, workers))) {
+              || piece.lossesThatDestroyIt(_ -> true) < due)) {
         broken("%s has %d workers, but saved a piece only at %s", spec.name(), workers, places);
       }
       places.stream()
@@ -132,9 +150,8 @@ public final class SavedMeansDurable extends Invariant implements Observer {
         checkStripes(job, piece);
       }
     }
-    Saved before = byJob.put(spec.name(), new Saved(job, spec, manifest.round(), pieces));
-    if (before != null && before.round > manifest.round()) {
-      broken("%s recorded round %d over round %d", spec.name(), manifest.round(), before.round);
+    if (before != null && before.round() > manifest.round()) {
+      broken("%s recorded round %d over round %d", spec.name(), manifest.round(), before.round());
     }
     roundsRecorded.computeIfAbsent(spec.name(), _ -> new HashSet<>()).add(manifest.round());
     world.reach(
@@ -142,6 +159,54 @@ public final class SavedMeansDurable extends Invariant implements Observer {
         manifest.pieces().stream().anyMatch(piece -> piece.name().checkpoint() != manifest.id())
             ? 1
             : 0);
+  }
+
+  /** Re-replication must leave the same chains of the same bytes. */
+  private void checkRelocation(Saved before, Manifest after) {
+    world.reach("pieces were re-replicated");
+    if (!contentsOf(before.manifest).equals(contentsOf(after))) {
+      broken("re-replication changed the chains of %s", before.spec.name());
+    }
+    Map<PieceName, List<Place>> moved = new HashMap<>();
+    after.pieces().stream()
+        .filter(piece -> !before.manifest.pieces().contains(piece))
+        .forEach(piece -> moved.put(piece.name(), Copies.placesOf(before.job, before.spec, piece)));
+    for (Manifest.Chain chain : after.chains()) {
+      for (Manifest.Segment segment : chain.segments()) {
+        for (Place place : moved.getOrDefault(segment.piece(), List.of())) {
+          if (copies.contentOf(place).filter(content -> holds(content, segment)).isEmpty()) {
+            broken("re-replication was recorded without a good copy at %s", place);
+          }
+        }
+      }
+    }
+  }
+
+  private static List<String> contentsOf(Manifest manifest) {
+    return manifest.chains().stream()
+        .map(
+            chain ->
+                "%d %d %s %s"
+                    .formatted(
+                        chain.table(),
+                        chain.partition(),
+                        chain.lasting(),
+                        chain.segments().stream().map(Manifest.Segment::crc).toList()))
+        .toList();
+  }
+
+  private static boolean holds(byte[] content, Manifest.Segment segment) {
+    if (segment.offset() + segment.bytes() > content.length) {
+      return false;
+    }
+    CRC32C crc = new CRC32C();
+    crc.update(content, (int) segment.offset(), (int) segment.bytes());
+    return (int) crc.getValue() == segment.crc();
+  }
+
+  private boolean mayHaveOneCopy(long job) {
+    return !read(JobRecord.Submitted.class, "job-" + job).serves()
+        || read(JobRecord.Owners.class, "owners-" + job).mostWorkers() < COPIES;
   }
 
   private void checkStripes(long job, SavedPiece piece) {
@@ -167,19 +232,16 @@ public final class SavedMeansDurable extends Invariant implements Observer {
                     piece.lossesThatDestroyIt(
                             place -> copies.isIntact(place) && !copies.mayHaveBeenSilent(place))
                         == 0);
-    if (!excused && !ruined.contains(saved.spec.name())) {
-      broken("%s gave up round %d, which could be restored", saved.spec.name(), saved.round);
+    if (!excused && !isRuined(saved)) {
+      broken("%s gave up round %d, which could be restored", saved.spec.name(), saved.round());
     }
   }
 
   private void noteRuins() {
-    byJob.forEach(
-        (name, saved) -> {
-          if (saved.pieces.stream()
-              .anyMatch(piece -> piece.lossesThatDestroyIt(copies::isIntact) == 0)) {
-            ruined.add(name);
-          }
-        });
+    byJob.values().stream()
+        .flatMap(saved -> saved.pieces.stream())
+        .filter(piece -> piece.lossesThatDestroyIt(copies::isIntact) == 0)
+        .forEach(ruined::add);
   }
 
   @Override
@@ -193,7 +255,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     for (Saved saved : byJob.values()) {
       for (SavedPiece piece : saved.pieces) {
         if (piece.places().stream().anyMatch(place -> Copies.covers(holder, location, place))) {
-          broken("%s destroyed %s, which saved round %d needs", machine, location, saved.round);
+          broken("%s destroyed %s, which saved round %d needs", machine, location, saved.round());
         }
       }
     }

@@ -25,6 +25,10 @@ import tessera.simulation.world.World;
  * faults are over and every update has been answered, all are read once more.
  */
 public final class CountersWorkload implements Workload {
+  private static final int NEVER = Integer.MIN_VALUE;
+
+  private final BreakableService counters = new BreakableService(Counters::new);
+  private final int callsLeftAtFailure;
   private final World world;
   private final Chance chance;
   private final Submission submission;
@@ -46,7 +50,8 @@ public final class CountersWorkload implements Workload {
     updates = new int[chance.between(1, 6)];
     thinkingNanos = chance.span(MILLISECOND, SECOND);
     callsLeft = chance.between(10, 50);
-    cluster.offer(name, Counters::new);
+    cluster.offer(name, counters);
+    callsLeftAtFailure = chance.oneIn(2) ? chance.below(callsLeft) : NEVER;
     submission = Workload.submissionOf(cluster, name, List.of(), Workload.anyPartitions(cluster));
     for (busyClients = 0;
         busyClients == 0 || (busyClients < 4 && !chance.oneIn(3));
@@ -66,6 +71,9 @@ public final class CountersWorkload implements Workload {
     if (!submission.accepted()) {
       think(client);
     } else if (callsLeft-- > 0) {
+      if (callsLeft == callsLeftAtFailure) {
+        counters.setBroken(true);
+      }
       List<Operation> operations = new ArrayList<>();
       for (int left = chance.between(1, 3); left > 0; left--) {
         int key = chance.below(updates.length);
@@ -148,8 +156,17 @@ public final class CountersWorkload implements Workload {
   }
 
   @Override
+  public boolean failsOnPurpose(String message) {
+    boolean onPurpose = message.contains(BreakableService.MESSAGE);
+    if (onPurpose) {
+      counters.setBroken(false);
+    }
+    return onPurpose;
+  }
+
+  @Override
   public boolean idle() {
-    return busyClients == 0 || submission.state().stopped();
+    return busyClients == 0 || submission.state() == JobState.CANCELLED;
   }
 
   @Override

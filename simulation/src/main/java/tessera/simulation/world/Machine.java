@@ -14,6 +14,7 @@ public final class Machine {
   private int slowness = 1;
   private long lagNanos;
   private int mostConnections;
+  private int boots;
   private boolean writesShared = true;
 
   Machine(World world, String name) {
@@ -45,9 +46,15 @@ public final class Machine {
       throw new IllegalStateException(name + " is running already");
     }
     powered = true;
+    boots++;
     clockOffset = world.chance().bits() >> 2;
     life = new Life(world, this);
     return life;
+  }
+
+  /** How many processes it has started. */
+  public int boots() {
+    return boots;
   }
 
   /** Kills the process. The operating system closes its connections and keeps what it wrote. */

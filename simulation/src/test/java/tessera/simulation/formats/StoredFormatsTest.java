@@ -39,6 +39,7 @@ class StoredFormatsTest {
           "engine.record.Term$Head",
           "engine.record.EventLog$Page",
           "engine.recovery.Leftovers$Listed",
+          "engine.node.controller.Drains$Listed",
           "engine.program.History$Entries",
           "graph.links.load.Layout",
           "engine.vectors.PointTable$Layout",

@@ -85,9 +85,33 @@ class PlantedBugsTest {
           new PlantedBug(
               "old pieces removed before the new record is written",
               "engine/checkpoint/Checkpoints",
-              "Stream.concat(recorded.stream(), recording.stream())",
-              "recording.or(() -> recorded).stream()",
+              "Stream.of(recorded.stream(), recording.stream(),",
+              "Stream.of(recording.isEmpty() ? recorded.stream() : recording.stream(),",
               "SavedMeansDurable"),
+          new PlantedBug(
+              "a re-replication recorded after its first copy",
+              "engine/checkpoint/Rereplication",
+              "copy.durable.containsAll(copy.targets)",
+              "!copy.durable.isEmpty()",
+              "SavedMeansDurable"),
+          new PlantedBug(
+              "no re-replication",
+              "engine/recovery/JobRun",
+              "rereplication.tick();",
+              "",
+              "LostCopiesAreMadeAgain"),
+          new PlantedBug(
+              "a drain that overlooks failed jobs",
+              "engine/recovery/JobRun",
+              "(mayRunAgain() && !recovery",
+              "(ended.isEmpty() && !recovery",
+              "DrainedMeansUnneeded"),
+          new PlantedBug(
+              "a new leader that forgets drains",
+              "engine/node/controller/Leader",
+              "drains.inherit();",
+              "",
+              "DrainedMeansUnneeded"),
           new PlantedBug(
               "a restore that skips a table of pages",
               "engine/table/dense/DensePartition",

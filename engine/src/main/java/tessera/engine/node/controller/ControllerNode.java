@@ -3,7 +3,6 @@ package tessera.engine.node.controller;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,18 +48,17 @@ public final class ControllerNode {
   /**
    * Makes a controller that stands by.
    *
-   * @param voting whether its copy of the record has caught up. Until it first has, the others do
-   *     not list it, because whoever restarts controllers in turn takes that as leave to go on
+   * @param voter until this first votes, the others do not list the controller, because whoever
+   *     restarts controllers in turn takes that as leave to go on
    */
-  public ControllerNode(
-      Ports ports, ControllerSettings settings, Tuning tuning, BooleanSupplier voting) {
+  public ControllerNode(Ports ports, ControllerSettings settings, Tuning tuning, Voter voter) {
     this.ports = ports;
     this.settings = settings;
     this.tuning = tuning;
     peers = new Peers(ports.scheduler(), ports.network(), new Listener());
     log = new LogFile(ports, settings.stateDirectory());
     forwarder = new Forwarder(ports.scheduler(), peers);
-    controllers = new Controllers(settings, ports.network(), peers, voting);
+    controllers = new Controllers(settings, ports.network(), peers, voter);
   }
 
   public void start() {
@@ -144,7 +142,7 @@ public final class ControllerNode {
     if (ask.request() instanceof Request.Log request && request.node().equals(settings.name())) {
       log.answer(request, client);
     } else if (leader == null) {
-      client.accept(new Reply.NotLeader());
+      client.accept(new Reply.NotLeader(controllers.problem()));
     } else {
       leader.asked(ask.request(), client);
     }

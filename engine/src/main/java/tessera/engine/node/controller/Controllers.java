@@ -4,7 +4,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import tessera.engine.port.Network;
 import tessera.engine.task.Ticks;
@@ -28,22 +27,22 @@ final class Controllers {
   private final ControllerSettings settings;
   private final Network network;
   private final Peers peers;
-  private final BooleanSupplier voting;
+  private final Voter voter;
   private final Map<String, Heard> others = new TreeMap<>();
   private boolean joined;
   private long tick;
 
-  Controllers(ControllerSettings settings, Network network, Peers peers, BooleanSupplier voting) {
+  Controllers(ControllerSettings settings, Network network, Peers peers, Voter voter) {
     this.settings = settings;
     this.network = network;
     this.peers = peers;
-    this.voting = voting;
+    this.voter = voter;
   }
 
   void tick(boolean leading) {
     tick++;
     others.values().removeIf(heard -> tick - heard.tick > ABSENT_TICKS);
-    joined = joined || voting.getAsBoolean();
+    joined = joined || voter.isVoting();
     if (!joined || tick % PRESENCE_TICKS != 1) {
       return;
     }
@@ -65,6 +64,12 @@ final class Controllers {
     others.remove(address);
   }
 
+  /** Why this controller cannot lead, or empty. */
+  String problem() {
+    String problem = voter.problem();
+    return problem.isEmpty() ? "" : settings.name() + " " + problem;
+  }
+
   boolean hearsOthers() {
     return !others.isEmpty();
   }
@@ -77,7 +82,8 @@ final class Controllers {
             settings.pid(),
             settings.stateDirectory(),
             settings.dashboard(),
-            leading));
+            leading,
+            voter.problem()));
   }
 
   /** All of them by name, in the leader's own view, in which nobody else leads. */

@@ -46,12 +46,14 @@ final class Leader {
     jobs = new Jobs(cluster);
     submissions = new Submissions(cluster, jobs);
     vetting = new Vetting(cluster.term(), controllers);
-    requests = new Requests(cluster, jobs, submissions, vetting, controllers, forwarder);
+    Drains drains = new Drains(cluster);
+    requests = new Requests(cluster, jobs, submissions, drains, vetting, controllers, forwarder);
     appointments =
         new Appointments(
             cluster.roster(), cluster.exclusions(), cluster.tuning().mostHeardDirectly());
     appointments.review(Optional.empty());
     if (vetting.halt().isEmpty()) {
+      drains.inherit();
       jobs.inherit();
       cluster.leftovers().inherit();
     }
@@ -80,6 +82,10 @@ final class Leader {
       return Optional.empty();
     }
     passOnFailures(heartbeat);
+    Member worker = heartbeat.worker();
+    for (Message.ReplicaReport report : heartbeat.replicaReports()) {
+      jobs.all().forEach(job -> job.rereplication().received(worker, report));
+    }
     return Optional.of(
         new Message.Directive(
             cluster.ports().network().address(),
@@ -87,8 +93,9 @@ final class Leader {
             jobs.horizon(),
             cluster.roster().heartbeatTicks(),
             appointments.routeFor(heartbeat),
+            jobs.all().stream().flatMap(job -> job.directiveFor(worker).stream()).toList(),
             jobs.all().stream()
-                .flatMap(job -> job.directiveFor(heartbeat.worker()).stream())
+                .flatMap(job -> job.rereplication().tasksFor(worker).stream())
                 .toList()));
   }
 

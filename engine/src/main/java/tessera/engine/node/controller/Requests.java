@@ -20,6 +20,7 @@ final class Requests {
   private final Cluster cluster;
   private final Jobs jobs;
   private final Submissions submissions;
+  private final Drains drains;
   private final Vetting vetting;
   private final Controllers controllers;
   private final Forwarder forwarder;
@@ -30,12 +31,14 @@ final class Requests {
       Cluster cluster,
       Jobs jobs,
       Submissions submissions,
+      Drains drains,
       Vetting vetting,
       Controllers controllers,
       Forwarder forwarder) {
     this.cluster = cluster;
     this.jobs = jobs;
     this.submissions = submissions;
+    this.drains = drains;
     this.vetting = vetting;
     this.controllers = controllers;
     this.forwarder = forwarder;
@@ -103,10 +106,22 @@ final class Requests {
     if (worker.isEmpty()) {
       return Reply.badInput("no worker named " + name + " is answering; status lists them");
     }
-    cluster.exclusions().drain(worker.get());
-    return jobs.all().stream().anyMatch(job -> job.needs(worker.get()))
-        ? new Reply.Busy()
-        : new Reply.Accepted();
+    drains.add(worker.get());
+    return jobThatNeeds(worker.get()).isPresent() ? new Reply.Busy() : new Reply.Accepted();
+  }
+
+  private Optional<JobRun> jobThatNeeds(Member worker) {
+    return jobs.all().stream().filter(job -> job.needs(worker)).findFirst();
+  }
+
+  private Optional<String> exclusionOf(Member worker) {
+    if (!cluster.exclusions().isDrained(worker)) {
+      return cluster.exclusions().reason(worker);
+    }
+    return Optional.of(
+        jobThatNeeds(worker)
+            .map(job -> "is being drained, but " + job.name() + " still needs it")
+            .orElse("is drained"));
   }
 
   private void fetch(Request.Log log, Consumer<Reply> client) {
@@ -137,7 +152,7 @@ final class Requests {
   private Status.Worker statusOf(Message.Heartbeat heartbeat) {
     Member worker = heartbeat.worker();
     Optional<String> excluded =
-        vetting.halt().map(Vetting.Halt::reason).or(() -> cluster.exclusions().reason(worker));
+        vetting.halt().map(Vetting.Halt::reason).or(() -> exclusionOf(worker));
     return new Status.Worker(
         worker,
         heartbeat.pid(),

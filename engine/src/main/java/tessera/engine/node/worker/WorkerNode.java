@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.engine.checkpoint.PieceStore;
+import tessera.engine.checkpoint.Replicator;
 import tessera.engine.membership.HighWaterMark;
 import tessera.engine.node.LogFile;
 import tessera.engine.port.Network.Connection;
@@ -31,6 +32,7 @@ public final class WorkerNode {
   private final WorkerSettings settings;
   private final Peers peers;
   private final PieceStore store;
+  private final Replicator replicator;
   private final HighWaterMark mark;
   private final LogFile log;
   private final Map<Long, WorkerJob> jobs = new TreeMap<>();
@@ -43,6 +45,7 @@ public final class WorkerNode {
     this.settings = settings;
     peers = new Peers(ports.scheduler(), ports.network(), new Listener());
     store = new PieceStore(ports, peers, settings.stateDirectory());
+    replicator = new Replicator(ports.scheduler(), store, settings.member().name());
     mark = new HighWaterMark(ports, settings.stateDirectory());
     log = new LogFile(ports, settings.stateDirectory());
     Peers side = new Peers(ports.scheduler(), new SideNetwork(ports.network()), new SideListener());
@@ -80,7 +83,8 @@ public final class WorkerNode {
             settings.stateDirectory(),
             settings.starved(),
             mark.seen(),
-            jobs.values().stream().map(WorkerJob::progress).toList()));
+            jobs.values().stream().map(WorkerJob::progress).toList(),
+            replicator.reports()));
   }
 
   private void directed(Message.Directive directive) {
@@ -97,6 +101,7 @@ public final class WorkerNode {
       }
     }
     store.sweep(directive);
+    replicator.follow(directive.replicaTasks());
   }
 
   private void received(Connection from, Message.Envelope envelope, Payload payload) {

@@ -1,0 +1,241 @@
+package tessera.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.simulation.world.Timeline.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.ServedTable;
+import tessera.api.TableReply;
+import tessera.api.TableRequest;
+import tessera.engine.exchange.Tuning;
+import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.JobState;
+import tessera.engine.wire.Reply;
+import tessera.engine.wire.Request;
+import tessera.engine.wire.Status;
+import tessera.jobs.counters.Counters;
+import tessera.simulation.cluster.Client;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.cluster.Shape;
+import tessera.simulation.cluster.Submission;
+import tessera.simulation.workload.BreakableService;
+import tessera.simulation.world.Chance;
+import tessera.simulation.world.Machine;
+import tessera.simulation.world.Pace;
+import tessera.simulation.world.World;
+
+/**
+ * Acknowledged updates, while their job has stopped and while workers leave or fill their disks.
+ */
+class SavedDataTest {
+  private static final int KEYS = 40;
+  private static final long PATIENCE = 120 * SECOND;
+
+  private final World world = new World(new Chance(1), Pace.USUAL);
+  private final BreakableService counters = new BreakableService(Counters::new);
+  private Cluster cluster;
+  private Client client;
+  private Submission job;
+  private int updatesOfEachKey;
+
+  @AfterEach
+  void close() {
+    world.close();
+  }
+
+  @Test
+  void failedJobKeepsItsUpdatesWhileEveryWorkerIsDrainedAndErased() {
+    start(5);
+    failJob();
+    for (Machine worker : cluster.workers()) {
+      assertThat(ask(drain(worker))).isInstanceOf(Reply.Accepted.class);
+      worker.kill();
+      worker.disk().erase();
+      cluster.start(worker);
+      world.timeline().runFor(SECOND);
+    }
+    resumeAndCheck();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"replaced", "erased", "corrupt"})
+  void failedJobKeepsItsUpdatesWhileEveryDiskIsLostInTurn(String fate) {
+    start(5);
+    failJob();
+    for (Machine worker : cluster.workers()) {
+      worker.kill();
+      if (fate.equals("corrupt")) {
+        worker.disk().filesUnder(Cluster.STATE + "/pieces").forEach(worker.disk()::corrupt);
+      } else {
+        worker.disk().erase();
+      }
+      if (fate.equals("replaced")) {
+        cluster.rename(worker);
+      }
+      cluster.start(worker);
+      world.timeline().runFor(30 * SECOND);
+    }
+    resumeAndCheck();
+  }
+
+  @Test
+  void jobThatWaitsForSomeHoldersHasItsOtherPiecesMoved() {
+    start(6);
+    // Copies stay within groups: the even workers, and the odd ones.
+    List<Machine> even = List.of(worker(0), worker(2), worker(4));
+    even.forEach(Machine::kill);
+    await(() -> job.state() == JobState.WAITING, PATIENCE);
+    for (int odd : new int[] {1, 3, 5}) {
+      cluster.addWorker();
+      assertThat(ask(drain(worker(odd)))).isInstanceOf(Reply.Accepted.class);
+      worker(odd).kill();
+    }
+    even.forEach(cluster::start);
+    checkCounts();
+  }
+
+  @Test
+  void drainWaitsWhileOnlyOneOtherDiskCouldHoldTheUpdates() {
+    start(3);
+    failJob();
+    assertThat(ask(drain(worker(0)))).isInstanceOf(Reply.Accepted.class);
+    List<Reply> replies = new ArrayList<>();
+    client.ask(drain(worker(1)), replies::add);
+    world.timeline().runFor(PATIENCE);
+    assertThat(replies).isEmpty();
+    assertThat(statusOf(worker(1)).excluded()).contains("counters still needs it");
+
+    cluster.addWorker();
+    await(() -> !replies.isEmpty(), PATIENCE);
+    worker(0).kill();
+    worker(1).kill();
+    resumeAndCheck();
+  }
+
+  @Test
+  void drainOutlastsAChangeOfLeaderButNotARestartOfTheWorker() {
+    start(4);
+    assertThat(ask(drain(worker(3)))).isInstanceOf(Reply.Accepted.class);
+    cluster.ensemble().leader().kill();
+    updateEveryKey(PATIENCE);
+    world.timeline().runFor(60 * SECOND);
+    assertThat(statusOf(worker(3)).partitions()).isZero();
+    assertThat(statusOf(worker(3)).excluded()).contains("drained");
+
+    worker(3).kill();
+    cluster.start(worker(3));
+    world.timeline().runFor(60 * SECOND);
+    assertThat(statusOf(worker(3)).partitions()).isPositive();
+  }
+
+  private void start(int workers) {
+    cluster = new Cluster(world, new Shape(3, workers, 1, 0, 2 * SECOND, Tuning.DEFAULT));
+    client = new Client(cluster, "client", 2 * SECOND);
+    cluster.offer("counters", counters);
+    job =
+        new Submission(
+            cluster,
+            new JobSpec(
+                "counters",
+                1,
+                "counters",
+                new byte[0],
+                List.of(),
+                World.SHARED,
+                workers,
+                1,
+                "",
+                0));
+    job.submit();
+    await(job::accepted, PATIENCE);
+    updateEveryKey(PATIENCE);
+    updateEveryKey(PATIENCE);
+  }
+
+  private void failJob() {
+    counters.setBroken(true);
+    client.ask(call(List.of(new TableRequest.Get(0))), _ -> {});
+    await(() -> job.state() == JobState.FAILED, PATIENCE);
+  }
+
+  private void resumeAndCheck() {
+    counters.setBroken(false);
+    job.resume();
+    await(() -> job.state() == JobState.RUNNING || job.state() == JobState.FAILED, PATIENCE);
+    checkCounts();
+  }
+
+  private void checkCounts() {
+    List<TableRequest> reads = new ArrayList<>();
+    for (int key = 0; key < KEYS; key++) {
+      reads.add(new TableRequest.Get(key));
+    }
+    Reply reply = ask(call(reads));
+    assertThat(reply).as("%s", job.failure()).isInstanceOf(Reply.Served.class);
+    assertThat(((Reply.Served) reply).replies().stream().map(TableReply.CODEC::decode))
+        .containsOnly(new TableReply.Value(updatesOfEachKey));
+  }
+
+  private void updateEveryKey(long withinNanos) {
+    assertThat(ask(updates(), withinNanos)).isInstanceOf(Reply.Served.class);
+    world.timeline().runFor(SECOND);
+  }
+
+  private Request updates() {
+    updatesOfEachKey++;
+    List<TableRequest> updates = new ArrayList<>();
+    for (int key = 0; key < KEYS; key++) {
+      updates.add(
+          new TableRequest.Update(key, 1, new TableRequest.NamedId(key + "-" + updatesOfEachKey)));
+    }
+    return call(updates);
+  }
+
+  private static Request call(List<TableRequest> requests) {
+    return new Request.Call(
+        "counters",
+        ServedTable.serviceName("counts"),
+        requests.stream().map(TableRequest.CODEC::encode).toList());
+  }
+
+  private Machine worker(int number) {
+    return cluster.workers().get(number);
+  }
+
+  private Request drain(Machine worker) {
+    return new Request.Drain(cluster.nameOf(worker));
+  }
+
+  private Status status() {
+    return ((Reply.Described) ask(new Request.Describe())).status();
+  }
+
+  private Status.Worker statusOf(Machine worker) {
+    return status().workers().stream()
+        .filter(each -> each.member().name().equals(cluster.nameOf(worker)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Reply ask(Request request) {
+    return ask(request, PATIENCE);
+  }
+
+  private Reply ask(Request request, long withinNanos) {
+    List<Reply> replies = new ArrayList<>();
+    client.ask(request, replies::add);
+    await(() -> !replies.isEmpty(), withinNanos);
+    return replies.getFirst();
+  }
+
+  private void await(BooleanSupplier condition, long withinNanos) {
+    world.timeline().runUntil(condition, withinNanos);
+    assertThat(condition.getAsBoolean()).as("in time; the job is %s", job.state()).isTrue();
+  }
+}
