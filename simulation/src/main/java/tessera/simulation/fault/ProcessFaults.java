@@ -103,7 +103,7 @@ final class ProcessFaults {
 
   /**
    * An operator drains a worker and, told that nothing needs it, throws its disk away, or else
-   * leaves it running.
+   * leaves it running through a change of leader.
    */
   private static void drain(Strike strike) {
     Machine worker = strike.worker();
@@ -116,12 +116,15 @@ final class ProcessFaults {
         new Request.Drain(name),
         reply -> {
           strike.world().log("  the drain of " + name + " ends with " + reply);
-          if (reply instanceof Reply.Accepted
-              && worker.life().isPresent()
-              && strike.chance().oneIn(2)) {
+          if (!(reply instanceof Reply.Accepted) || worker.life().isEmpty()) {
+            return;
+          }
+          if (strike.chance().oneIn(2)) {
             strike.world().reach("a drained worker was taken away");
             strike.damage().goneForGood.add(worker);
             worker.cutPower();
+          } else {
+            strike.cluster().ensemble().depose(SECOND / 10);
           }
         });
   }
