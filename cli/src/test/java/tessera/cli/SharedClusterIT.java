@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.example.Labelled;
 import org.example.Trapped;
@@ -20,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.engine.wire.JobState;
 import tessera.engine.wire.Status;
+import tessera.jobs.pagerank.PageRank;
 
 /** Many jobs, some of them broken, on one cluster that outlasts them all. */
 class SharedClusterIT {
@@ -175,6 +178,30 @@ class SharedClusterIT {
     runLabelled("red.jar", name, "--name", name + "-later", "--overwrite").succeeds();
 
     assertThat(cluster.start("resume", name).exitsWith(1).err()).contains(name + "-later");
+  }
+
+  @Test
+  void aReloadRefusesOtherContentButNotOtherPermissionsOrANewHardLink() throws IOException {
+    Path input = Files.writeString(work.resolve(name + ".edges"), "1 2\n2 3\n3 1\n");
+    FileTime modified = Files.getLastModifiedTime(input);
+    Files.createFile(bait);
+    cluster
+        .start(
+            List.of("run", "--jar", "red.jar", Trapped.class.getName(), "--name", name),
+            List.of("--trap", Trap.THROW, "--kernel", "spread", "--after", 8, "--bait", bait),
+            List.of("--job", PageRank.class.getName(), "--input", input, "--output", output),
+            List.of("--checkpoint-every", 2))
+        .exitsWith(1);
+    Files.delete(bait);
+
+    Files.setLastModifiedTime(Files.writeString(input, "1 3\n2 1\n3 2\n"), modified);
+    assertThat(cluster.start("resume", name).exitsWith(2).err()).contains("changed");
+
+    Files.setLastModifiedTime(Files.writeString(input, "1 2\n2 3\n3 1\n"), modified);
+    Files.setPosixFilePermissions(input, PosixFilePermissions.fromString("r--------"));
+    Files.createLink(work.resolve(name + ".link"), input);
+    cluster.start("resume", name).succeeds();
+    assertThat(Results.lines(output)).hasSize(3);
   }
 
   @Test

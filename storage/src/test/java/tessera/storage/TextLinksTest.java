@@ -107,17 +107,26 @@ class TextLinksTest {
   }
 
   @Test
-  void aFileThatChangedIsRefusedEvenWithItsSizeAndTimeKept() throws IOException {
+  void aFileThatChangedIsRefused() throws IOException {
     Path file = write("1 2\n");
     FileTime time = Files.getLastModifiedTime(file);
-    Object changeTime = Files.getAttribute(file, "unix:ctime");
     LinkSource.Split split = source.split(file.toString(), 100).getFirst();
-    do {
-      Files.setLastModifiedTime(write("1 3\n"), time);
-    } while (Files.getAttribute(file, "unix:ctime").equals(changeTime));
+    Files.setLastModifiedTime(write("1 3\n"), FileTime.from(time.toInstant().plusMillis(1)));
     assertThatThrownBy(() -> source.read(split, Columns.LINKS, (_, _, _, _) -> {}))
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining("changed");
+  }
+
+  @Test
+  void aChangeThatKeepsTheSizeAndTheTimeShowsInTheChecksum() throws IOException {
+    Path file = write("1 2\n");
+    FileTime time = Files.getLastModifiedTime(file);
+    LinkSource.Split split = source.split(file.toString(), 100).getFirst();
+    int first = source.read(split, Columns.LINKS, (_, _, _, _) -> {});
+    Files.createLink(directory.resolve("another name"), file);
+    assertThat(source.read(split, Columns.LINKS, (_, _, _, _) -> {})).isEqualTo(first);
+    Files.setLastModifiedTime(write("1 3\n"), time);
+    assertThat(source.read(split, Columns.LINKS, (_, _, _, _) -> {})).isNotEqualTo(first);
   }
 
   @Test

@@ -85,7 +85,10 @@ public interface FileStore {
     move(targets);
   }
 
-  /** A file or directory. The version changes whenever a file's content does. */
+  /**
+   * A file or directory. The version changes when a file's content does, unless a local file keeps
+   * its size and has its time set back. Whoever reads a file twice also compares checksums.
+   */
   record Entry(String location, boolean directory, long bytes, String version) {
     /** The last part of the location. */
     public String name() {

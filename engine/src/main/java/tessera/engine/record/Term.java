@@ -16,7 +16,7 @@ import tessera.engine.wire.Wire;
  */
 public final class Term {
   /** Of the record, and of the checkpoints that it points at. */
-  public static final int FORMAT = 4;
+  public static final int FORMAT = 5;
 
   private static final int COUNTER_BITS = 38;
   private static final String HEAD = "head";

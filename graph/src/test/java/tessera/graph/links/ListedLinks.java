@@ -33,7 +33,7 @@ final class ListedLinks implements LinkSource {
   }
 
   @Override
-  public void read(Split split, Columns columns, Sink sink) {
+  public int read(Split split, Columns columns, Sink sink) {
     for (long from = split.start(); from < split.end(); from += 1000) {
       List<Link> batch =
           at(split.location()).subList((int) from, (int) Math.min(split.end(), from + 1000));
@@ -44,6 +44,7 @@ final class ListedLinks implements LinkSource {
           batch.stream().mapToDouble(Link::weight).toArray(),
           batch.size());
     }
+    return 0;
   }
 
   @Override

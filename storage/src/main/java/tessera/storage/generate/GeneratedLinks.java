@@ -35,7 +35,7 @@ public final class GeneratedLinks implements LinkSource {
   }
 
   @Override
-  public void read(Split split, Columns columns, Sink sink) throws InterruptedIOException {
+  public int read(Split split, Columns columns, Sink sink) throws InterruptedIOException {
     if (columns == Columns.IDS || columns == Columns.VALUES) {
       throw new BadInputException(split.location() + ": expected a file, as this holds only links");
     }
@@ -62,6 +62,7 @@ public final class GeneratedLinks implements LinkSource {
       }
       sink.accept(sources, targets, weights, count);
     }
+    return 0;
   }
 
   @Override

@@ -40,14 +40,18 @@ public final class LinkFiles implements LinkSource {
   }
 
   @Override
-  public void read(Split split, Columns columns, Sink sink) throws IOException {
+  public int read(Split split, Columns columns, Sink sink) throws IOException {
     if (Recipes.isRecipe(split.location())) {
-      generated.read(split, columns, sink);
-      return;
+      return generated.read(split, columns, sink);
     }
     long fileBytes = unchanged(split).bytes();
-    try (FileStore.Reader reader = open(split)) {
+    int checksum;
+    try (FileStore.Reader file = open(split)) {
+      ChecksumReader summed = new ChecksumReader(file);
+      // Other stores give every change a new version.
+      FileStore.Reader reader = split.location().matches("(hdfs|s3a?)://.*") ? file : summed;
       formatOf(reader).read(new OpenSplit(split, reader, fileBytes), columns, sink);
+      checksum = summed.checksum();
     } catch (IOException | BadInputException e) {
       // A file that is being rewritten looks malformed, but that is not the cause.
       if (!Thread.currentThread().isInterrupted()) {
@@ -56,6 +60,7 @@ public final class LinkFiles implements LinkSource {
       throw e;
     }
     unchanged(split);
+    return checksum;
   }
 
   @Override

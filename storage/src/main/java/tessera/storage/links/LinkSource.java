@@ -11,8 +11,13 @@ public interface LinkSource {
   /** Cuts a file, directory or generated graph into splits, in input order. Never empty. */
   List<Split> split(String location, long targetBytes) throws IOException;
 
-  /** Hands over each link of the split exactly once, the same ones on every machine. */
-  void read(Split split, Columns columns, Sink sink) throws IOException;
+  /**
+   * Hands over each link of the split exactly once, the same ones on every machine.
+   *
+   * @return a checksum that differs from an earlier read's if the content has changed behind an
+   *     unchanged version
+   */
+  int read(Split split, Columns columns, Sink sink) throws IOException;
 
   /** Roughly how many links the splits hold, from a small sample. */
   long estimateLinks(List<Split> splits) throws IOException;

@@ -41,7 +41,7 @@ public final class LocalFiles implements FileStore {
     Path path = path(location);
     Map<String, Object> attributes;
     try {
-      attributes = Files.readAttributes(path, "unix:isDirectory,size,lastModifiedTime,ctime");
+      attributes = Files.readAttributes(path, "unix:isDirectory,size,lastModifiedTime");
     } catch (NoSuchFileException _) {
       return Optional.empty();
     } catch (FileSystemException e) {
@@ -51,9 +51,8 @@ public final class LocalFiles implements FileStore {
       throw e;
     }
     long bytes = (Long) Objects.requireNonNull(attributes.get("size"));
-    // The modification time can be set back, as "cp -p" does; the change time cannot.
-    String version =
-        bytes + "-" + nanos(attributes, "lastModifiedTime") + "-" + nanos(attributes, "ctime");
+    // Not the change time, which chmod, chown and a new hard link advance too.
+    String version = bytes + "-" + nanos(attributes, "lastModifiedTime");
     boolean directory = Boolean.TRUE.equals(attributes.get("isDirectory"));
     return Optional.of(new Entry(location, directory, directory ? 0 : bytes, version));
   }

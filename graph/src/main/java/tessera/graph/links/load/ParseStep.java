@@ -30,7 +30,7 @@ final class ParseStep implements Step {
    * @param least its lowest source or lone page
    * @param most its highest
    */
-  record Extent(int split, long count, long least, long most) {}
+  record Extent(int split, long count, long least, long most, int checksum) {}
 
   /** What was read, with the lowest and highest of all ids. */
   record Report(
@@ -128,7 +128,7 @@ final class ParseStep implements Step {
       long startNanos = lane.nowNanos();
       Bounds sources = new Bounds();
       Run run = Run.blank(reading.lone() ? 1 : columns);
-      reading.read(
+      int checksum = reading.read(
           source,
           input,
           lane,
@@ -143,7 +143,7 @@ final class ParseStep implements Step {
             keep(values, count, run, reading.lone() ? lonePages : links);
           });
       nanos += lane.nowNanos() - startNanos;
-      extents.add(new Extent(reading.index(), sources.count, sources.least(), sources.most()));
+      extents.add(new Extent(reading.index(), sources.count, sources.least(), sources.most(), checksum));
       if (sources.count > 0) {
         all.add(new long[] {sources.least(), sources.most()}, 2);
       }

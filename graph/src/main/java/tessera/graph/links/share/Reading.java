@@ -2,6 +2,8 @@ package tessera.graph.links.share;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import tessera.api.BadInputException;
 import tessera.engine.step.Lane;
 import tessera.engine.wire.Wire;
 import tessera.graph.GraphInput;
@@ -15,8 +17,13 @@ import tessera.storage.links.LinkSource.Split;
  *
  * @param index its place among all of the input's splits
  * @param lone whether it lists pages, not links
+ * @param checksum what reading it gave the first time, if this is not the first
  */
-public record Reading(int index, Split split, boolean lone) {
+public record Reading(int index, Split split, boolean lone, Optional<Integer> checksum) {
+  public Reading(int index, Split split, boolean lone) {
+    this(index, split, lone, Optional.empty());
+  }
+
   /** What one worker is told to read. */
   record Assignment(List<Reading> readings) {}
 
@@ -34,11 +41,14 @@ public record Reading(int index, Split split, boolean lone) {
     return Math.max(1, split.bytes());
   }
 
-  /** Hands over each link, and its reverse if the input is undirected, or else each lone page. */
-  public void read(LinkSource source, GraphInput input, Lane lane, Sink sink) throws IOException {
+  /**
+   * Hands over each link, and its reverse if the input is undirected, or else each lone page.
+   * Returns the split's checksum.
+   */
+  public int read(LinkSource source, GraphInput input, Lane lane, Sink sink) throws IOException {
     boolean weighted = input.weighted() && !lone;
     long[][] columns = new long[lone ? 1 : Run.columnsFor(input)][0];
-    source.read(
+    int found = source.read(
         split,
         lone ? Columns.IDS : weighted ? Columns.WEIGHTED_LINKS : Columns.LINKS,
         (sources, targets, weights, count) -> {
@@ -57,6 +67,11 @@ public record Reading(int index, Split split, boolean lone) {
             sink.accept(columns, count);
           }
         });
+    if (checksum.orElse(found) != found) {
+      throw new BadInputException(
+          split.location() + ": changed since the job loaded it, so the job must start anew");
+    }
+    return found;
   }
 
   private static long[] toBits(double[] weights, int count, long[] spare) {
