@@ -18,6 +18,9 @@ public final class EncodedTable<K, V> extends HeldTable<ObjectPartition<K, V>> {
   /** An answer must fit in one frame, and the asker cannot know how large the values are. */
   private static final int FULL_ANSWER_BYTES = 1 << 20;
 
+  /** At least a full answer, so that nothing follows a value that is cut short. */
+  private static final int MAX_CHUNK_BYTES = 8 << 20;
+
   private final ObjectTable<K, V> declared;
 
   EncodedTable(ObjectTable<K, V> table, Partitioner partitioner, Placement placement, int worker) {
@@ -52,7 +55,8 @@ public final class EncodedTable<K, V> extends HeldTable<ObjectPartition<K, V>> {
 
   /**
    * For each key, the answer has one more than its value's length and the value, or 0. Once it is
-   * full it leaves out the remaining keys, which must be asked for again.
+   * full it leaves out the remaining keys, which must be asked for again. It may also end inside a
+   * long value, whose rest is asked for with an offset in the place of the entry's value.
    */
   @Override
   public byte[] answer(ByteBuffer question) {
@@ -60,15 +64,19 @@ public final class EncodedTable<K, V> extends HeldTable<ObjectPartition<K, V>> {
     byte[] length = new byte[Integer.BYTES];
     readEntries(
         question,
-        (partition, keyAt, keyLength, _) -> {
+        (partition, keyAt, keyLength, offsetLength) -> {
           if (answer.size() >= FULL_ANSWER_BYTES) {
             return;
           }
-          byte[] value = partition.getEncoded(question.array(), keyAt, keyLength);
-          Bytes.putInt(length, 0, value == null ? 0 : value.length + 1);
+          ByteBuffer value = partition.getEncoded(question.array(), keyAt, keyLength);
+          Bytes.putInt(length, 0, value == null ? 0 : value.remaining() + 1);
           answer.writeBytes(length);
           if (value != null) {
-            answer.writeBytes(value);
+            if (offsetLength == Integer.BYTES) {
+              Parcels.skip(value, Integer.toUnsignedLong(Bytes.getInt(question.array(), keyAt + keyLength)));
+            }
+            answer.write(
+                value.array(), value.position(), Math.min(value.remaining(), MAX_CHUNK_BYTES));
           }
         });
     return answer.toByteArray();

@@ -51,6 +51,7 @@ final class FakeWorkers {
   final List<byte[]> parcels = new ArrayList<>();
   Placement placement;
   int questions;
+  int longestQuestion;
   int longestAnswer;
   Output.Format format = Output.Format.TEXT;
   String partSuffix = ".txt";
@@ -206,6 +207,7 @@ final class FakeWorkers {
     @Override
     public CompletableFuture<byte[]> ask(int worker, byte[] question) {
       questions++;
+      longestQuestion = Math.max(longestQuestion, question.length);
       byte[] answer = shares.get(worker).answer(question);
       longestAnswer = Math.max(longestAnswer, answer.length);
       return CompletableFuture.completedFuture(answer);

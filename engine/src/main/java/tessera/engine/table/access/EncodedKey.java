@@ -2,6 +2,7 @@ package tessera.engine.table.access;
 
 import java.util.Arrays;
 import tessera.engine.table.EncodedTable;
+import tessera.engine.table.log.EntryLimits;
 
 /** A key of an {@link EncodedTable}, equal to another when their bytes are. */
 final class EncodedKey implements Comparable<EncodedKey> {
@@ -14,6 +15,7 @@ final class EncodedKey implements Comparable<EncodedKey> {
   <K> EncodedKey(EncodedTable<K, ?> table, K key) {
     partition = table.partitionOfKey(key);
     bytes = table.declared().keyCodec().encode(key);
+    EntryLimits.checkKey(table.declared(), key, bytes.length);
   }
 
   @Override

@@ -2,7 +2,6 @@ package tessera.engine.table.access;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,13 +11,16 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import tessera.engine.step.Lane;
 import tessera.engine.table.EncodedTable;
 import tessera.engine.table.Parcels;
 import tessera.engine.table.log.ObjectPartition;
+import tessera.engine.table.primitive.Bytes;
 
 /** One lane's reads of a table of objects. What other workers answer is kept for the round. */
 public final class ObjectReads<K, V> implements TableAccess {
   private static final int MAX_KEYS_ASKED = 256;
+  private static final int FULL_QUESTION_BYTES = 1 << 20;
   private static final byte[] NO_VALUE = {};
 
   private final EncodedTable<K, V> table;
@@ -73,8 +75,13 @@ public final class ObjectReads<K, V> implements TableAccess {
   }
 
   private void askAll(int owner, List<EncodedKey> keys) {
-    for (int from = 0; from < keys.size(); from += MAX_KEYS_ASKED) {
-      ask(owner, keys.subList(from, Math.min(keys.size(), from + MAX_KEYS_ASKED)));
+    for (int from = 0, to = 0; from < keys.size(); from = to) {
+      for (int length = 0;
+          to < keys.size() && to - from < MAX_KEYS_ASKED && length < FULL_QUESTION_BYTES;
+          to++) {
+        length += keys.get(to).bytes.length;
+      }
+      ask(owner, keys.subList(from, to));
     }
   }
 
@@ -100,9 +107,28 @@ public final class ObjectReads<K, V> implements TableAccess {
     if (length < 0) {
       cache.put(key, Optional.empty());
     } else {
-      int from = Parcels.skip(answer, length);
-      cache.put(key, Optional.of(Arrays.copyOfRange(answer.array(), from, from + length)));
+      ByteBuffer value = ByteBuffer.allocate(length);
+      int present = Math.min(length, answer.remaining());
+      value.put(answer.array(), Parcels.skip(answer, present), present);
+      while (value.hasRemaining()) {
+        fetchNextChunk(key, value);
+      }
+      cache.put(key, Optional.of(value.array()));
     }
+  }
+
+  /** The owner's version is frozen until the round ends, so all chunks are of one value. */
+  private void fetchNextChunk(EncodedKey key, ByteBuffer value) {
+    byte[] offset = new byte[Integer.BYTES];
+    Bytes.putInt(offset, 0, value.position());
+    ByteBuffer question =
+        OpenQuestions.about(
+            table, EncodedTable.ENTRY_HEADER_BYTES + key.bytes.length + offset.length);
+    EncodedTable.writeEntry(question, key.partition, key.bytes, offset);
+    Lane lane = outbox.lane();
+    byte[] answer =
+        lane.await(lane.ask(outbox.placement().ownerOf(key.partition), question.array()));
+    value.put(answer, Integer.BYTES, answer.length - Integer.BYTES);
   }
 
   @Override

@@ -3,7 +3,6 @@ package tessera.engine.table.access;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import tessera.api.Codec;
 import tessera.engine.step.Lane;
 import tessera.engine.table.EncodedTable;
 import tessera.engine.table.Parcels;
+import tessera.engine.table.log.EntryLimits;
 
 /**
  * Combines one lane's updates to a table of objects, until they reach a limit or the round ends.
@@ -22,8 +22,6 @@ public final class ObjectUpdates<K, V> implements TableAccess {
 
   /** A prime, so as not to fall into step with the kernel's own loops. */
   private static final int UPDATES_EACH_SAMPLE = 251;
-
-  private static final int LONGEST_LABEL = 60;
 
   /** A key's first update stays encoded, and is decoded only if a second one joins it. */
   private final class Entry {
@@ -65,6 +63,7 @@ public final class ObjectUpdates<K, V> implements TableAccess {
   /** Keeps only a copy, so the caller may go on changing the key and the value. */
   public void update(K key, V value) {
     Entry entry = new Entry(new EncodedKey(table, key), codec.encode(value));
+    EntryLimits.checkValue(table.declared(), () -> key, entry.encoded.length);
     if (++unsampled == UPDATES_EACH_SAMPLE) {
       sample(key, entry.key);
     }
@@ -88,13 +87,7 @@ public final class ObjectUpdates<K, V> implements TableAccess {
   }
 
   private void sample(K key, EncodedKey encoded) {
-    String label = key instanceof byte[] raw ? HexFormat.of().formatHex(raw) : String.valueOf(key);
-    table
-        .sample()
-        .add(
-            encoded.hashCode(),
-            label.substring(0, Math.min(label.length(), LONGEST_LABEL)),
-            unsampled);
+    table.sample().add(encoded.hashCode(), EntryLimits.label(key), unsampled);
     unsampled = 0;
   }
 
@@ -124,6 +117,10 @@ public final class ObjectUpdates<K, V> implements TableAccess {
     for (Entry entry : entries) {
       if (entry.merged != null) {
         entry.encoded = codec.encode(entry.merged);
+        EntryLimits.checkValue(
+            table.declared(),
+            () -> table.declared().keyCodec().decode(entry.key.bytes),
+            entry.encoded.length);
       }
     }
     entries.sort(Comparator.comparingInt(Entry::owner));

@@ -2,6 +2,7 @@ package tessera.engine.table.log;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -34,15 +35,15 @@ public final class ObjectPartition<K, V> implements TablePartition {
     return address == LogIndex.ABSENT ? null : valueOf(frozen, address);
   }
 
-  /** The same, still encoded. */
-  public byte @Nullable [] getEncoded(byte[] key, int keyAt, int keyLength) {
+  /** The same, still encoded and not copied: the buffer's remaining bytes, for this round only. */
+  public @Nullable ByteBuffer getEncoded(byte[] key, int keyAt, int keyLength) {
     long address = frozen.find(key, keyAt, keyLength);
     if (address == LogIndex.ABSENT) {
       return null;
     }
     byte[] slab = frozen.log().slab(address);
     int from = LogRecord.valueAt(slab, Log.offset(address));
-    return Arrays.copyOfRange(slab, from, from + LogRecord.valueLength(slab, Log.offset(address)));
+    return ByteBuffer.wrap(slab, from, LogRecord.valueLength(slab, Log.offset(address)));
   }
 
   public void forEach(BiConsumer<K, V> visitor) {
@@ -110,6 +111,8 @@ public final class ObjectPartition<K, V> implements TablePartition {
     Codec<V> codec = table.valueCodec();
     V update = codec.decode(bytes, valueAt, valueLength);
     byte[] merged = codec.encode(table.merge().apply(valueOf(map, found), update));
+    EntryLimits.checkValue(
+        table, () -> table.keyCodec().decode(bytes, keyAt, keyLength), merged.length);
     byte[] slab = map.log().slab(found);
     int from = LogRecord.valueAt(slab, Log.offset(found));
     int to = from + LogRecord.valueLength(slab, Log.offset(found));
