@@ -4,7 +4,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
-/** A program's hold on the cluster. Use it only from the thread that it was given to. */
+/** A program's hold on the cluster. Directing it from any thread but its own fails the job. */
 public interface Controller {
   /** Runs the kernel on every partition, and returns once every update has been merged. */
   <A> void round(Kernel<A> kernel, A argument);

@@ -1,6 +1,10 @@
 package tessera.api;
 
-/** A kernel's hold on its partition and the rest of the job. Valid only while the kernel runs. */
+/**
+ * A kernel's hold on its partition and the rest of the job. It and its views may be used only on
+ * the kernel's own thread, and only until the kernel returns. A read, update or output line from
+ * another thread, such as one of a parallel stream, fails the job even if the exception is caught.
+ */
 public interface Partition {
   /** This partition's number, from 0. */
   int index();

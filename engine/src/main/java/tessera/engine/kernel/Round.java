@@ -82,8 +82,10 @@ final class Round implements Step {
 
   private void runKernel(Consumer<Partition> body, int index, Lane lane) {
     Tally tally = tallyByLane.computeIfAbsent(lane.index(), _ -> new Tally(workshop.job()));
-    ComparedPart lines = parts.of(order, index, lane);
-    KernelRun run = new KernelRun(index, lane, workshop.tables(), workshop.bench(lane.index()));
+    KernelRun run =
+        new KernelRun(
+            index, lane, workshop.tables(), workshop.bench(lane.index()), workshop.misuse());
+    ComparedPart lines = parts.of(order, run);
     busy.add(index);
     try (lines) {
       Headroom.hold();
@@ -151,6 +153,7 @@ final class Round implements Step {
       int[] partitions = workshop.partitions();
       phase = "committing";
       lanes.forEach(partitions.length, (lane, item) -> commit(partitions[item], lane));
+      workshop.misuse().check();
       Tally total = new Tally(workshop.job());
       tallyByLane.values().forEach(total::add);
       total.addReplies(calls.replies());

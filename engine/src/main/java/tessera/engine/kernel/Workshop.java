@@ -8,6 +8,7 @@ import tessera.api.Derived;
 import tessera.api.Partition;
 import tessera.api.Shared;
 import tessera.engine.job.Declarations;
+import tessera.engine.kernel.view.Misuse;
 import tessera.engine.step.Placement;
 import tessera.engine.table.HeldTables;
 import tessera.engine.table.KeyRanges;
@@ -25,6 +26,7 @@ final class Workshop {
   private final Map<Integer, Object> shared = new ConcurrentHashMap<>();
   private final Map<DerivedAt, Object> derived = new ConcurrentHashMap<>();
   private final Map<Integer, Workbench> benches = new ConcurrentHashMap<>();
+  private final Misuse misuse = new Misuse();
 
   private record DerivedAt(int index, int partition) {}
 
@@ -72,6 +74,10 @@ final class Workshop {
 
   List<PreparedExchange> exchanges() {
     return exchanges;
+  }
+
+  Misuse misuse() {
+    return misuse;
   }
 
   Workbench bench(int lane) {

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Aggregate;
 import tessera.api.Codec;
 import tessera.api.Controller;
@@ -21,6 +22,7 @@ import tessera.engine.job.Declarations;
 import tessera.engine.job.RoundOrder;
 import tessera.engine.job.RoundReport;
 import tessera.engine.kernel.Outcomes;
+import tessera.engine.kernel.view.Misuse;
 import tessera.engine.program.History.Looped;
 import tessera.engine.program.History.Products;
 import tessera.engine.program.History.Ran;
@@ -42,6 +44,8 @@ public final class ProgramRun implements Controller {
 
   private final long[] sharedChecksums;
   private final RoundReport.Outcome nothing;
+  private final Misuse misuse = new Misuse();
+  private @Nullable Thread thread;
   private History history = History.EMPTY;
   private Products products = Products.NONE;
   private RoundReport.Outcome last;
@@ -58,7 +62,13 @@ public final class ProgramRun implements Controller {
 
   /** Runs the program to its end, on the calling task. */
   public void run() {
-    job.program().run(this);
+    thread = Thread.currentThread();
+    try {
+      job.program().run(this);
+    } finally {
+      thread = null;
+    }
+    misuse.check();
     if (!replay.isEmpty()) {
       throw diverged("ended");
     }
@@ -94,6 +104,7 @@ public final class ProgramRun implements Controller {
 
   @Override
   public <S> S loop(Codec<S> codec, S initial, Predicate<S> condition, UnaryOperator<S> step) {
+    checkThread();
     History before = history;
     S state = replay.isEmpty() ? initial : codec.decode(skipFinishedSteps());
     while (true) {
@@ -128,6 +139,7 @@ public final class ProgramRun implements Controller {
 
   @Override
   public <T> void set(Shared<T> handle, T value) {
+    checkThread();
     share(handle.index(), handle.codec().encode(value));
   }
 
@@ -143,6 +155,7 @@ public final class ProgramRun implements Controller {
 
   @Override
   public void write(Output output, String fileName, byte[] content) {
+    checkThread();
     if (!fileName.matches("[A-Za-z0-9][A-Za-z0-9._-]*") || fileName.startsWith(PART)) {
       throw new IllegalArgumentException(
           "\"" + fileName + "\" is not a plain file name, or is a part's");
@@ -152,13 +165,25 @@ public final class ProgramRun implements Controller {
 
   @Override
   public void note(String message) {
+    checkThread();
     if (replay.isEmpty()) {
       rounds.note(message);
     }
   }
 
+  /** Calls from several threads would race, and a replay could not repeat their order. */
+  private void checkThread() {
+    if (!Thread.currentThread().equals(thread)) {
+      throw misuse.record(
+          "the program used its controller from the thread \"%s\"; only the program's own thread may, until the program returns"
+              .formatted(Thread.currentThread().getName()));
+    }
+    misuse.check();
+  }
+
   /** Runs a round or a pass, unless the history already says what came of it. */
   private void step(String name, int kernel, byte[] argument, boolean numbered) {
+    checkThread();
     round += numbered ? 1 : 0;
     long fingerprint = fingerprint(kernel, argument);
     if (replay.isEmpty()) {

@@ -73,7 +73,8 @@ public final class EncodedTable<K, V> extends HeldTable<ObjectPartition<K, V>> {
           answer.writeBytes(length);
           if (value != null) {
             if (offsetLength == Integer.BYTES) {
-              Parcels.skip(value, Integer.toUnsignedLong(Bytes.getInt(question.array(), keyAt + keyLength)));
+              Parcels.skip(
+                  value, Integer.toUnsignedLong(Bytes.getInt(question.array(), keyAt + keyLength)));
             }
             answer.write(
                 value.array(), value.position(), Math.min(value.remaining(), MAX_CHUNK_BYTES));

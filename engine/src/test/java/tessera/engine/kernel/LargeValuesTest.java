@@ -24,7 +24,10 @@ class LargeValuesTest {
     blobs = tables.objects("blobs", Codec.STRING, Codec.BYTES, (one, _) -> one);
     growing =
         tables.objects(
-            "growing", Codec.STRING, Codec.BYTES, (one, other) -> new byte[one.length * other.length]);
+            "growing",
+            Codec.STRING,
+            Codec.BYTES,
+            (one, other) -> new byte[one.length * other.length]);
   }
 
   @Test

@@ -18,6 +18,7 @@ final class PageCursor implements Graph.Vertex, AutoCloseable {
   private final KernelRun run;
   private final @Nullable PageValues[] byTable;
   private int page;
+  private boolean closed;
 
   PageCursor(Graph links, LinkPartition member, KernelRun run) {
     this.links = links;
@@ -79,7 +80,15 @@ final class PageCursor implements Graph.Vertex, AutoCloseable {
     return values != null ? values : open(table, keys);
   }
 
+  static IllegalStateException usedLate(KernelRun run) {
+    return run.misuse("a vertex can be used only while it is visited; keep its id instead");
+  }
+
   private PageValues open(Table table, Keys keys) {
+    run.checkRunning();
+    if (closed) {
+      throw usedLate(run);
+    }
     if (!(keys instanceof Keys.Dense(Graph owner) && owner.index() == links.index())) {
       throw new IllegalArgumentException(
           "table \"%s\" is not keyed by the vertices of \"%s\""
@@ -92,9 +101,10 @@ final class PageCursor implements Graph.Vertex, AutoCloseable {
 
   @Override
   public void close() {
+    closed = true;
     for (PageValues values : byTable) {
       if (values != null) {
-        values.flush();
+        values.close();
       }
     }
   }

@@ -17,6 +17,7 @@ final class PageValues {
   private int[] pages = new int[0];
   private long[] updates = new long[0];
   private int batched;
+  private boolean closed;
 
   PageValues(NumberTable table, KernelRun run) {
     this.run = run;
@@ -35,6 +36,10 @@ final class PageValues {
   }
 
   void update(int page, long bits) {
+    run.checkRunning();
+    if (closed) {
+      throw PageCursor.usedLate(run);
+    }
     if (batched == pages.length) {
       flush();
       if (pages.length == 0) {
@@ -46,7 +51,12 @@ final class PageValues {
     updates[batched++] = bits;
   }
 
-  void flush() {
+  void close() {
+    closed = true;
+    flush();
+  }
+
+  private void flush() {
     long magnitude = 0;
     run.beginHandover();
     synchronized (dense) {

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.zip.CRC32C;
 import tessera.engine.port.FileStore;
 
-/** Sums the bytes that are read, in that order. The same reads of the same file give the same sum. */
+/**
+ * Sums the bytes that are read, in that order. The same reads of the same file give the same sum.
+ */
 final class ChecksumReader implements FileStore.Reader {
   private final FileStore.Reader file;
   private final CRC32C checksum = new CRC32C();

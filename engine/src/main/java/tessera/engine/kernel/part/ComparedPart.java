@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Output;
 import tessera.api.Partitioner;
 import tessera.engine.kernel.part.WrittenParts.Print;
-import tessera.engine.step.Lane;
+import tessera.engine.kernel.view.KernelRun;
 
 /**
  * A part that is written only if an earlier epoch has not written the same. The kernel always runs,
@@ -25,7 +25,7 @@ public final class ComparedPart implements Output.Lines, Closeable {
   private static final int LINES_A_CHECK = 4096;
 
   private final PartFile file;
-  private final Lane lane;
+  private final KernelRun run;
   private final Optional<Print> earlier;
   private @Nullable ByteBuffer held;
   private long endedLinesHash;
@@ -33,9 +33,9 @@ public final class ComparedPart implements Output.Lines, Closeable {
   private long bytes;
   private long heldLines;
 
-  ComparedPart(PartFile file, Lane lane, Optional<Print> earlier) {
+  ComparedPart(PartFile file, KernelRun run, Optional<Print> earlier) {
     this.file = file;
-    this.lane = lane;
+    this.run = run;
     this.earlier = earlier;
     held = earlier.map(print -> ByteBuffer.allocate((int) print.bytes())).orElse(null);
   }
@@ -97,7 +97,7 @@ public final class ComparedPart implements Output.Lines, Closeable {
     if (room == null) {
       file.endLine();
     } else if (++heldLines % LINES_A_CHECK == 0) {
-      lane.checkAborted();
+      run.lane().checkAborted();
     }
   }
 
@@ -130,6 +130,7 @@ public final class ComparedPart implements Output.Lines, Closeable {
 
   /** Adds a field to the print, and returns where its value is to be held, if anywhere. */
   private @Nullable ByteBuffer note(byte kind, long bits, long valueBytes) {
+    run.checkRunning();
     lineHash = Partitioner.mix(lineHash + bits) + kind + 1;
     bytes += 1 + valueBytes;
     if (held != null && bytes > held.capacity()) {

@@ -3,6 +3,7 @@ package tessera.engine.kernel.part;
 import java.util.Optional;
 import tessera.api.Output;
 import tessera.engine.job.RoundOrder;
+import tessera.engine.kernel.view.KernelRun;
 import tessera.engine.port.ColumnFormat;
 import tessera.engine.port.FileStore;
 import tessera.engine.step.Lane;
@@ -18,12 +19,12 @@ public record Parts(
     ColumnFormat parquet,
     WrittenParts written,
     long mostHeldBytes) {
-  public ComparedPart of(RoundOrder order, int partition, Lane lane) {
+  public ComparedPart of(RoundOrder order, KernelRun run) {
     return new ComparedPart(
-        fresh(order, partition, lane),
-        lane,
+        fresh(order, run.partition(), run.lane()),
+        run,
         written
-            .earlier(order, partition)
+            .earlier(order, run.partition())
             .map(WrittenParts.Written::print)
             .filter(print -> print.bytes() <= mostHeldBytes));
   }

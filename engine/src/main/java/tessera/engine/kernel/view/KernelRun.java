@@ -1,5 +1,6 @@
 package tessera.engine.kernel.view;
 
+import org.jspecify.annotations.Nullable;
 import tessera.engine.step.Lane;
 import tessera.engine.table.HeldTables;
 import tessera.engine.table.access.Workbench;
@@ -10,15 +11,22 @@ public final class KernelRun {
   private final Lane lane;
   private final HeldTables tables;
   private final Workbench bench;
+  private final Misuse misuse;
   private int unfinishedHandovers;
-  private boolean ended;
 
-  /** The bench is the lane's own. */
-  public KernelRun(int partition, Lane lane, HeldTables tables, Workbench bench) {
+  /**
+   * The kernel's thread, until the kernel returns. It need not be volatile: any other thread is
+   * refused whichever value it sees.
+   */
+  private @Nullable Thread thread = Thread.currentThread();
+
+  /** Made on the kernel's thread. The bench is the lane's own. */
+  public KernelRun(int partition, Lane lane, HeldTables tables, Workbench bench, Misuse misuse) {
     this.partition = partition;
     this.lane = lane;
     this.tables = tables;
     this.bench = bench;
+    this.misuse = misuse;
     bench.attach(lane);
   }
 
@@ -52,6 +60,7 @@ public final class KernelRun {
 
   /** Called once the kernel has returned. */
   public void checkHandedOver() {
+    misuse.check();
     if (unfinishedHandovers > 0) {
       throw new IllegalStateException(
           "a kernel caught an exception that left its updates half sent, and went on");
@@ -59,14 +68,31 @@ public final class KernelRun {
   }
 
   public void end() {
-    ended = true;
+    thread = null;
   }
 
-  /** A view that outlived its kernel would race with whichever now has the lane. */
+  /** The views buffer without locks, in memory that the lane's next kernel uses too. */
+  @SuppressWarnings("ReferenceEquality")
   public void checkRunning() {
-    if (ended) {
-      throw new IllegalStateException(
-          "a partition and its views last only while their kernel runs");
+    if (thread != Thread.currentThread()) {
+      throw refusal();
     }
+  }
+
+  /** Returns an error to throw, which fails the job even if the kernel catches it. */
+  public IllegalStateException misuse(String message) {
+    return misuse.record(message);
+  }
+
+  private IllegalStateException refusal() {
+    if (thread == null) {
+      return misuse(
+          "partition %d was used after its kernel had returned; a partition and its views last only while their kernel runs"
+              .formatted(partition));
+    }
+    return misuse(
+        ("partition %d was used from the thread \"%s\", but only its kernel's own thread may use it; let a parallel stream"
+                + " or other threads compute, and read, update and write on the kernel's thread")
+            .formatted(partition, Thread.currentThread().getName()));
   }
 }

@@ -24,7 +24,12 @@ record Layout(long splitBytes, Cut cut, int[] firstRanges, int[] lastRanges, int
       first[extent.split()] = extent.count() == 0 ? 0 : ranges.rangeOf(extent.least());
       last[extent.split()] = extent.count() == 0 ? -1 : ranges.rangeOf(extent.most());
     }
-    return new Layout(splitBytes, cut, first, last, extents.stream().mapToInt(ParseStep.Extent::checksum).toArray());
+    return new Layout(
+        splitBytes,
+        cut,
+        first,
+        last,
+        extents.stream().mapToInt(ParseStep.Extent::checksum).toArray());
   }
 
   /** The splits that may hold links or pages of these partitions. */
@@ -40,7 +45,10 @@ record Layout(long splitBytes, Cut cut, int[] firstRanges, int[] lastRanges, int
             each ->
                 wantedBefore[lastRanges[each.index()] + 1]
                     > wantedBefore[firstRanges[each.index()]])
-        .map(each -> new Reading(each.index(), each.split(), each.lone(), Optional.of(checksums[each.index()])))
+        .map(
+            each ->
+                new Reading(
+                    each.index(), each.split(), each.lone(), Optional.of(checksums[each.index()])))
         .toList();
   }
 }

@@ -128,22 +128,24 @@ final class ParseStep implements Step {
       long startNanos = lane.nowNanos();
       Bounds sources = new Bounds();
       Run run = Run.blank(reading.lone() ? 1 : columns);
-      int checksum = reading.read(
-          source,
-          input,
-          lane,
-          (values, count) -> {
-            sources.add(values[Run.SOURCE], count);
-            drawing.addPages(values[Run.SOURCE], count);
-            if (!reading.lone()) {
-              all.add(values[Run.TARGET], count);
-              drawing.addPages(values[Run.TARGET], count);
-              drawing.addSources(values[Run.SOURCE], count);
-            }
-            keep(values, count, run, reading.lone() ? lonePages : links);
-          });
+      int checksum =
+          reading.read(
+              source,
+              input,
+              lane,
+              (values, count) -> {
+                sources.add(values[Run.SOURCE], count);
+                drawing.addPages(values[Run.SOURCE], count);
+                if (!reading.lone()) {
+                  all.add(values[Run.TARGET], count);
+                  drawing.addPages(values[Run.TARGET], count);
+                  drawing.addSources(values[Run.SOURCE], count);
+                }
+                keep(values, count, run, reading.lone() ? lonePages : links);
+              });
       nanos += lane.nowNanos() - startNanos;
-      extents.add(new Extent(reading.index(), sources.count, sources.least(), sources.most(), checksum));
+      extents.add(
+          new Extent(reading.index(), sources.count, sources.least(), sources.most(), checksum));
       if (sources.count > 0) {
         all.add(new long[] {sources.least(), sources.most()}, 2);
       }

@@ -48,25 +48,26 @@ public record Reading(int index, Split split, boolean lone, Optional<Integer> ch
   public int read(LinkSource source, GraphInput input, Lane lane, Sink sink) throws IOException {
     boolean weighted = input.weighted() && !lone;
     long[][] columns = new long[lone ? 1 : Run.columnsFor(input)][0];
-    int found = source.read(
-        split,
-        lone ? Columns.IDS : weighted ? Columns.WEIGHTED_LINKS : Columns.LINKS,
-        (sources, targets, weights, count) -> {
-          lane.checkAborted();
-          if (weighted) {
-            columns[Run.WEIGHT] = toBits(weights, count, columns[Run.WEIGHT]);
-          }
-          columns[Run.SOURCE] = sources;
-          if (!lone) {
-            columns[Run.TARGET] = targets;
-          }
-          sink.accept(columns, count);
-          if (input.undirected() && !lone) {
-            columns[Run.SOURCE] = targets;
-            columns[Run.TARGET] = sources;
-            sink.accept(columns, count);
-          }
-        });
+    int found =
+        source.read(
+            split,
+            lone ? Columns.IDS : weighted ? Columns.WEIGHTED_LINKS : Columns.LINKS,
+            (sources, targets, weights, count) -> {
+              lane.checkAborted();
+              if (weighted) {
+                columns[Run.WEIGHT] = toBits(weights, count, columns[Run.WEIGHT]);
+              }
+              columns[Run.SOURCE] = sources;
+              if (!lone) {
+                columns[Run.TARGET] = targets;
+              }
+              sink.accept(columns, count);
+              if (input.undirected() && !lone) {
+                columns[Run.SOURCE] = targets;
+                columns[Run.TARGET] = sources;
+                sink.accept(columns, count);
+              }
+            });
     if (checksum.orElse(found) != found) {
       throw new BadInputException(
           split.location() + ": changed since the job loaded it, so the job must start anew");
