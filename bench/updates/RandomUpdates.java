@@ -1,0 +1,53 @@
+import tessera.api.Job;
+import tessera.api.LongAggregate;
+import tessera.api.LongTable;
+import tessera.api.Merge;
+import tessera.api.Options;
+import tessera.api.Partitioner;
+import tessera.api.Program;
+import tessera.api.Tables;
+
+/**
+ * Adds 1 to pseudo-random long keys, {@code --updates} times a round, and checks the total. With
+ * {@code --skewed}, key number n is drawn about as often as 1/n.
+ */
+public final class RandomUpdates implements Job {
+  @Override
+  public Program declare(Tables tables, Options options) {
+    long updates = options.integer("--updates", 0, Long.MAX_VALUE, 500_000_000);
+    long keys = options.integer("--keys", 1, Long.MAX_VALUE, 40_000_000);
+    long rounds = options.integer("--rounds", 1, 1_000_000, 5);
+    long seed = options.integer("--seed", 0, Long.MAX_VALUE, 1);
+    boolean skewed = options.flag("--skewed");
+    int keyBits = Long.SIZE - Long.numberOfLeadingZeros(keys);
+    LongTable counts = tables.longs("counts", Partitioner.hash(), Merge.sum());
+    LongAggregate total = tables.longAggregate("total", Merge.sum());
+
+    var send =
+        tables.kernel(
+            "send",
+            partition -> {
+              LongTable.View table = partition.of(counts);
+              long stream = Partitioner.mix(Partitioner.mix(seed) + partition.round());
+              for (long i = partition.index(); i < updates; i += partition.count()) {
+                long random = Partitioner.mix(stream + i);
+                long shift = skewed ? (random & 0xffff) * keyBits >>> 16 : 0;
+                table.update(Partitioner.mix(Math.unsignedMultiplyHigh(random, keys) >>> shift), 1);
+              }
+            });
+    var sum =
+        tables.kernel(
+            "sum",
+            partition -> partition.of(counts).forEach((_, n) -> partition.update(total, n)));
+
+    return controller -> {
+      for (long round = 0; round < rounds; round++) {
+        controller.round(send);
+      }
+      controller.pass(sum);
+      if (controller.get(total) != rounds * updates) {
+        throw new IllegalStateException("the counts sum to " + controller.get(total));
+      }
+    };
+  }
+}
