@@ -23,6 +23,7 @@ abstract class NumberView implements LongKeyed {
     fold = run.tables().numbers(table).fold();
     own = run.tables().numbers(table).partition(run.partition());
     updates = run.bench().numberUpdates(table);
+    updates.beginKernel(own);
     reads = run.bench().numberReads(table);
   }
 

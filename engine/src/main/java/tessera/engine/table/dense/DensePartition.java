@@ -27,6 +27,11 @@ public final class DensePartition implements NumberPartition {
   private final DenseChain chain;
   private final long[] wanted = new long[BATCH];
   private final int[] found = new int[BATCH];
+  private final int[] positions = new int[BATCH];
+
+  // The range from the first key to the last, which rules out most foreign keys without a lookup.
+  private final long firstKey;
+  private final long keySpan;
   private long[] frozen;
   private long[] pending;
   private long[] touched;
@@ -51,6 +56,8 @@ public final class DensePartition implements NumberPartition {
           "table \"%s\" has %d keys of %d elements in one partition, which no array holds; use more workers or shorter vectors"
               .formatted(name, ownKeys.count(), width));
     }
+    firstKey = ownKeys.count() == 0 ? 0 : ownKeys.id(0);
+    keySpan = ownKeys.count() == 0 ? 0 : ownKeys.id(ownKeys.count() - 1) - firstKey;
     int elements = ownKeys.count() * width;
     frozen = identities(new long[elements]);
     pending = identities(new long[elements]);
@@ -143,6 +150,43 @@ public final class DensePartition implements NumberPartition {
         }
       }
     }
+  }
+
+  /**
+   * Merges those entries whose keys are this partition's, moves the others to the front, and counts
+   * those. An entry is a key followed by the elements of its value.
+   */
+  public synchronized int mergeOwnKeys(long[] entries, int count) {
+    int stride = 1 + width;
+    int left = 0;
+    for (int done = 0; done < count; done += BATCH) {
+      int batch = Math.min(BATCH, count - done);
+      int candidates = 0;
+      for (int i = done; i < done + batch; i++) {
+        long key = entries[i * stride];
+        wanted[candidates] = key;
+        positions[candidates] = i * stride;
+        candidates += Long.compareUnsigned(key - firstKey, keySpan) <= 0 ? 1 : 0;
+      }
+      ownKeys.indexesOf(wanted, candidates, found);
+      int next = done * stride;
+      for (int i = 0; i < candidates; i++) {
+        if (found[i] >= 0) {
+          int at = positions[i];
+          while (next < at) {
+            entries[left++] = entries[next++];
+          }
+          for (int element = 0; element < width; element++) {
+            mergeAt(found[i] * width + element, entries[at + 1 + element]);
+          }
+          next = at + stride;
+        }
+      }
+      while (next < (done + batch) * stride) {
+        entries[left++] = entries[next++];
+      }
+    }
+    return left / stride;
   }
 
   private int indexFound(int place) {

@@ -1,5 +1,6 @@
 package tessera.engine.table.log;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -18,7 +19,10 @@ public final class HashedPartition implements NumberPartition {
   private final Lifetime lifetime;
   private final LogMap frozen = new LogMap();
   private final LogChain chain = new LogChain(frozen);
-  private final LongMap updates;
+
+  /** By shard of the frozen index, so that a commit works on one shard at a time. Made on first use. */
+  private final @Nullable PendingBin[] updates = new PendingBin[LogIndex.SHARDS];
+
   private final LongMap removals = new LongMap(LongMap.Use.PENDING, 0);
   private final LongList changed = new LongList();
 
@@ -29,7 +33,6 @@ public final class HashedPartition implements NumberPartition {
     this.fold = fold;
     this.width = width;
     this.lifetime = lifetime;
-    updates = new LongMap(LongMap.Use.PENDING, width);
     entry = new byte[(1 + width) * Long.BYTES];
   }
 
@@ -97,12 +100,27 @@ public final class HashedPartition implements NumberPartition {
 
   @Override
   public synchronized void merge(byte[] entries, int at, int count) {
-    updates.mergeAll(entries, at, count, fold);
+    for (int i = 0, next = at; i < count; i++, next += entry.length) {
+      long key = Bytes.getLong(entries, next);
+      binOf(key).add(key, entries, next);
+    }
+  }
+
+  private PendingBin binOf(long key) {
+    int shard = LogMap.shardOf(key);
+    PendingBin bin = updates[shard];
+    if (bin == null) {
+      bin = new PendingBin(fold, width);
+      updates[shard] = bin;
+    }
+    return bin;
   }
 
   @Override
   public synchronized void remove(byte[] keys, int at, int count) {
-    removals.mergeAll(keys, at, count, fold);
+    for (int i = 0; i < count; i++) {
+      removals.add(Bytes.getLong(keys, at + i * Long.BYTES));
+    }
   }
 
   @Override
@@ -112,18 +130,27 @@ public final class HashedPartition implements NumberPartition {
       frozen.clear();
     }
     for (int at = removals.firstFrom(0); at >= 0; at = removals.after(at)) {
-      if (updates.find(removals.slots()[at]) < 0) {
-        Bytes.putLong(entry, 0, removals.slots()[at]);
+      long key = removals.slots()[at];
+      if (binOf(key).mergeBuffer().find(key) < 0) {
+        Bytes.putLong(entry, 0, key);
         frozen.remove(entry, 0, Long.BYTES);
       }
     }
     boolean withinBound = true;
-    for (int at = updates.firstFrom(0); at >= 0; at = updates.after(at)) {
-      withinBound &= commitUpdate(updates.slots(), at);
+    for (PendingBin bin : updates) {
+      withinBound &= bin == null || commitAll(bin.mergeBuffer());
     }
-    updates.endRound();
     removals.endRound();
     frozen.clean(chain.wantedTail());
+    return withinBound;
+  }
+
+  private boolean commitAll(LongMap merged) {
+    boolean withinBound = true;
+    for (int at = merged.firstFrom(0); at >= 0; at = merged.after(at)) {
+      withinBound &= commitUpdate(merged.slots(), at);
+    }
+    merged.endRound();
     return withinBound;
   }
 
@@ -163,6 +190,7 @@ public final class HashedPartition implements NumberPartition {
 
   @Override
   public long bytes() {
-    return frozen.bytes() + updates.bytes() + removals.bytes() + changed.bytes();
+    long pending = Arrays.stream(updates).mapToLong(bin -> bin == null ? 0 : bin.bytes()).sum();
+    return frozen.bytes() + pending + removals.bytes() + changed.bytes();
   }
 }

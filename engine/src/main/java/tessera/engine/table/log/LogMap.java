@@ -54,7 +54,16 @@ final class LogMap {
 
   /** As for the key's eight little-endian bytes. */
   long find(long key) {
-    return index.find(Partitioner.mix((SEED + Long.BYTES) ^ key), key);
+    return index.find(hash(key), key);
+  }
+
+  /** The shard of the index that holds a long key. */
+  static int shardOf(long key) {
+    return LogIndex.shard(hash(key));
+  }
+
+  private static long hash(long key) {
+    return Partitioner.mix((SEED + Long.BYTES) ^ key);
   }
 
   /**

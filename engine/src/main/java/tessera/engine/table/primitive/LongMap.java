@@ -1,5 +1,6 @@
 package tessera.engine.table.primitive;
 
+import java.util.function.ObjIntConsumer;
 import java.util.Arrays;
 
 /**
@@ -9,6 +10,9 @@ import java.util.Arrays;
 public final class LongMap {
   private static final int MIN_CAPACITY = 8;
   private static final int BATCH = 128;
+
+  /** A map up to this size is taken to be in the cache already. */
+  private static final int CACHED_LONGS = 4 << 10;
 
   /**
    * What a map is for. Each use hashes in its own way: entries that leave one map in slot order
@@ -88,20 +92,21 @@ public final class LongMap {
     return ~at;
   }
 
-  /** Merges entries that are each a little-endian key and value. */
-  public void mergeAll(byte[] entries, int from, int count, Fold fold) {
-    int step = stride * Long.BYTES;
+  /** Merges the entries at the front of an array, each a key followed by its value. */
+  public void mergeAll(long[] entries, int count, Fold fold) {
     for (int done = 0; done < count; done += BATCH) {
-      int start = from + done * step;
-      int stop = start + Math.min(BATCH, count - done) * step;
-      warm(entries, start, stop, step);
-      for (int entry = start; entry < stop; entry += step) {
-        int at = add(Bytes.getLong(entries, entry));
+      int start = done * stride;
+      int stop = start + Math.min(BATCH, count - done) * stride;
+      if (slots.length > CACHED_LONGS) {
+        warm(entries, start, stop);
+      }
+      for (int entry = start; entry < stop; entry += stride) {
+        int at = add(entries[entry]);
         if (stride == 2) {
-          mergeElement(at, 1, Bytes.getLong(entries, entry + Long.BYTES), fold);
+          mergeElement(at, 1, entries[entry + 1], fold);
         } else {
           for (int i = 1; i < stride; i++) {
-            mergeElement(at, i, Bytes.getLong(entries, entry + i * Long.BYTES), fold);
+            mergeElement(at, i, entries[entry + i], fold);
           }
         }
       }
@@ -117,10 +122,10 @@ public final class LongMap {
   }
 
   /** Probing mispredicts, which would take cache misses one at a time. This loop overlaps them. */
-  private void warm(byte[] entries, int start, int stop, int step) {
+  private void warm(long[] entries, int start, int stop) {
     long seen = 0;
-    for (int entry = start; entry < stop; entry += step) {
-      seen += slots[home(Bytes.getLong(entries, entry))];
+    for (int entry = start; entry < stop; entry += stride) {
+      seen += slots[home(entries[entry])];
     }
     warmed = seen;
   }
@@ -137,6 +142,26 @@ public final class LongMap {
   /** The place of the key after this one, or -1. */
   public int after(int place) {
     return firstFrom(place + stride);
+  }
+
+  /** Hands over every entry, a batch at a time at the front of an array, and clears. */
+  public void drain(ObjIntConsumer<long[]> sink) {
+    if (size == 0) {
+      return;
+    }
+    long[] batch = new long[Math.min(size, BATCH) * stride];
+    int length = 0;
+    for (int at = firstFrom(0); at >= 0; at = after(at)) {
+      for (int i = 0; i < stride; i++) {
+        batch[length++] = slots[at + i];
+      }
+      if (length == batch.length) {
+        sink.accept(batch, length / stride);
+        length = 0;
+      }
+    }
+    sink.accept(batch, length / stride);
+    clear();
   }
 
   public void clear() {
