@@ -62,26 +62,65 @@ final class StepLanes implements Lanes {
 
   @Override
   public void forEach(int items, Work work) throws IOException {
-    AtomicInteger next = new AtomicInteger();
-    List<CompletableFuture<Boolean>> others = new ArrayList<>();
-    for (StepLane lane : lanes.subList(1, Math.clamp(items, 1, lanes.size()))) {
-      CompletableFuture<Boolean> done = new CompletableFuture<>();
-      others.add(done);
-      scope.start(
-          "lane",
-          () -> {
-            lane.work(work, next, items);
-            done.complete(true);
-          });
-    }
-    lanes.getFirst().work(work, next, items);
-    others.forEach(scope::await);
+    new Loop(items, work).run();
     switch (firstThrown.getAndSet(null)) {
       case null -> {}
       case IOException thrown -> throw thrown;
       case RuntimeException thrown -> throw thrown;
       case Error thrown -> throw thrown;
       case Throwable thrown -> throw new IllegalStateException(thrown);
+    }
+  }
+
+  /**
+   * One call of {@link #forEach}. Waking a thread takes longer than all the work of a light round,
+   * so each lane wakes only the next, and nobody waits for a lane that has not taken an item.
+   */
+  private final class Loop {
+    private final int items;
+    private final Work work;
+    private final AtomicInteger next = new AtomicInteger();
+    private final AtomicInteger unfinished;
+    private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
+
+    Loop(int items, Work work) {
+      this.items = items;
+      this.work = work;
+      unfinished = new AtomicInteger(items);
+    }
+
+    void run() {
+      runOn(0);
+      if (unfinished.get() > 0) {
+        scope.await(finished);
+      }
+    }
+
+    private void runOn(int lane) {
+      int item = next.getAndIncrement();
+      if (item + 1 < items && lane + 1 < lanes.size()) {
+        scope.start("lane", () -> runOn(lane + 1));
+      }
+      for (; item < items; item = next.getAndIncrement()) {
+        runItem(lanes.get(lane), item);
+        if (unfinished.decrementAndGet() == 0) {
+          finished.complete(true);
+        }
+      }
+    }
+
+    /** Once one item has thrown, the rest end at their first check. */
+    private void runItem(StepLane lane, int item) {
+      try {
+        lane.checkAborted();
+        work.run(lane, item);
+      } catch (Throwable thrown) {
+        firstThrown.compareAndSet(null, thrown);
+        // Told at once: it must count even if another lane is stuck or the epoch ends first.
+        if (thrown instanceof Failure.At) {
+          scope.fail(thrown);
+        }
+      }
     }
   }
 
@@ -94,21 +133,6 @@ final class StepLanes implements Lanes {
 
     StepLane(int index) {
       this.index = index;
-    }
-
-    void work(Work work, AtomicInteger next, int items) {
-      try {
-        for (int item = next.getAndIncrement(); item < items; item = next.getAndIncrement()) {
-          checkAborted();
-          work.run(this, item);
-        }
-      } catch (Throwable thrown) {
-        firstThrown.compareAndSet(null, thrown);
-        // Told at once: it must count even if another lane is stuck or the epoch ends first.
-        if (thrown instanceof Failure.At) {
-          scope.fail(thrown);
-        }
-      }
     }
 
     @Override

@@ -43,7 +43,7 @@ final class Subtree {
 
   /** From a task: waits for every child's report, and sends them up as one with this worker's. */
   void passUp(Report own, BinaryOperator<byte[]> combiner) {
-    List<Report> gathered = seat.scope().call(this::gather);
+    List<Report> gathered = children.length == 0 ? List.of() : seat.scope().call(this::gather);
     Report all = gathered.stream().reduce(own, (sum, child) -> combine(sum, child, combiner));
     Frames.checkSize("a round's aggregates and replies", all.report().length);
     seat.scope().post(() -> seat.streams().send(seat.parent(), all));
