@@ -37,8 +37,7 @@ public final class RandomUpdates implements Job {
             });
     var sum =
         tables.kernel(
-            "sum",
-            partition -> partition.of(counts).forEach((_, n) -> partition.update(total, n)));
+            "sum", partition -> partition.of(counts).forEach((_, n) -> partition.update(total, n)));
 
     return controller -> {
       for (long round = 0; round < rounds; round++) {

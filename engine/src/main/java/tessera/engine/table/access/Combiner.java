@@ -79,7 +79,8 @@ final class Combiner {
   /** A key's first updates may be in the map and its later ones in the range. It leaves once. */
   private void drainMap() {
     map.drain(
-        (entries, count) -> sink.accept(entries, range == null ? count : range.merge(entries, count)));
+        (entries, count) ->
+            sink.accept(entries, range == null ? count : range.merge(entries, count)));
     reviewedSize = 0;
     updatesSinceReview = 0;
   }

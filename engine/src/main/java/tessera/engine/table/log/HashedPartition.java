@@ -1,9 +1,9 @@
 package tessera.engine.table.log;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Lifetime;
 import tessera.engine.step.Snapshot;
 import tessera.engine.table.partition.NumberPartition;
@@ -20,7 +20,9 @@ public final class HashedPartition implements NumberPartition {
   private final LogMap frozen = new LogMap();
   private final LogChain chain = new LogChain(frozen);
 
-  /** By shard of the frozen index, so that a commit works on one shard at a time. Made on first use. */
+  /**
+   * By shard of the frozen index, so that a commit works on one shard at a time. Made on first use.
+   */
   private final @Nullable PendingBin[] updates = new PendingBin[LogIndex.SHARDS];
 
   private final LongMap removals = new LongMap(LongMap.Use.PENDING, 0);

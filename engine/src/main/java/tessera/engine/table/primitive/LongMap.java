@@ -1,7 +1,7 @@
 package tessera.engine.table.primitive;
 
-import java.util.function.ObjIntConsumer;
 import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
 
 /**
  * A map from longs to a fixed number of longs, for what lasts one round. Each key lies just before

@@ -32,10 +32,14 @@ class CombinerTest {
         Named.of("a range around 0", random -> random.nextInt(2000) - 1000),
         Named.of("the least longs", random -> Long.MIN_VALUE + random.nextInt(2000)),
         Named.of("the greatest longs", random -> Long.MAX_VALUE - random.nextInt(2000)),
-        Named.of("a range with outliers", random -> random.nextInt(500) == 0 ? random.nextLong() : random.nextInt(5000)),
+        Named.of(
+            "a range with outliers",
+            random -> random.nextInt(500) == 0 ? random.nextLong() : random.nextInt(5000)),
         Named.of("few scattered keys", random -> random.nextInt(50_000) * 0x1234_5678_9abL),
         Named.of("distinct keys", Random::nextLong),
-        Named.of("distinct keys, 0 and 1", random -> random.nextInt(5000) == 0 ? random.nextInt(2) : random.nextLong()));
+        Named.of(
+            "distinct keys, 0 and 1",
+            random -> random.nextInt(5000) == 0 ? random.nextInt(2) : random.nextLong()));
   }
 
   @ParameterizedTest
