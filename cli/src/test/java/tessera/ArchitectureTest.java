@@ -101,10 +101,27 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .haveNameMatching(
-            "java\\.lang\\.Thread|java\\.util\\.Timer|java\\.time\\.Clock|io\\.netty\\..*"
+            "java\\.util\\.Timer|java\\.time\\.Clock|io\\.netty\\..*"
                 + "|java\\.util\\.concurrent\\.(\\w*Executor\\w+|ForkJoin\\w+|ThreadLocalRandom)"
                 + "|java\\.net\\.\\w*Socket\\w*|java\\.nio\\.channels\\.\\w*(Socket|File)Channel"
                 + "|java\\.nio\\.file\\.Files|java\\.io\\.(File(In|Out)putStream|RandomAccessFile)")
+        .check(PRODUCT);
+  }
+
+  /** That is how it refuses a job's calls from other threads. */
+  @Test
+  void theEngineDoesNothingWithAThreadButIdentifyIt() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("tessera.engine..", "tessera.graph..")
+        .should()
+        .accessTargetWhere(
+            describe(
+                "it makes or controls a thread",
+                (JavaAccess<?> access) ->
+                    access.getTargetOwner().isAssignableTo(Thread.class)
+                        && !Set.of("currentThread", "getName", "equals")
+                            .contains(access.getName())))
         .check(PRODUCT);
   }
 
