@@ -20,11 +20,14 @@ class ProgramsOutsideTheBuildTest {
   /** It has a build of its own, and uses nothing of ours. */
   private static final Path SPARK = Path.of("../bench/spark");
 
+  /** It is a module of the build. */
+  private static final Path JMH = Path.of("../bench/jmh");
+
   static List<Path> folders() throws IOException {
     try (Stream<Path> bench = Files.walk(Path.of("../bench"));
         Stream<Path> faults = Files.walk(Path.of("../faults"))) {
       return Stream.concat(bench, faults)
-          .filter(file -> isJava(file) && !file.startsWith(SPARK))
+          .filter(file -> isJava(file) && !file.startsWith(SPARK) && !file.startsWith(JMH))
           .map(Path::getParent)
           .distinct()
           .sorted()

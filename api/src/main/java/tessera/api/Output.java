@@ -1,10 +1,23 @@
 package tessera.api;
 
+import java.nio.charset.StandardCharsets;
+
 /**
  * A job's output directory. Made by {@link Tables#output}. Nothing appears in it until the program
  * has returned; then it gets every file, and {@code _SUCCESS} last.
  */
-public record Output(String location, boolean overwrite, Format format) {
+public record Output(String location, boolean overwrite, Format format, Compression compression) {
+  public Output {
+    if (format == Format.PARQUET && compression != Compression.NONE) {
+      throw new BadInputException(
+          "--output-compression is for text; Parquet files compress their own pages");
+    }
+  }
+
+  public Output(String location, boolean overwrite, Format format) {
+    this(location, overwrite, format, Compression.NONE);
+  }
+
   /** What the part files hold, from {@code --output-format}. A job writes both the same way. */
   public enum Format {
     /** A line's fields with a space between them. */
@@ -33,6 +46,37 @@ public record Output(String location, boolean overwrite, Format format) {
     }
   }
 
+  /** How text parts are compressed, from {@code --output-compression}. Other files never are. */
+  public enum Compression {
+    NONE(""),
+    GZIP(".gz"),
+    ZSTD(".zst");
+
+    private final String extension;
+
+    Compression(String extension) {
+      this.extension = extension;
+    }
+
+    /** Reads {@code --output-compression}. */
+    public static Compression from(Options options) {
+      String name = options.optionalText("--output-compression").orElse("none");
+      return switch (name) {
+        case "none" -> NONE;
+        case "gzip" -> GZIP;
+        case "zstd" -> ZSTD;
+        default ->
+            throw new BadInputException(
+                "--output-compression: expected none, gzip or zstd, found \"" + name + "\"");
+      };
+    }
+
+    /** How the names of part files end. */
+    public String extension() {
+      return extension;
+    }
+  }
+
   /** One partition's file for one round: lines of fields. */
   public interface Lines {
     /** Adds a field in signed decimal. */
@@ -46,6 +90,14 @@ public record Output(String location, boolean overwrite, Format format) {
 
     /** Adds a field as it is: in a text file, a space or a line break in it is not escaped. */
     Lines add(String text);
+
+    /**
+     * Adds a field of text that is encoded already. In a job's output the bytes are copied as they
+     * are, even if they are not valid UTF-8, and text files allocate nothing for them.
+     */
+    default Lines add(byte[] utf8, int offset, int length) {
+      return add(new String(utf8, offset, length, StandardCharsets.UTF_8));
+    }
 
     /** Ends the line. The next field starts another. */
     void endLine();

@@ -117,7 +117,7 @@ public interface Tables {
 
   /**
    * The job's one output directory, from {@code --output}, {@code --overwrite} and {@code
-   * --output-format}.
+   * --output-format} and {@code --output-compression}.
    */
   Output output();
 }

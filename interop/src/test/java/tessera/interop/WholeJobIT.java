@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import tessera.engine.port.FileStore.Entry;
 import tessera.storage.generate.GraphFiles;
@@ -113,13 +114,26 @@ class WholeJobIT {
         "COPY (FROM read_csv('%s/text/part-*', delim=' ', header=false, names=['src','dst'])) TO '%s/in.parquet'",
         scratch, scratch);
     Machine.run(pageRank(scratch + "/in.parquet", scratch + "/out", "--output-format=parquet"));
-    List<String> read =
-        DuckDb.run("SELECT id || ' ' || value FROM '%s/out/part-*.parquet'", scratch).stream()
-            .map(line -> line.split(" ", -1))
-            .map(fields -> fields[0] + " " + Double.parseDouble(fields[1]))
-            .sorted()
-            .toList();
-    assertThat(read).isEqualTo(ranks);
+    assertThat(ranksIn("'" + scratch + "/out/part-*.parquet'")).isEqualTo(ranks);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"gzip, gz", "zstd, zst"})
+  void duckDbReadsTheSameRanksFromCompressedText(String compression, String extension)
+      throws Exception {
+    Machine.run(pageRank(GRAPH, scratch + "/out", "--output-compression=" + compression));
+    String table =
+        "read_csv('%s/out/part-*.%s', delim=' ', columns={id: 'UBIGINT', value: 'DOUBLE'})"
+            .formatted(scratch, extension);
+    assertThat(ranksIn(table)).isEqualTo(ranks);
+  }
+
+  private static List<String> ranksIn(String table) throws Exception {
+    return DuckDb.run("SELECT id || ' ' || value FROM %s", table).stream()
+        .map(line -> line.split(" ", -1))
+        .map(fields -> fields[0] + " " + Double.parseDouble(fields[1]))
+        .sorted()
+        .toList();
   }
 
   /** Returns once the job has saved its first checkpoint. */

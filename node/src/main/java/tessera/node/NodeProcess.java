@@ -61,7 +61,7 @@ public abstract sealed class NodeProcess permits ControllerProcess, WorkerProces
   final Ports listen(Address local, String advertisedHost, JobLoader jobs) throws IOException {
     network.listen(local, advertisedHost);
     FileStore files = Storage.files();
-    return new Ports(scheduler, network, files, Storage.parquet(), jobs);
+    return new Ports(scheduler, network, files, Storage.output(), jobs);
   }
 
   /**

@@ -1,9 +1,16 @@
 package tessera.storage;
 
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.SeekableByteChannel;
+import tessera.api.Output;
 import tessera.engine.port.ColumnFormat;
 import tessera.engine.port.FileStore;
+import tessera.engine.port.OutputServices;
+import tessera.storage.compression.Compression;
 import tessera.storage.links.LinkFiles;
 import tessera.storage.links.LinkSource;
+import tessera.storage.local.TemporaryFiles;
 import tessera.storage.optional.OptionalLibraries;
 
 /** Makes the real implementations of the engine's storage ports. */
@@ -22,10 +29,26 @@ public final class Storage {
     return new LinkFiles(files);
   }
 
-  /** Results as Parquet. Its library is loaded when the first file begins. */
-  public static ColumnFormat parquet() {
-    return (file, columns) ->
-        OptionalLibraries.instance(ColumnFormat.class, "tessera.storage.parquet.ParquetResults")
-            .begin(file, columns);
+  /** Formats and temporary files for results. A library is loaded when its first file begins. */
+  public static OutputServices output() {
+    return new OutputServices() {
+      @Override
+      public ColumnFormat parquet() {
+        return (file, columns) ->
+            OptionalLibraries.instance(ColumnFormat.class, "tessera.storage.parquet.ParquetResults")
+                .begin(file, columns);
+      }
+
+      @Override
+      public OutputStream compress(Output.Compression compression, OutputStream file)
+          throws IOException {
+        return Compression.valueOf(compression.name()).compress(file, Compression.Effort.FASTEST);
+      }
+
+      @Override
+      public SeekableByteChannel temporaryFile() throws IOException {
+        return TemporaryFiles.open();
+      }
+    };
   }
 }

@@ -77,7 +77,7 @@ public final class RunCommand implements Action {
     footer.addAll(
         List.of(
             "Graph jobs also take --vertices FILE and --undirected. Jobs with an output take"
-                + " --overwrite and --output-format text|parquet.",
+                + " --overwrite, --output-format text|parquet and --output-compression gzip|zstd.",
             "%nExamples:",
             "  tessera run pagerank --input links --output ranks",
             "  tessera run pagerank --input hdfs://nn/links --output hdfs://nn/ranks --cluster prod",

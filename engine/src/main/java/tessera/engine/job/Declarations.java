@@ -39,6 +39,10 @@ public final class Declarations {
     return program;
   }
 
+  public Output.Compression outputCompression() {
+    return declared.declaredOutput().map(Output::compression).orElse(Output.Compression.NONE);
+  }
+
   public Output.Format outputFormat() {
     return declared.declaredOutput().map(Output::format).orElse(Output.Format.TEXT);
   }

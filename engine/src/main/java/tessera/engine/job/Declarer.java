@@ -168,7 +168,8 @@ final class Declarer implements Tables {
               new Output(
                   options.location("--output"),
                   options.flag("--overwrite"),
-                  Output.Format.from(options)));
+                  Output.Format.from(options),
+                  Output.Compression.from(options)));
     }
     return output.get();
   }

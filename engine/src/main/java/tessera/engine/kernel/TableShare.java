@@ -27,9 +27,6 @@ import tessera.engine.wire.Wire;
 
 /** A worker's share of a job's tables, and the rounds that change them, for one epoch. */
 public final class TableShare implements Share {
-  /** Output that is held back for comparing takes at most this fraction of the heap. */
-  private static final int HEAP_FRACTION = 32;
-
   private final Workshop workshop;
   private final Parts parts;
   private final AtomicLong rounds = new AtomicLong();
@@ -45,20 +42,12 @@ public final class TableShare implements Share {
     this(
         new Workshop(job, placement, worker, inputs),
         new Parts(
-            ports.files(),
-            job.outputFormat(),
-            ports.parquet(),
-            written,
-            mostHeldBytes(placement.machines().get(worker))));
+            ports.files(), job.outputFormat(), job.outputCompression(), ports.output(), written));
   }
 
   TableShare(Workshop workshop, Parts parts) {
     this.workshop = workshop;
     this.parts = parts;
-  }
-
-  private static long mostHeldBytes(Placement.Machine machine) {
-    return Math.min(1 << 30, machine.heapBytes() / HEAP_FRACTION / machine.lanes());
   }
 
   @Override

@@ -19,7 +19,7 @@ public interface ColumnFormat {
   /** One file being written. */
   interface Encoder {
     /** Adds a row. Each column's value is at its index in one array; a double is given as bits. */
-    void add(long[] numbers, String[] texts) throws IOException;
+    void add(long[] numbers, byte[][] texts) throws IOException;
 
     /** Writes the rest of the file. */
     void finish() throws IOException;

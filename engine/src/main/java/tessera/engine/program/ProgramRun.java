@@ -234,7 +234,7 @@ public final class ProgramRun implements Controller {
       String part = PART + RoundOrder.digitsOf(partition);
       String name = earlier == 0 ? part : part + "-" + earlier;
       parts.put(
-          name + job.outputFormat().extension(),
+          name + job.outputFormat().extension() + job.outputCompression().extension(),
           part + ran.outcome().keptParts().getOrDefault(partition, ran.partSuffix()));
     }
     return parts;

@@ -96,7 +96,7 @@ final class FakeWorkers {
                   placement,
                   worker,
                   Collections.nCopies(job.allInputs().size(), new Thirds())),
-              new Parts(files, format, null, written, 1 << 20)));
+              new Parts(files, format, Output.Compression.NONE, files, written)));
     }
   }
 

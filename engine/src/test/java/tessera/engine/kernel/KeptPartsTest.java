@@ -2,12 +2,14 @@ package tessera.engine.kernel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Output;
 
 class KeptPartsTest {
@@ -40,6 +42,40 @@ class KeptPartsTest {
     workers.writingRound++;
     assertThat(write("-b", FIRST)).isEmpty();
     assertThat(workers.files.committed).containsOnlyKeys("part-00000-a", "part-00000-b");
+  }
+
+  @Test
+  void aPartThatIsTooLargeForMemoryIsKeptToo() {
+    write("-a", lines -> many(lines, 1));
+    assertThat(write("-b", lines -> many(lines, 1))).isEqualTo(Map.of(0, "-a"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, Integer.MAX_VALUE})
+  void aLargePartThatDiffersAtItsEndIsWrittenInFullEvenIfTheLocalDiskFills(int writesLeft) {
+    write("-a", lines -> many(lines, 1));
+    workers.files.temporaryWritesLeft = writesLeft;
+
+    assertThat(write("-b", lines -> many(lines, 2))).isEmpty();
+
+    assertThat(workers.files.committed.get("part-00000-b"))
+        .isEqualTo(workers.files.committed.get("part-00000-a").replace("last 1", "last 2"));
+  }
+
+  @Test
+  void bytesAreCopiedAsTheyAreHoweverLong() {
+    String text = "0123456789é".repeat(50_000);
+    byte[] padded = ("<" + text + ">").getBytes(StandardCharsets.UTF_8);
+    write("-a", lines -> lines.add(7).add(padded, 1, padded.length - 2).add(padded, 0, 0).add(8));
+    assertThat(workers.files.committed.get("part-00000-a")).isEqualTo("7 " + text + "  8\n");
+  }
+
+  /** About 3 MB, with one field that is longer than any buffer. */
+  private static void many(Output.Lines lines, int last) {
+    for (int i = 0; i < 80_000; i++) {
+      lines.add(i).add(1.0 / i).add("x".repeat(i == 50_000 ? 400_000 : i % 20)).endLine();
+    }
+    lines.add("last").add(last).endLine();
   }
 
   @ParameterizedTest

@@ -1,19 +1,64 @@
 package tessera.engine.kernel;
 
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import tessera.api.Output;
+import tessera.engine.port.ColumnFormat;
 import tessera.engine.port.FileStore;
+import tessera.engine.port.OutputServices;
 
 /** A store that can only be written to, and keeps what is committed. */
-final class OutputFiles implements FileStore {
+final class OutputFiles implements FileStore, OutputServices {
   final Map<String, String> committed = new TreeMap<>();
   boolean full;
   boolean down;
+
+  /** How many writes to temporary files succeed before their disk is full. */
+  int temporaryWritesLeft = Integer.MAX_VALUE;
+
+  @Override
+  public ColumnFormat parquet() {
+    return (_, _) -> {
+      throw new UnsupportedOperationException();
+    };
+  }
+
+  @Override
+  public OutputStream compress(Output.Compression compression, OutputStream file) {
+    return file;
+  }
+
+  @Override
+  public SeekableByteChannel temporaryFile() throws IOException {
+    SeekableByteChannel file =
+        Files.newByteChannel(Files.createTempFile("held", ""), READ, WRITE, DELETE_ON_CLOSE);
+    InvocationHandler filling =
+        (_, method, arguments) -> {
+          if (method.getName().equals("write") && temporaryWritesLeft-- <= 0) {
+            ((ByteBuffer) arguments[0]).get();
+            throw new IOException("no space left");
+          }
+          return method.invoke(file, arguments);
+        };
+    return (SeekableByteChannel)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {SeekableByteChannel.class}, filling);
+  }
 
   @Override
   public Writer create(String location) throws IOException {

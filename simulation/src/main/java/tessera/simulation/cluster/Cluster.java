@@ -150,7 +150,7 @@ public final class Cluster {
     machine.disk().makeDirectory(STATE);
     Life life = machine.boot();
     FileStore files = life.files();
-    Ports ports = new Ports(life, life.network(), files, Storage.parquet(), this::load);
+    Ports ports = new Ports(life, life.network(), files, Storage.output(), this::load);
     List<String> addresses = controllers.stream().map(Machine::address).toList();
     if (isWorker(machine)) {
       Identity identity = identityOf(machine);

@@ -35,8 +35,8 @@ public final class Codecs implements CodecLibraries {
   }
 
   @Override
-  public OutputStream compressZstd(OutputStream file) throws IOException {
-    return new ZstdOutputStreamNoFinalizer(file).setChecksum(true);
+  public OutputStream compressZstd(OutputStream file, int level) throws IOException {
+    return new ZstdOutputStreamNoFinalizer(file, level).setChecksum(true);
   }
 
   /** lz4-java is the faster, but cannot read blocks that refer to earlier ones. */

@@ -8,5 +8,5 @@ import java.io.OutputStream;
 public interface CodecLibraries {
   InputStream decompress(Compression format, InputStream compressed) throws IOException;
 
-  OutputStream compressZstd(OutputStream file) throws IOException;
+  OutputStream compressZstd(OutputStream file, int level) throws IOException;
 }

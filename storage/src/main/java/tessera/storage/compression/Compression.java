@@ -26,6 +26,22 @@ public enum Compression {
   /** How many of a file's first bytes {@link #detect} needs. */
   public static final int MAGIC_BYTES = 10;
 
+  /** How hard to compress. */
+  public enum Effort {
+    /** On lines of ids and doubles, zstd is also at its smallest. */
+    FASTEST(1, 1),
+    /** What the {@code gzip} and {@code zstd} commands do. */
+    USUAL(6, 3);
+
+    private final int gzipLevel;
+    private final int zstdLevel;
+
+    Effort(int gzipLevel, int zstdLevel) {
+      this.gzipLevel = gzipLevel;
+      this.zstdLevel = zstdLevel;
+    }
+  }
+
   private static final int BUFFER_BYTES = 1 << 16;
 
   private final String displayName;
@@ -106,11 +122,16 @@ public enum Compression {
 
   /** Compresses into a file. Closing the result finishes the data, and leaves the file open. */
   public OutputStream compress(OutputStream file) throws IOException {
+    return compress(file, Effort.USUAL);
+  }
+
+  /** The same, with a choice between time and size. */
+  public OutputStream compress(OutputStream file, Effort effort) throws IOException {
     OutputStream open = new LeftOpen(file);
     return switch (this) {
       case NONE -> open;
-      case GZIP -> new GZIPOutputStream(open, BUFFER_BYTES);
-      case ZSTD -> libraries().compressZstd(open);
+      case GZIP -> new Gzip(open, effort.gzipLevel);
+      case ZSTD -> libraries().compressZstd(open, effort.zstdLevel);
       default -> throw new UnsupportedOperationException("cannot write " + this);
     };
   }
@@ -122,6 +143,13 @@ public enum Compression {
 
   private static CodecLibraries libraries() {
     return OptionalLibraries.instance(CodecLibraries.class, "tessera.storage.codecs.Codecs");
+  }
+
+  private static final class Gzip extends GZIPOutputStream {
+    Gzip(OutputStream file, int level) throws IOException {
+      super(file, BUFFER_BYTES);
+      def.setLevel(level);
+    }
   }
 
   private static final class LeftOpen extends OutputStream {

@@ -2,20 +2,14 @@ package tessera.storage.generate;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
+import tessera.engine.text.Decimal;
 
 /** A run of a graph's links as lines of text, in a buffer that is used again and again. */
 final class LinkText {
   static final int MOST_LINKS = 1 << 16;
 
   private static final int LONGEST_LINE_BYTES = 42;
-  private static final long EIGHT_DIGITS = 100_000_000;
-  private static final long ZEROS = 0x3030303030303030L;
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final Graph graph;
   private final @Nullable Urls urls;
@@ -28,7 +22,7 @@ final class LinkText {
     graph = new Graph(recipe);
     urls = recipe.ids() == GraphRecipe.Ids.URLS ? graph.urls() : null;
     int lineBytes = urls == null ? LONGEST_LINE_BYTES : 2 * Urls.MAX_BYTES + 2;
-    text = new byte[(int) Math.min(recipe.links(), MOST_LINKS) * lineBytes + Long.BYTES];
+    text = new byte[(int) Math.min(recipe.links(), MOST_LINKS) * lineBytes + Decimal.ROOM_BYTES];
   }
 
   /** Replaces the text with that of links {@code start} up to {@code end}. */
@@ -53,9 +47,9 @@ final class LinkText {
   private void appendLines(int count) {
     int position = length;
     for (int i = 0; i < count; i++) {
-      position = append(position, sources[i]);
+      position = Decimal.writeUnsigned(text, position, sources[i]);
       text[position++] = ' ';
-      position = append(position, targets[i]);
+      position = Decimal.writeUnsigned(text, position, targets[i]);
       text[position++] = '\n';
     }
     length = position;
@@ -76,27 +70,5 @@ final class LinkText {
       length = names.append(targets[i], text, length);
       text[length++] = '\n';
     }
-  }
-
-  private int append(int position, long id) {
-    if (id < 0 || id >= EIGHT_DIGITS) {
-      long upper = (id >>> 1) / (EIGHT_DIGITS / 2);
-      int next = append(position, upper);
-      WORDS.set(text, next, digits(id - upper * EIGHT_DIGITS) | ZEROS);
-      return next + Long.BYTES;
-    }
-    long digits = digits(id);
-    int leadingZeros = Long.numberOfTrailingZeros(digits | 1L << 56) >>> 3;
-    WORDS.set(text, position, (digits | ZEROS) >>> (8 * leadingZeros));
-    return position + Long.BYTES - leadingZeros;
-  }
-
-  /** The eight digits of a number, the first in the lowest byte, by dividing all lanes at once. */
-  private static long digits(long number) {
-    long fours = number / 10_000 | number % 10_000 << 32;
-    long hundreds = ((fours * 10_486) >>> 20) & 0x0000007f0000007fL;
-    long pairs = hundreds | (fours - 100 * hundreds) << 16;
-    long tens = ((pairs * 103) >>> 10) & 0x000f000f000f000fL;
-    return tens | (pairs - 10 * tens) << 8;
   }
 }

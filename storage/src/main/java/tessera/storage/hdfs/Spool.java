@@ -1,16 +1,12 @@
 package tessera.storage.hdfs;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tessera.storage.local.TemporaryFiles;
 
 /**
  * A copy of the chunks that were sent, in a nameless temporary file, so that they can be sent
@@ -40,7 +36,7 @@ final class Spool implements AutoCloseable {
     }
     try {
       if (file == null) {
-        file = FileChannel.open(Files.createTempFile("tessera", ""), READ, WRITE, DELETE_ON_CLOSE);
+        file = TemporaryFiles.open();
       }
       for (ByteBuffer rest = ByteBuffer.wrap(chunk); rest.hasRemaining(); ) {
         file.write(rest);

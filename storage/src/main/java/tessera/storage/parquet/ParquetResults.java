@@ -26,7 +26,7 @@ public final class ParquetResults implements ColumnFormat {
   /** Each thread that writes holds one in memory. */
   private static final long ROW_GROUP_BYTES = 32 << 20;
 
-  private record Row(long[] numbers, String[] texts) {}
+  private record Row(long[] numbers, byte[][] texts) {}
 
   @Override
   public Encoder begin(OutputStream file, List<ColumnType> columns) throws IOException {
@@ -40,7 +40,7 @@ public final class ParquetResults implements ColumnFormat {
             .build();
     return new Encoder() {
       @Override
-      public void add(long[] numbers, String[] texts) throws IOException {
+      public void add(long[] numbers, byte[][] texts) throws IOException {
         writer.write(new Row(numbers, texts));
       }
 
@@ -104,7 +104,7 @@ public final class ParquetResults implements ColumnFormat {
         switch (columns.get(column)) {
           case SIGNED, UNSIGNED -> out.addLong(row.numbers()[column]);
           case DOUBLE -> out.addDouble(Double.longBitsToDouble(row.numbers()[column]));
-          case TEXT -> out.addBinary(Binary.fromString(row.texts()[column]));
+          case TEXT -> out.addBinary(Binary.fromConstantByteArray(row.texts()[column]));
         }
         out.endField(schema.getFieldName(column), column);
       }

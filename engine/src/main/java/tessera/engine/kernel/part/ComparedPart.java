@@ -3,12 +3,16 @@ package tessera.engine.kernel.part;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Output;
 import tessera.api.Partitioner;
-import tessera.engine.kernel.part.WrittenParts.Print;
+import tessera.engine.kernel.part.WrittenParts.Fingerprint;
 import tessera.engine.kernel.view.KernelRun;
+import tessera.engine.port.OutputServices;
+import tessera.engine.table.primitive.Bytes;
 
 /**
  * A part that is written only if an earlier epoch has not written the same. The kernel always runs,
@@ -22,26 +26,26 @@ public final class ComparedPart implements Output.Lines, Closeable {
   private static final byte DOUBLE = 2;
   private static final byte TEXT = 3;
   private static final byte END = 4;
-  private static final int LINES_A_CHECK = 4096;
+  private static final int LINES_BETWEEN_CHECKS = 4096;
 
   private final PartFile file;
   private final KernelRun run;
-  private final Optional<Print> earlier;
-  private @Nullable ByteBuffer held;
+  private final Optional<Fingerprint> earlier;
+  private @Nullable HeldFields held;
   private long endedLinesHash;
   private long lineHash;
-  private long bytes;
-  private long heldLines;
+  private long lines;
 
-  ComparedPart(PartFile file, KernelRun run, Optional<Print> earlier) {
+  ComparedPart(
+      PartFile file, KernelRun run, Optional<Fingerprint> earlier, OutputServices services) {
     this.file = file;
     this.run = run;
     this.earlier = earlier;
-    held = earlier.map(print -> ByteBuffer.allocate((int) print.bytes())).orElse(null);
+    held = earlier.isPresent() ? new HeldFields(services) : null;
   }
 
-  Print print() {
-    return new Print(endedLinesHash + lineHash, bytes);
+  Fingerprint fingerprint() {
+    return new Fingerprint(endedLinesHash + lineHash, lines);
   }
 
   /** After {@link #commit}: whether the earlier file stands in for this one. */
@@ -75,35 +79,38 @@ public final class ComparedPart implements Output.Lines, Closeable {
 
   @Override
   public Output.Lines add(String text) {
-    long textHash = text.length();
-    for (int i = 0; i < text.length(); i++) {
-      textHash = Partitioner.mix(textHash) + text.charAt(i);
-    }
-    ByteBuffer room = note(TEXT, textHash, Integer.BYTES + (long) Character.BYTES * text.length());
+    byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
+    return add(utf8, 0, utf8.length);
+  }
+
+  @Override
+  public Output.Lines add(byte[] text, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, text.length);
+    ByteBuffer room = begin(TEXT, hash(text, offset, length), Integer.BYTES + length);
     if (room == null) {
-      file.add(text);
+      file.add(text, offset, length);
     } else {
-      room.putInt(text.length());
-      text.chars().forEach(letter -> room.putChar((char) letter));
+      room.putInt(length).put(text, offset, length);
     }
     return this;
   }
 
   @Override
   public void endLine() {
-    ByteBuffer room = note(END, 0, 0);
+    ByteBuffer room = begin(END, 0, 0);
     endedLinesHash += lineHash;
     lineHash = 0;
     if (room == null) {
       file.endLine();
-    } else if (++heldLines % LINES_A_CHECK == 0) {
+    }
+    if (++lines % LINES_BETWEEN_CHECKS == 0) {
       run.lane().checkAborted();
     }
   }
 
   /** Makes the file durable, unless the earlier one stands in for it. Says whether there is one. */
   public boolean commit() {
-    if (held != null && earlier.equals(Optional.of(print()))) {
+    if (held != null && earlier.equals(Optional.of(fingerprint()))) {
       return true;
     }
     release();
@@ -117,51 +124,74 @@ public final class ComparedPart implements Output.Lines, Closeable {
 
   @Override
   public void close() throws IOException {
-    file.close();
+    try (HeldFields _ = held) {
+      file.close();
+    }
   }
 
   private boolean hold(byte kind, long bits) {
-    ByteBuffer room = note(kind, bits, Long.BYTES);
+    ByteBuffer room = begin(kind, bits, Long.BYTES);
     if (room != null) {
       room.putLong(bits);
     }
     return room != null;
   }
 
-  /** Adds a field to the print, and returns where its value is to be held, if anywhere. */
-  private @Nullable ByteBuffer note(byte kind, long bits, long valueBytes) {
+  /** Adds a field to the fingerprint, and returns where its value is to be held, if anywhere. */
+  private @Nullable ByteBuffer begin(byte kind, long bits, int valueBytes) {
     run.checkRunning();
     lineHash = Partitioner.mix(lineHash + bits) + kind + 1;
-    bytes += 1 + valueBytes;
-    if (held != null && bytes > held.capacity()) {
-      release();
+    if (held == null) {
+      return null;
     }
-    return held == null ? null : held.put(kind);
+    try {
+      return held.roomFor(1 + valueBytes).put(kind);
+    } catch (IOException _) {
+      // With no room on this machine's disk, the part is simply written again.
+      release();
+      return null;
+    }
   }
 
-  /** The fields are not the earlier file's after all, so those that were held back are written. */
-  private void release() {
-    ByteBuffer fields = held;
-    held = null;
-    if (fields == null) {
-      return;
+  private static long hash(byte[] text, int offset, int length) {
+    long hash = length;
+    int at = offset;
+    for (; at <= offset + length - Long.BYTES; at += Long.BYTES) {
+      hash = Partitioner.mix(hash) + Bytes.getLong(text, at);
     }
-    for (fields.flip(); fields.hasRemaining(); ) {
+    long rest = 0;
+    for (; at < offset + length; at++) {
+      rest = rest << Byte.SIZE | Byte.toUnsignedLong(text[at]);
+    }
+    return Partitioner.mix(hash) + rest;
+  }
+
+  /** Writes the fields that were held back, and holds no more. */
+  private void release() {
+    try (HeldFields fields = held) {
+      held = null;
+      if (fields != null) {
+        fields.replay(this::write);
+      }
+    } catch (IOException e) {
+      throw file.fail(e);
+    }
+  }
+
+  private void write(ByteBuffer fields) {
+    run.lane().checkAborted();
+    while (fields.hasRemaining()) {
       switch (fields.get()) {
         case SIGNED -> file.add(fields.getLong());
         case UNSIGNED -> file.addUnsigned(fields.getLong());
         case DOUBLE -> file.add(fields.getDouble());
-        case TEXT -> file.add(text(fields));
+        case TEXT -> {
+          int length = fields.getInt();
+          file.add(fields.array(), fields.position(), length);
+          fields.position(fields.position() + length);
+        }
         default -> file.endLine();
       }
     }
-  }
-
-  private static String text(ByteBuffer fields) {
-    char[] letters = new char[fields.getInt()];
-    for (int i = 0; i < letters.length; i++) {
-      letters[i] = fields.getChar();
-    }
-    return new String(letters);
   }
 }

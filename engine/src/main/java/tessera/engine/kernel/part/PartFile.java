@@ -2,11 +2,11 @@ package tessera.engine.kernel.part;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import tessera.api.Output;
 import tessera.engine.port.FileStore;
 
 /**
@@ -16,10 +16,10 @@ import tessera.engine.port.FileStore;
  * <p>The store fails inside a kernel's call, and the kernel may catch that. So the first failure is
  * kept, and every later write and the commit throw it again.
  */
-abstract sealed class PartFile implements Output.Lines, Closeable permits PartLines, PartRows {
+abstract sealed class PartFile implements Closeable permits PartLines, PartRows {
   /** Something that a format does to the open file. */
   interface Writing {
-    void to(FileStore.Writer file) throws IOException;
+    void to(OutputStream file) throws IOException;
   }
 
   private final FileStore files;
@@ -27,13 +27,42 @@ abstract sealed class PartFile implements Output.Lines, Closeable permits PartLi
   private FileStore.@Nullable Writer writer;
   private @Nullable IOException failure;
 
+  /** Leads to the writer while there is one, so that {@link #release} never waits for the store. */
+  private final OutputStream stream =
+      new OutputStream() {
+        @Override
+        public void write(int value) throws IOException {
+          write(new byte[] {(byte) value}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+          if (writer != null) {
+            writer.write(bytes, offset, length);
+          }
+        }
+      };
+
   PartFile(FileStore files, String location) {
     this.files = files;
     this.location = location;
   }
 
+  abstract void add(long value);
+
+  abstract void add(double value);
+
+  abstract void add(byte[] text, int offset, int length);
+
+  abstract void addUnsigned(long value);
+
+  abstract void endLine();
+
   /** Writes all that the format still holds, an unfinished line included. */
   abstract void finish();
+
+  /** Frees what the format holds outside the heap. */
+  void release() throws IOException {}
 
   /** Makes the file if this is the first write. */
   final void write(Writing writing) {
@@ -42,25 +71,31 @@ abstract sealed class PartFile implements Output.Lines, Closeable permits PartLi
       if (writer == null) {
         writer = files.create(location);
       }
-      writing.to(writer);
+      writing.to(stream);
     } catch (IOException e) {
-      failure = e;
+      throw fail(e);
     } catch (UncheckedIOException e) {
-      failure = Objects.requireNonNull(e.getCause());
+      throw fail(Objects.requireNonNull(e.getCause()));
     }
-    checkSound();
   }
 
   /** Makes the file durable, and says whether there is one. */
   final boolean commit() {
     checkSound();
     finish();
-    if (writer == null) {
+    FileStore.Writer whole = writer;
+    if (whole == null) {
       return false;
     }
-    write(FileStore.Writer::commit);
+    write(_ -> whole.commit());
     writer = null;
     return true;
+  }
+
+  /** Remembers that the file cannot be whole, and returns what to throw. */
+  final UncheckedIOException fail(IOException cause) {
+    failure = Objects.requireNonNullElse(failure, cause);
+    return new UncheckedIOException(failure);
   }
 
   /** What the store threw, even if the kernel caught that and threw something else, or nothing. */
@@ -76,8 +111,9 @@ abstract sealed class PartFile implements Output.Lines, Closeable permits PartLi
 
   @Override
   public final void close() throws IOException {
-    if (writer != null) {
-      writer.close();
+    try (FileStore.Writer _ = writer) {
+      writer = null;
+      release();
     }
   }
 }

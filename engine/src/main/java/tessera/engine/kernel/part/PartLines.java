@@ -1,70 +1,96 @@
 package tessera.engine.kernel.part;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.io.OutputStream;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Output;
 import tessera.engine.port.FileStore;
-import tessera.engine.step.Lane;
+import tessera.engine.port.OutputServices;
+import tessera.engine.text.Decimal;
 
-/** A part as text. */
+/**
+ * A part as text, perhaps compressed. It is formatted in one buffer, however long its lines are.
+ */
 final class PartLines extends PartFile {
-  private static final int FLUSH_CHARS = 128 << 10;
+  private static final int BUFFER_BYTES = 128 << 10;
 
-  private final Lane lane;
+  private final Output.Compression compression;
+  private final OutputServices services;
 
-  /** It formats a double in place, with the fewest digits that read back exactly. */
-  private final StringBuilder text = new StringBuilder(0);
+  /** Empty until the first field, since most kernels write nothing. */
+  private byte[] buffer = {};
 
-  private char[] chars = {};
-  private byte[] bytes = {};
+  private int length;
   private boolean inLine;
+  private @Nullable OutputStream compressor;
 
-  PartLines(FileStore files, String location, Lane lane) {
+  PartLines(
+      FileStore files, String location, Output.Compression compression, OutputServices services) {
     super(files, location);
-    this.lane = lane;
+    this.compression = compression;
+    this.services = services;
   }
 
   @Override
-  public Output.Lines add(long value) {
-    field().append(value);
-    return this;
+  void add(long value) {
+    int at = beginField();
+    length = Decimal.writeSigned(buffer, at, value);
   }
 
   @Override
-  public Output.Lines addUnsigned(long value) {
-    if (value >= 0) {
-      return add(value);
+  void addUnsigned(long value) {
+    int at = beginField();
+    length = Decimal.writeUnsigned(buffer, at, value);
+  }
+
+  @Override
+  void add(double value) {
+    int at = beginField();
+    length = Decimal.writeDouble(buffer, at, value);
+  }
+
+  @Override
+  void add(byte[] text, int offset, int count) {
+    length = beginField();
+    for (int done = 0; done < count; ) {
+      makeRoom(1);
+      int now = Math.min(count - done, buffer.length - length);
+      System.arraycopy(text, offset + done, buffer, length, now);
+      length += now;
+      done += now;
     }
-    field().append(Long.divideUnsigned(value, 10)).append(Long.remainderUnsigned(value, 10));
-    return this;
   }
 
-  @Override
-  public Output.Lines add(double value) {
-    field().append(value);
-    return this;
-  }
-
-  @Override
-  public Output.Lines add(String value) {
-    field().append(value);
-    return this;
-  }
-
-  private StringBuilder field() {
+  /** Returns where the field starts. There is room for a number. */
+  private int beginField() {
+    makeRoom(1 + Decimal.ROOM_BYTES);
+    int at = length;
     if (inLine) {
-      text.append(' ');
+      buffer[at++] = ' ';
     }
     inLine = true;
-    return text;
+    return at;
   }
 
   @Override
-  public void endLine() {
-    text.append('\n');
+  void endLine() {
+    makeRoom(1);
+    buffer[length++] = '\n';
     inLine = false;
-    if (text.length() >= FLUSH_CHARS) {
+  }
+
+  private void makeRoom(int bytes) {
+    if (buffer.length - length < bytes) {
       flush();
+    }
+  }
+
+  private void flush() {
+    if (buffer.length == 0) {
+      buffer = new byte[BUFFER_BYTES];
+    } else {
+      write(file -> compressor(file).write(buffer, 0, length));
+      length = 0;
     }
   }
 
@@ -73,34 +99,23 @@ final class PartLines extends PartFile {
     if (inLine) {
       endLine();
     }
-    if (!text.isEmpty()) {
+    if (buffer.length > 0) {
       flush();
+      write(_ -> release());
     }
   }
 
-  private void flush() {
-    lane.checkAborted();
-    write(this::writeText);
+  private OutputStream compressor(OutputStream file) throws IOException {
+    if (compressor == null) {
+      compressor = services.compress(compression, file);
+    }
+    return compressor;
   }
 
-  /** Most output is ASCII, which needs no encoder and no copy as a string. */
-  private void writeText(FileStore.Writer out) throws IOException {
-    int length = text.length();
-    if (chars.length < length) {
-      chars = new char[length + length / 8];
-      bytes = new byte[chars.length];
+  @Override
+  void release() throws IOException {
+    try (OutputStream _ = compressor) {
+      compressor = null;
     }
-    text.getChars(0, length, chars, 0);
-    int union = 0;
-    for (int i = 0; i < length; i++) {
-      bytes[i] = (byte) chars[i];
-      union |= chars[i];
-    }
-    if (union < 0x80) {
-      out.write(bytes, 0, length);
-    } else {
-      out.write(text.toString().getBytes(StandardCharsets.UTF_8));
-    }
-    text.setLength(0);
   }
 }

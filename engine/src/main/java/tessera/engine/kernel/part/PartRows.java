@@ -1,25 +1,23 @@
 package tessera.engine.kernel.part;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tessera.api.Output;
 import tessera.engine.port.ColumnFormat;
 import tessera.engine.port.ColumnFormat.ColumnType;
 import tessera.engine.port.FileStore;
-import tessera.engine.step.Lane;
 
 /** A part in typed columns. Its first line decides what they are. */
 final class PartRows extends PartFile {
-  private static final int ROWS_A_CHECK = 4096;
+  private static final byte[] NO_TEXT = {};
 
-  private final Lane lane;
   private final ColumnFormat format;
   private final List<ColumnType> columns = new ArrayList<>();
   private long[] numbers = {};
-  private String[] texts = {};
+  private byte[][] texts = {};
   private int fields;
   private long rows;
 
@@ -28,33 +26,32 @@ final class PartRows extends PartFile {
   /** Made once, so that a row allocates nothing. */
   private final Writing addRow = file -> encoder(file).add(numbers, texts);
 
-  PartRows(FileStore files, String location, Lane lane, ColumnFormat format) {
+  PartRows(FileStore files, String location, ColumnFormat format) {
     super(files, location);
-    this.lane = lane;
     this.format = format;
   }
 
   @Override
-  public Output.Lines add(long value) {
-    return add(ColumnType.SIGNED, value, "");
+  void add(long value) {
+    add(ColumnType.SIGNED, value, NO_TEXT);
   }
 
   @Override
-  public Output.Lines addUnsigned(long value) {
-    return add(ColumnType.UNSIGNED, value, "");
+  void addUnsigned(long value) {
+    add(ColumnType.UNSIGNED, value, NO_TEXT);
   }
 
   @Override
-  public Output.Lines add(double value) {
-    return add(ColumnType.DOUBLE, Double.doubleToLongBits(value), "");
+  void add(double value) {
+    add(ColumnType.DOUBLE, Double.doubleToLongBits(value), NO_TEXT);
   }
 
   @Override
-  public Output.Lines add(String text) {
-    return add(ColumnType.TEXT, 0, text);
+  void add(byte[] text, int offset, int length) {
+    add(ColumnType.TEXT, 0, Arrays.copyOfRange(text, offset, offset + length));
   }
 
-  private Output.Lines add(ColumnType type, long number, String text) {
+  private void add(ColumnType type, long number, byte[] text) {
     if (rows == 0) {
       columns.add(type);
       numbers = Arrays.copyOf(numbers, columns.size());
@@ -64,18 +61,15 @@ final class PartRows extends PartFile {
     }
     numbers[fields] = number;
     texts[fields++] = text;
-    return this;
   }
 
   @Override
-  public void endLine() {
+  void endLine() {
     if (fields == 0 || fields < columns.size()) {
       throw unlikeTheFirst();
     }
     fields = 0;
-    if (rows++ % ROWS_A_CHECK == 0) {
-      lane.checkAborted();
-    }
+    rows++;
     write(addRow);
   }
 
@@ -89,7 +83,7 @@ final class PartRows extends PartFile {
     }
   }
 
-  private ColumnFormat.Encoder encoder(FileStore.Writer file) throws IOException {
+  private ColumnFormat.Encoder encoder(OutputStream file) throws IOException {
     if (encoder == null) {
       encoder = format.begin(file, List.copyOf(columns));
     }

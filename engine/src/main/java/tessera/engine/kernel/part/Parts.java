@@ -4,29 +4,22 @@ import java.util.Optional;
 import tessera.api.Output;
 import tessera.engine.job.RoundOrder;
 import tessera.engine.kernel.view.KernelRun;
-import tessera.engine.port.ColumnFormat;
 import tessera.engine.port.FileStore;
-import tessera.engine.step.Lane;
+import tessera.engine.port.OutputServices;
 
-/**
- * Makes a job's output files, in the format that its user chose.
- *
- * @param mostHeldBytes the memory that a lane may spend on not writing a file again
- */
+/** Makes a job's output files, in the format that its user chose. */
 public record Parts(
     FileStore files,
     Output.Format format,
-    ColumnFormat parquet,
-    WrittenParts written,
-    long mostHeldBytes) {
+    Output.Compression compression,
+    OutputServices services,
+    WrittenParts written) {
   public ComparedPart of(RoundOrder order, KernelRun run) {
     return new ComparedPart(
-        fresh(order, run.partition(), run.lane()),
+        fresh(order, run.partition()),
         run,
-        written
-            .earlier(order, run.partition())
-            .map(WrittenParts.Written::print)
-            .filter(print -> print.bytes() <= mostHeldBytes));
+        written.earlier(order, run.partition()).map(WrittenParts.Written::fingerprint),
+        services);
   }
 
   /**
@@ -38,15 +31,15 @@ public record Parts(
     if (part.isKept()) {
       return Optional.of(written.earlier(order, partition).orElseThrow().suffix());
     }
-    written.add(order, partition, part.print());
+    written.add(order, partition, part.fingerprint());
     return Optional.empty();
   }
 
-  private PartFile fresh(RoundOrder order, int partition, Lane lane) {
+  private PartFile fresh(RoundOrder order, int partition) {
     String location = order.partPrefix() + RoundOrder.digitsOf(partition) + order.partSuffix();
     return switch (format) {
-      case TEXT -> new PartLines(files, location, lane);
-      case PARQUET -> new PartRows(files, location, lane, parquet);
+      case TEXT -> new PartLines(files, location, compression, services);
+      case PARQUET -> new PartRows(files, location, services.parquet());
     };
   }
 }

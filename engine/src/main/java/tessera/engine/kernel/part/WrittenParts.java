@@ -14,9 +14,9 @@ public final class WrittenParts {
   private final Map<Integer, Written> byPartition = new ConcurrentHashMap<>();
 
   /** What tells one file's fields from another's. */
-  record Print(long hash, long bytes) {}
+  record Fingerprint(long hash, long lines) {}
 
-  record Written(String prefix, int writingRound, String suffix, Print print) {}
+  record Written(String prefix, int writingRound, String suffix, Fingerprint fingerprint) {}
 
   /** Only a file that was meant for the same final name will do: it cannot be given two. */
   Optional<Written> earlier(RoundOrder order, int partition) {
@@ -25,9 +25,9 @@ public final class WrittenParts {
         .filter(file -> file.writingRound == order.writingRound());
   }
 
-  void add(RoundOrder order, int partition, Print print) {
+  void add(RoundOrder order, int partition, Fingerprint fingerprint) {
     byPartition.put(
         partition,
-        new Written(order.partPrefix(), order.writingRound(), order.partSuffix(), print));
+        new Written(order.partPrefix(), order.writingRound(), order.partSuffix(), fingerprint));
   }
 }

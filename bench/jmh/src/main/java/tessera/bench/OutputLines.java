@@ -1,0 +1,115 @@
+package tessera.bench;
+
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.BenchmarkMode;
+import org.openjdk.jmh.annotations.Fork;
+import org.openjdk.jmh.annotations.Measurement;
+import org.openjdk.jmh.annotations.Mode;
+import org.openjdk.jmh.annotations.OperationsPerInvocation;
+import org.openjdk.jmh.annotations.OutputTimeUnit;
+import org.openjdk.jmh.annotations.Param;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.State;
+import org.openjdk.jmh.annotations.Warmup;
+import tessera.api.Output;
+import tessera.engine.job.RoundOrder;
+import tessera.engine.kernel.part.ComparedPart;
+import tessera.engine.kernel.part.Parts;
+import tessera.engine.kernel.part.WrittenParts;
+import tessera.engine.kernel.view.KernelRun;
+import tessera.engine.kernel.view.Misuse;
+import tessera.engine.port.FileStore;
+import tessera.engine.step.Lane;
+import tessera.engine.step.Placement;
+import tessera.engine.table.HeldTables;
+import tessera.engine.table.access.Workbench;
+import tessera.storage.Storage;
+
+/**
+ * The time to write one line of PageRank's output, with ids and ranks as among three billion
+ * vertices, to a store that discards it.
+ */
+@BenchmarkMode(Mode.AverageTime)
+@OutputTimeUnit(TimeUnit.NANOSECONDS)
+@OperationsPerInvocation(OutputLines.LINES)
+@Fork(3)
+@Warmup(iterations = 2, time = 1)
+@Measurement(iterations = 3, time = 1)
+@State(Scope.Thread)
+public class OutputLines {
+  static final int LINES = 1 << 20;
+
+  private static final long FIRST_ID = 1_500_000_000;
+  private static final RoundOrder ORDER =
+      new RoundOrder(1, 0, new byte[0], Map.of(), "part-", "", 0);
+
+  private final double[] ranks =
+      new SplittableRandom(1).doubles(LINES).map(u -> 1e-10 / Math.pow(1 - u, 0.7)).toArray();
+
+  /** Only {@link #part} depends on it. */
+  @State(Scope.Benchmark)
+  public static class Format {
+    @Param public Output.Compression compression = Output.Compression.NONE;
+  }
+
+  @Benchmark
+  public boolean part(Format format) throws IOException {
+    FileStore store = stub(FileStore.class, (_, _, _) -> new Discarding());
+    Parts parts =
+        new Parts(
+            store, Output.Format.TEXT, format.compression, Storage.output(), new WrittenParts());
+    try (ComparedPart part = parts.of(ORDER, kernelRun())) {
+      for (int i = 0; i < LINES; i++) {
+        part.addUnsigned(FIRST_ID + i).add(ranks[i]).endLine();
+      }
+      return part.commit();
+    }
+  }
+
+  /** The JDK's formatting alone, for comparison. */
+  @Benchmark
+  public int stringBuilder() {
+    StringBuilder text = new StringBuilder();
+    for (int i = 0; i < LINES; i++) {
+      if (text.length() > 128 << 10) {
+        text.setLength(0);
+      }
+      text.append(FIRST_ID + i).append(' ').append(ranks[i]).append('\n');
+    }
+    return text.length();
+  }
+
+  private static KernelRun kernelRun() {
+    Placement placement = new Placement(new int[1], List.of(new Placement.Machine("", 1, 1 << 30)));
+    HeldTables tables =
+        new HeldTables(
+            List.of(),
+            placement,
+            0,
+            _ -> {
+              throw new UnsupportedOperationException();
+            });
+    Lane lane = stub(Lane.class, (_, _, _) -> true);
+    return new KernelRun(0, lane, tables, new Workbench(tables, placement, 0, 0), new Misuse());
+  }
+
+  private static <T> T stub(Class<T> type, InvocationHandler everyMethod) {
+    return type.cast(
+        Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, everyMethod));
+  }
+
+  private static final class Discarding extends FileStore.Writer {
+    @Override
+    public void write(byte[] bytes, int offset, int length) {}
+
+    @Override
+    public void commit() {}
+  }
+}
