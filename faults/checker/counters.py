@@ -8,11 +8,11 @@ BAD_USAGE = 2
 class Counters:
     """A counters job, with acknowledged updates whose sums are known."""
 
-    def __init__(self, commands, recorder):
+    def __init__(self, commands, recorder, code=("counters",)):
         self._commands = commands
         self._recorder = recorder
         self._times = 0
-        self._commands.run("run", "counters", "--name", "counters", "--detach")
+        self._commands.run("run", *code, "--name", "counters", "--detach")
         self.add()
 
     def add(self):

@@ -3,7 +3,8 @@
 from dataclasses import dataclass
 from pathlib import Path
 
-from . import acknowledged, aimed, beyond, frontier, operations, own_jobs, stripes, variations
+from . import acknowledged, aimed, beyond, frontier, operations, own_jobs, saved_data
+from . import stripes, variations
 from ..cluster import Cluster
 from ..files import Directory
 from ..record import Recorder
@@ -27,6 +28,9 @@ NEEDS = {
     beyond.restart_after_long_silence: (),
     stripes.large_pieces: ("isolated",),
     stripes.large_pieces_on_racks: ("isolated",),
+    saved_data.failed_job_loses_every_disk: (),
+    saved_data.one_full_disk: ("isolated",),
+    saved_data.one_hung_disk: ("isolated",),
     operations.drain: (),
     operations.deaths_during_drains: (),
     operations.racks: (),

@@ -134,6 +134,46 @@ class SavedDataTest {
     assertThat(statusOf(worker(3)).partitions()).isPositive();
   }
 
+  @Test
+  void oneFullDiskAmongSixNeitherStopsTheJobNorADrain() {
+    start(6);
+    var _ = worker(2).disk().health().fill();
+    updateEveryKey(10 * SECOND);
+    assertThat(job.events().getLast().get("survives_lost_disks")).contains("2");
+    assertThat(ask(drain(worker(2)))).isInstanceOf(Reply.Accepted.class);
+    worker(2).kill();
+    worker(0).kill();
+    worker(4).kill();
+    checkCounts();
+  }
+
+  @Test
+  void fullDiskAmongThreeDelaysSavingUntilThatWorkerIsDrained() {
+    start(3);
+    var _ = worker(1).disk().health().fill();
+    List<Reply> replies = new ArrayList<>();
+    client.ask(updates(), replies::add);
+    world.timeline().runFor(30 * SECOND);
+    assertThat(replies).isEmpty();
+    assertThat(status().jobs().getFirst().detail()).contains("worker-1", "No space left");
+
+    assertThat(ask(drain(worker(1)))).isInstanceOf(Reply.Accepted.class);
+    worker(1).kill();
+    await(() -> !replies.isEmpty(), PATIENCE);
+    checkCounts();
+  }
+
+  @Test
+  void hungDiskHoldsUpNeitherUpdatesNorARestore() {
+    start(4);
+    worker(1).disk().health().stall(10 * PATIENCE);
+    updateEveryKey(SECOND);
+    assertThat(job.events()).noneMatch(event -> event.kind().equals("fault"));
+    worker(0).kill();
+    
+    checkCounts();
+  }
+
   private void start(int workers) {
     cluster = new Cluster(world, new Shape(3, workers, 1, 0, 2 * SECOND, Tuning.DEFAULT));
     client = new Client(cluster, "client", 2 * SECOND);

@@ -7,12 +7,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tessera.engine.checkpoint.Manifest;
 import tessera.engine.exchange.Tuning;
 import tessera.engine.wire.Event;
@@ -101,6 +104,54 @@ class StripesTest {
     List<Event> events = run(DIRECT, 1, (cluster, piece) -> lose(cluster, piece, List.of(0, 1, 2)));
 
     assertThat(events).anyMatch(event -> event.kind().equals("checkpoint_lost"));
+  }
+
+  /** Four and six workers have no spare holder, and write fewer stripes or none. */
+  @ParameterizedTest
+  @CsvSource({"4, hung", "4, full", "6, hung", "6, full", "9, hung", "9, full"})
+  void piecesGoRoundADiskThatTakesNoWritesAndStillSurviveTwoLosses(int workers, String trouble) {
+    List<Manifest> recorded = new ArrayList<>();
+    SoleJob.Ending ending =
+        JOB.run(
+            shape(workers, 80),
+            PARTITIONS,
+            workers,
+            stage -> {
+              Cluster cluster = stage.cluster();
+              Machine sick = cluster.workers().get(1);
+              // Any sooner, and the worker could not read its disk to start.
+              cluster.world().timeline().runFor(Timeline.SECOND);
+              if (trouble.equals("hung")) {
+                sick.disk().health().stall(10_000 * Timeline.SECOND);
+              } else {
+                var _ = sick.disk().health().fill();
+              }
+              cluster.world().addObserver(new LossOfTwoAfterFirstCheckpoint(cluster, recorded));
+              // Rounds must outlast the wait for a slow holder.
+              cluster.workers().forEach(worker -> worker.setSlowness(10));
+            });
+    assertThat(ranks(ending)).isEqualTo(CLEAN);
+    assertThat(ending.events().stream().map(Event::kind))
+        .contains("recovery")
+        .doesNotContain("checkpoint_lost");
+    assertThat(recorded.getFirst().pieces())
+        .hasSize(workers)
+        .noneMatch(piece -> piece.holders().contains("worker-1"));
+  }
+
+  private record LossOfTwoAfterFirstCheckpoint(Cluster cluster, List<Manifest> recorded)
+      implements Observer {
+    @Override
+    public void recorded(Machine leader, Map<String, byte[]> puts, Set<String> deletes) {
+      puts.forEach(
+          (key, value) -> {
+            if (key.startsWith("checkpoint-") && recorded.isEmpty()) {
+              recorded.add(Wire.decode(Manifest.class, value));
+              Manifest.Piece piece = recorded.getFirst().pieces().getFirst();
+              cluster.world().timeline().after(0, () -> lose(cluster, piece, List.of(0, 1)));
+            }
+          });
+    }
   }
 
   private static void lose(Cluster cluster, Manifest.Piece piece, List<Integer> holders) {

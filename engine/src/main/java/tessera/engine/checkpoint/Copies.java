@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.engine.exchange.Seat;
 import tessera.engine.port.FileStore;
 import tessera.engine.task.Scope;
@@ -21,13 +23,14 @@ import tessera.engine.wire.PieceName;
  * own disk. A copy is acknowledged as whole only once it is durable. Lives on the loop.
  */
 final class Copies {
+  private static final Logger LOG = LoggerFactory.getLogger(Copies.class);
   private final Scope scope;
   private final Streams streams;
   private final PieceDirectory directory;
   private final boolean ownDisk;
   private final int self;
   private final Map<Integer, Copy> byWriter = new TreeMap<>();
-  private final Map<Long, CompletableFuture<String>> unanswered = new HashMap<>();
+  private final Map<Long, Consumer<String>> unanswered = new HashMap<>();
   private long nextId;
 
   /** The scope is the {@link Saver}'s, and not the seat's. */
@@ -39,13 +42,12 @@ final class Copies {
     ownDisk = seat.plan().spec().savesOnWorkers();
   }
 
-  /** From a task: hands over the next bytes of a copy. The future gets a problem, or "". */
-  CompletableFuture<String> append(
-      int holder, PieceName piece, long offset, Payload bytes, boolean last) {
-    CompletableFuture<String> answer = new CompletableFuture<>();
+  /** From a task: hands over the next bytes of a copy. The loop answers with a problem, or "". */
+  void append(int holder, PieceName piece, PieceEncoder.Chunk chunk, Consumer<String> answer) {
+    Payload bytes = chunk.bytes();
     scope.post(
         () -> {
-          Append append = new Append(++nextId, piece, offset, last);
+          Append append = new Append(++nextId, piece, chunk.offset(), chunk.last());
           unanswered.put(append.id(), answer);
           if (holder == self) {
             received(self, append, bytes);
@@ -53,7 +55,6 @@ final class Copies {
             streams.send(holder, append, bytes);
           }
         });
-    return answer;
   }
 
   void received(int writer, Append append, Payload bytes) {
@@ -67,9 +68,9 @@ final class Copies {
   }
 
   void received(Appended appended) {
-    CompletableFuture<String> answer = unanswered.remove(appended.id());
+    Consumer<String> answer = unanswered.remove(appended.id());
     if (answer != null) {
-      answer.complete(appended.problem());
+      answer.accept(appended.problem());
     }
   }
 
@@ -101,6 +102,7 @@ final class Copies {
         }
       } catch (IOException e) {
         problem = e.toString();
+        LOG.warn("cannot write piece {}: {}", append.piece().fileName(), problem);
         directoryMade = false;
         discard();
       }

@@ -2,11 +2,15 @@ package tessera.engine.checkpoint;
 
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import tessera.engine.port.Scheduler;
 import tessera.engine.task.Ticks;
 import tessera.engine.transport.Peers;
@@ -51,6 +55,30 @@ final class Fetches {
           unanswered.put(id, new Asked(route.first, fetch, outcome));
           peers.send(route.first, fetch);
           scheduler.schedule(TIMEOUT, () -> settle(id, new Outcome(false, Optional.empty())));
+        });
+    return outcome;
+  }
+
+  /**
+   * From any thread: reads on a task that no epoch waits for. The result is empty if that takes too
+   * long.
+   */
+  CompletableFuture<Optional<List<Payload>>> readLocally(
+      Duration patience, Callable<List<Payload>> read) {
+    // Emptied when the read ends, so that the timer keeps no bytes alive.
+    Queue<CompletableFuture<Optional<List<Payload>>>> waiting = new ConcurrentLinkedQueue<>();
+    CompletableFuture<Optional<List<Payload>>> outcome = new CompletableFuture<>();
+    waiting.add(outcome);
+    scheduler.schedule(patience, () -> waiting.forEach(late -> late.complete(Optional.empty())));
+    scheduler.start(
+        "read",
+        () -> {
+          try {
+            outcome.complete(Optional.of(read.call()));
+          } catch (Exception | OutOfMemoryError e) {
+            outcome.completeExceptionally(e);
+          }
+          waiting.clear();
         });
     return outcome;
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tessera.engine.exchange.Grid;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Plan;
@@ -52,8 +53,21 @@ public record Holders(List<Integer> copies, List<Integer> striped) {
         nearWillDo ? nearCopies : anyCopies, striped.size() > COPIES ? striped : List.of());
   }
 
-  Holders unstriped() {
-    return new Holders(copies, List.of());
+  /** Whether a large piece goes to this worker. */
+  boolean uses(int holder) {
+    return (striped.isEmpty() ? copies : striped).contains(holder);
+  }
+
+  /**
+   * The workers that may stand in for a holder: its neighbours, and then a few others. Each writer
+   * starts after itself, so that those who share a holder choose different stand-ins.
+   */
+  static List<Integer> spares(int workers, Grid grid, int self) {
+    List<Integer> all = IntStream.range(0, workers).mapToObj(i -> (self + i) % workers).toList();
+    return Stream.concat(
+            neighbours(all, grid.columns(), self).stream(), all.stream().limit(2 * MOST_STRIPED))
+        .distinct()
+        .toList();
   }
 
   /** Everyone if exchange is direct. Otherwise the worker's row, or its column if that is short. */
@@ -106,7 +120,7 @@ public record Holders(List<Integer> copies, List<Integer> striped) {
     return group;
   }
 
-  private static int racks(List<Member> members, List<Integer> some) {
+  static int racks(List<Member> members, List<Integer> some) {
     return (int) some.stream().map(member -> rack(members.get(member))).distinct().count();
   }
 

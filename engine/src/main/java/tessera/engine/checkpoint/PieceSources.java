@@ -2,6 +2,7 @@ package tessera.engine.checkpoint;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,6 +29,8 @@ import tessera.engine.wire.Plan;
  */
 final class PieceSources {
   private static final int FETCHES_AHEAD = 16;
+  private static final Duration OWN_DISK_PATIENCE = Duration.ofSeconds(2);
+  private static final int OWN_DISK_BYTES_PER_MILLI = 20_000;
 
   /**
    * The ways to another worker, in the order in which they are tried. Detours would not do instead:
@@ -58,6 +61,7 @@ final class PieceSources {
   private final Map<String, String> addresses;
   private final Map<String, Integer> members = new HashMap<>();
   private final Set<Fetches.Route> silent = ConcurrentHashMap.newKeySet();
+  private volatile boolean ownDiskIsSlow;
 
   private PieceSources(
       Scope scope,
@@ -110,8 +114,11 @@ final class PieceSources {
 
   /** As much of a stretch as a holder has, or nothing if it does not answer by that way. */
   Optional<List<Payload>> read(String holder, Way way, Stretch stretch) throws IOException {
-    if (holder.equals(Manifest.Piece.SHARED) || isSelf(holder)) {
-      return Optional.of(readHere(stretch, !isSelf(holder)));
+    if (holder.equals(Manifest.Piece.SHARED)) {
+      return Optional.of(readHere(stretch, true));
+    }
+    if (isSelf(holder)) {
+      return readOwnDisk(way, stretch);
     }
     String address = addresses.get(holder);
     if (address == null) {
@@ -136,6 +143,23 @@ final class PieceSources {
       case THROUGH_THE_NEXT_SEAT -> (self + 1) % members.size();
       case THROUGH_THE_SEAT_AFTER -> (self + 2) % members.size();
     };
+  }
+
+  /** A disk that hangs or crawls is passed over like a silent holder, and waited for last. */
+  private Optional<List<Payload>> readOwnDisk(Way way, Stretch stretch) throws IOException {
+    if (way == Way.THROUGH_THE_SEAT_AFTER) {
+      return Optional.of(readHere(stretch, false));
+    }
+    if (ownDiskIsSlow) {
+      return Optional.empty();
+    }
+    Duration patience = OWN_DISK_PATIENCE.plusMillis(stretch.bytes() / OWN_DISK_BYTES_PER_MILLI);
+    Optional<List<Payload>> chunks =
+        scope.await(fetches.readLocally(patience, () -> readHere(stretch, false)));
+    if (chunks.isEmpty()) {
+      ownDiskIsSlow = true;
+    }
+    return chunks;
   }
 
   private List<Payload> readHere(Stretch stretch, boolean shared) throws IOException {

@@ -5,12 +5,14 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tessera.engine.exchange.Seat;
 import tessera.engine.port.Scheduler;
 import tessera.engine.step.Snapshot;
 import tessera.engine.task.Scope;
+import tessera.engine.task.TaskQueue;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.EpochMessage.PieceReport;
 import tessera.engine.wire.Failure;
@@ -19,11 +21,14 @@ import tessera.engine.wire.PieceName;
 
 /**
  * One worker's part in an epoch's checkpoints: it writes its piece in the background, and reports
- * once its whole subtree has. A write that fails is tried again until it works or the epoch ends,
- * with the one snapshot still pinned. Lives on the loop.
+ * once its whole subtree has. A write that no spare holder can take is tried again until it works
+ * or the epoch ends, with the one snapshot still pinned. Lives on the loop.
  */
 public final class Saver {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** After this many layouts a slow holder is waited for, or the piece might never be finished. */
+  private static final int MOST_RESTARTS = 3;
 
   /** Its own scope, so that a recovery need not wait for a slow disk. */
   private final Scope scope;
@@ -31,7 +36,8 @@ public final class Saver {
   private final Seat seat;
   private final Scheduler scheduler;
   private final Copies copies;
-  private final Holders holders;
+  private final Spares spares;
+  private final TaskQueue packing;
   private final List<PieceReport> reports = new ArrayList<>();
   private int reporters;
   private volatile String problem = "";
@@ -41,11 +47,13 @@ public final class Saver {
     this.scheduler = scheduler;
     scope = new Scope(scheduler, onFailure);
     copies = new Copies(scope, seat, store.directoryFor(seat.plan()));
-    holders = Holders.of(seat.plan(), seat.self());
+    spares = new Spares(seat.plan(), seat.self(), scope::nowNanos);
+    packing = new TaskQueue(scope, "pack", seat.member().lanes());
   }
 
   /** Connects to the holders ahead of the first checkpoint. */
   public void warm() {
+    Holders holders = spares.usual();
     Stream.concat(holders.copies().stream(), holders.striped().stream())
         .distinct()
         .filter(holder -> holder > seat.self())
@@ -64,12 +72,15 @@ public final class Saver {
    *     third lost disk is ten times as likely to destroy stripes as copies
    */
   public void save(long checkpoint, List<Snapshot> snapshots, boolean replaceable) {
-    Holders allowed = replaceable ? holders : holders.unstriped();
+    // A job that serves saves a little at a time, and more tasks would only delay it.
+    if (replaceable && seat.member().lanes() > 1) {
+      snapshots.forEach(snapshot -> packing.add(_ -> snapshot.prepare()));
+    }
     scope.start(
         "save",
         () -> {
           PieceReport report =
-              writeUntilDurable(new PieceName(checkpoint, seat.self()), allowed, snapshots);
+              writeUntilDurable(new PieceName(checkpoint, seat.self()), replaceable, snapshots);
           snapshots.forEach(Snapshot::release);
           scope.post(() -> received(new EpochMessage.Saved(checkpoint, List.of(report))));
         });
@@ -101,17 +112,17 @@ public final class Saver {
   }
 
   private PieceReport writeUntilDurable(
-      PieceName piece, Holders allowed, List<Snapshot> snapshots) {
-    while (true) {
+      PieceName piece, boolean mayStripe, List<Snapshot> snapshots) {
+    PieceWriter.Context context =
+        new PieceWriter.Context(scope, scheduler, seat.plan(), copies, spares);
+    for (int restarts = 0; ; restarts++) {
       try {
-        PieceStream stream = new PieceStream(scope, copies, seat.plan(), piece, allowed);
-        List<EpochMessage.ChainChange> changes = new ArrayList<>();
-        for (Snapshot snapshot : snapshots) {
-          changes.add(stream.add(snapshot));
+        Optional<PieceReport> report =
+            new PieceWriter(context, piece, mayStripe, restarts < MOST_RESTARTS).write(snapshots);
+        if (report.isPresent()) {
+          problem = "";
+          return report.get();
         }
-        stream.commit();
-        problem = "";
-        return stream.report(changes);
       } catch (IOException | UncheckedIOException e) {
         problem = String.valueOf(e.getMessage());
         scope.sleep(RETRY_DELAY);

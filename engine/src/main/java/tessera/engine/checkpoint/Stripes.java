@@ -39,15 +39,15 @@ record Stripes(int width, int cellBytes) {
     byte[] sum = result.array();
     Arrays.fill(sum, 0, bytes, (byte) 0);
     for (Payload cell : cells) {
-      addInto(sum, cell.array(), Math.min(bytes, cell.length()));
+      addInto(sum, cell.array(), 0, Math.min(bytes, cell.length()));
     }
     result.buffer().position(bytes);
     return result;
   }
 
-  private static void addInto(byte[] sum, byte[] cell, int bytes) {
+  static void addInto(byte[] sum, byte[] cells, int from, int bytes) {
     for (int i = 0; i < bytes; i++) {
-      sum[i] ^= cell[i];
+      sum[i] ^= cells[from + i];
     }
   }
 }

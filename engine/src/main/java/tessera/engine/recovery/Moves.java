@@ -97,6 +97,8 @@ final class Moves {
     }
     if (move == null) {
       saving.renew();
+    } else if (isDrainBlockedByAFailingDisk(now - move.sinceTick)) {
+      outgrown.accept(move.cause);
     } else if (heldRound != null
         && now - move.sinceTick > MOVE_PATIENCE_TICKS
         && !epoch.saveProblem().isEmpty()) {
@@ -122,6 +124,17 @@ final class Moves {
     if (move != null && saving.isAllSaved()) {
       outgrown.accept(move.cause);
     }
+  }
+
+  /**
+   * The drained worker's own disk may be the one. A job that serves need not save before it moves:
+   * it has acknowledged nothing that is unsaved, and handles those calls again.
+   */
+  private boolean isDrainBlockedByAFailingDisk(long waitedTicks) {
+    return record.job().serves()
+        && waitedTicks > 3 * Ticks.PER_SECOND
+        && !epoch.saveProblem().isEmpty()
+        && epoch.plan.members().stream().anyMatch(cluster.exclusions()::isDrained);
   }
 
   private void giveUp(CompletableFuture<Boolean> held) {

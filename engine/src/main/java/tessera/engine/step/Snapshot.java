@@ -30,10 +30,17 @@ public interface Snapshot {
   int dropsNewest();
 
   /**
-   * Writes the new segment, on a task. Writing nothing adds no segment. It is called again if the
-   * write fails, and may wait in {@code out}, so it holds no lock there.
+   * Writes the new segment, on a task. Writing nothing adds no segment. It is called again, and
+   * gives the same bytes, if a holder fails or is slow. It may wait in {@code out}, so it holds no
+   * lock there.
    */
   void writeTo(OutputStream out) throws IOException;
+
+  /**
+   * Does ahead of time what computing {@link #writeTo} needs, so that several snapshots can do
+   * theirs at once. It may be called on any task, at any time or never, and it does not wait.
+   */
+  default void prepare() {}
 
   /** Unpins the version. Called once, on any thread. */
   void release();

@@ -72,16 +72,29 @@ class PlantedBugsTest {
               "ReadsSeeTheLastBarrier"),
           new PlantedBug(
               "a record before the fsync",
-              "engine/checkpoint/PieceStream",
-              "awaitAllBut(0);",
-              "",
+              "engine/checkpoint/Upload",
+              "unanswered.incrementAndGet();",
+              "unanswered.incrementAndGet(); durable = last;",
               "SavedMeansDurable"),
           new PlantedBug(
               "a parity that leaves out a stripe",
-              "engine/checkpoint/PieceStream",
-              "Stripes.exclusiveOr(cells,",
-              "Stripes.exclusiveOr(cells.subList(1, cells.size()),",
+              "engine/checkpoint/PieceEncoder",
+              "int at = cellBytes;",
+              "int at = 2 * cellBytes;",
               "SavedMeansDurable"),
+          new PlantedBug(
+              "a report that names a backup which lost the race",
+              "engine/checkpoint/PieceWriter",
+              "slot.winner().orElseThrow().holder()",
+              "slot.latest().holder()",
+              "SavedMeansDurable"),
+          new PlantedBug(
+              "a backup on a holder that has another part of the piece",
+              "engine/checkpoint/PieceWriter",
+              "slot.index, striped, used)",
+              "slot.index, striped, List.of())",
+              "SavedMeansDurable"),
+          
           new PlantedBug(
               "old pieces removed before the new record is written",
               "engine/checkpoint/Checkpoints",

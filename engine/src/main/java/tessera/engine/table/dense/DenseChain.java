@@ -29,8 +29,8 @@ final class DenseChain {
   /** Whether the newest segment names changes, which a quiet round must then take back. */
   private boolean savedChanges;
 
-  // What the segment in flight reads, while rounds go on changing the originals.
-  private long @Nullable [] pinnedValues;
+  // The latest segment, and what it reads besides the partition's own values.
+  private volatile @Nullable PackedSegment latest;
   private final long[] pinnedElements;
   private final long[] pinnedChanges;
 
@@ -47,18 +47,17 @@ final class DenseChain {
     }
   }
 
-  /** The next segment of a table that lasts. Copies only the blocks that have changed. */
-  Segment next(long[] values, long[] changed) {
-    long[] copy = pinnedValues == null ? values.clone() : pinnedValues;
-    pinnedValues = copy;
-    long count = 0;
-    for (int word = 0; word < unsaved.length; word++) {
-      if (unsaved[word] != 0) {
-        int from = word * Long.SIZE;
-        System.arraycopy(values, from, copy, from, Math.min(Long.SIZE, values.length - from));
-        count += Long.bitCount(unsaved[word]);
-      }
+  /** Must be called before the values that the last segment was made from are changed. */
+  void detach() {
+    PackedSegment segment = latest;
+    if (segment != null) {
+      segment.prepare();
     }
+  }
+
+  /** The next segment of a table that lasts. */
+  Segment next(long[] values, long[] changed) {
+    long count = Arrays.stream(unsaved).map(Long::bitCount).sum();
     if (segments > 0 && count == 0 && !savedChanges) {
       return Segment.NONE;
     }
@@ -74,19 +73,24 @@ final class DenseChain {
     }
     Arrays.fill(unsaved, 0);
     segments = whole ? 1 : segments + 1;
-    return new Segment(
-        whole ? Integer.MAX_VALUE : 0, 0, out -> write(copy, whole, pinnedChanges, out), () -> {});
+    return segmentOf(values, whole, pinnedChanges);
   }
 
-  /** The only segment of a table of one round, whose values the caller keeps as they are. */
-  Segment replaceWith(long[] values, long[] elements, Runnable unpin) {
+  /** The only segment of a table of one round. */
+  Segment replaceWith(long[] values, long[] elements) {
     System.arraycopy(elements, 0, pinnedElements, 0, elements.length);
-    return new Segment(Integer.MAX_VALUE, 0, out -> write(values, true, NOTHING, out), unpin);
+    return segmentOf(values, true, NOTHING);
+  }
+
+  private Segment segmentOf(long[] values, boolean whole, long[] changes) {
+    PackedSegment segment = new PackedSegment(out -> write(values, whole, changes, out));
+    latest = segment;
+    return new Segment(whole ? Integer.MAX_VALUE : 0, 0, segment, segment::release);
   }
 
   long bytes() {
-    long[] copy = pinnedValues;
-    return Long.BYTES * (5L * unsaved.length + (copy == null ? 0 : copy.length));
+    PackedSegment segment = latest;
+    return 5L * Long.BYTES * unsaved.length + (segment == null ? 0 : segment.bytes());
   }
 
   private void write(long[] values, boolean whole, long[] changes, OutputStream stream)
@@ -139,6 +143,7 @@ final class DenseChain {
   }
 
   private static void writeWord(int skipped, long elements, BitOutput out) throws IOException {
+    out.makeRoom();
     out.writeFlag(true);
     out.writeSized(skipped);
     out.writeFlag(elements == -1);
@@ -151,6 +156,7 @@ final class DenseChain {
   static void read(InputStream segment, long[] values, long[] changed, Lifetime lifetime)
       throws IOException {
     BitInput in = new BitInput(segment);
+    in.refill();
     long length = in.readSized();
     if (length != values.length) {
       throw new WireException("a segment holds " + length + " values, not " + values.length);
@@ -169,14 +175,16 @@ final class DenseChain {
           changed[word] = lifetime == Lifetime.ROUND ? elements : 0;
         });
     readBlocks(in, values.length, (word, elements) -> changed[word] = elements);
+    in.refill();
   }
 
   private interface BlockReader {
-    void read(int word, long elements) throws IOException;
+    void read(int word, long elements);
   }
 
   private static void readBlocks(BitInput in, int length, BlockReader reader) throws IOException {
     for (long word = 0; in.readFlag(); word++) {
+      in.refill();
       word += in.readSized() & 0xffffffffL;
       long elements = in.readFlag() ? -1 : in.read(Long.SIZE);
       if (elements == 0 || (word + 1) * Long.SIZE - Long.numberOfLeadingZeros(elements) > length) {

@@ -3,7 +3,6 @@ package tessera.engine.table.dense;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Lifetime;
 import tessera.engine.step.Snapshot;
@@ -40,10 +39,6 @@ public final class DensePartition implements NumberPartition {
 
   /** What the last commit changed; in a table of one round, all that may not be the identity. */
   private long[] changed;
-
-  // A table of one round is saved straight from its frozen array, and the spare stands in for it.
-  private AtomicBoolean frozenPinned = new AtomicBoolean();
-  private long @Nullable [] spare;
 
   public DensePartition(String name, DenseKeys ownKeys, Fold fold, int width, Lifetime lifetime) {
     this.name = name;
@@ -219,6 +214,7 @@ public final class DensePartition implements NumberPartition {
       touched[touched.length - 1] = -1L >>> -frozen.length;
     }
     allTouched = false;
+    chain.detach();
     if (lifetime == Lifetime.JOB) {
       return foldPending();
     }
@@ -251,25 +247,16 @@ public final class DensePartition implements NumberPartition {
     return withinBound;
   }
 
-  /**
-   * A pinned array must not be written. It waits as the spare until another is pinned, which is
-   * only once its own segment has been written.
-   */
   private void swapVersions() {
     long[] stale = frozen;
     long[] staleElements = changed;
     frozen = pending;
     changed = touched;
-    if (frozenPinned.getAndSet(false)) {
-      pending = identities(spare == null ? new long[stale.length] : spare);
-      spare = stale;
-    } else {
-      pending = stale;
-      for (int word = 0; word < staleElements.length; word++) {
-        if (staleElements[word] != 0) {
-          int from = word * Long.SIZE;
-          Arrays.fill(stale, from, Math.min(from + Long.SIZE, stale.length), fold.identity());
-        }
+    pending = stale;
+    for (int word = 0; word < staleElements.length; word++) {
+      if (staleElements[word] != 0) {
+        int from = word * Long.SIZE;
+        Arrays.fill(stale, from, Math.min(from + Long.SIZE, stale.length), fold.identity());
       }
     }
     touched = staleElements;
@@ -281,9 +268,7 @@ public final class DensePartition implements NumberPartition {
     if (lifetime == Lifetime.JOB) {
       return chain.next(frozen, changed).asSnapshot(table, partition);
     }
-    AtomicBoolean pin = new AtomicBoolean(true);
-    frozenPinned = pin;
-    return chain.replaceWith(frozen, changed, () -> pin.set(false)).asSnapshot(table, partition);
+    return chain.replaceWith(frozen, changed).asSnapshot(table, partition);
   }
 
   @Override
@@ -293,7 +278,7 @@ public final class DensePartition implements NumberPartition {
 
   @Override
   public long bytes() {
-    return (spare == null ? 2L : 3L) * Long.BYTES * frozen.length + chain.bytes();
+    return 2L * Long.BYTES * frozen.length + chain.bytes();
   }
 
   private long[] identities(long[] values) {

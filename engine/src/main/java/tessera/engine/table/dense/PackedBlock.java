@@ -1,7 +1,5 @@
 package tessera.engine.table.dense;
 
-import java.io.IOException;
-
 /**
  * Packs up to 64 values, without the low zeros that they share, in the shorter of two forms. Values
  * that lie close together, such as labels, are offsets of one width from the least. Values with a
@@ -10,7 +8,7 @@ import java.io.IOException;
 final class PackedBlock {
   private PackedBlock() {}
 
-  static void write(long[] values, int count, BitOutput out) throws IOException {
+  static void write(long[] values, int count, BitOutput out) {
     long least = Long.MAX_VALUE;
     long most = Long.MIN_VALUE;
     long union = 0;
@@ -32,7 +30,7 @@ final class PackedBlock {
     out.write(shift, 6);
     out.writeFlag(ownLengths);
     if (ownLengths) {
-      writeOwnLengths(values, count, shift, length(least) - 1, lengthBits, out);
+      writeOwnLengths(values, count, shift, length(least) - 1, length(most) - 1, lengthBits, out);
       return;
     }
     out.writeSized(least << 1 ^ least >> 63);
@@ -44,24 +42,28 @@ final class PackedBlock {
 
   /** A value's highest bit is implied by its length. */
   private static void writeOwnLengths(
-      long[] values, int count, int shift, int shortest, int lengthBits, BitOutput out)
-      throws IOException {
+      long[] values,
+      int count,
+      int shift,
+      int shortest,
+      int longest,
+      int lengthBits,
+      BitOutput out) {
     out.write(shortest, 6);
     out.write(lengthBits, 3);
+    if (lengthBits + longest <= BitOutput.MOST_BITS_AT_ONCE) {
+      out.writeWithLengths(values, count, shift, shortest, lengthBits);
+      return;
+    }
     for (int i = 0; i < count; i++) {
       long value = values[i] >> shift;
       int bits = length(value) - 1;
-      long rest = value ^ 1L << bits;
-      if (lengthBits + bits <= Long.SIZE) {
-        out.write(rest << lengthBits | (bits - shortest), lengthBits + bits);
-      } else {
-        out.write(bits - shortest, lengthBits);
-        out.write(rest, bits);
-      }
+      out.write(bits - shortest, lengthBits);
+      out.write(value ^ 1L << bits, bits);
     }
   }
 
-  static void read(BitInput in, long[] values, int count) throws IOException {
+  static void read(BitInput in, long[] values, int count) {
     int shift = (int) in.read(6);
     if (in.readFlag()) {
       int shortest = (int) in.read(6);

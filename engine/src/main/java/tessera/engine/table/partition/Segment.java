@@ -14,6 +14,9 @@ public record Segment(int dropsOldest, int dropsNewest, Content content, Runnabl
   @FunctionalInterface
   public interface Content {
     void writeTo(OutputStream out) throws IOException;
+
+    /** See {@link Snapshot#prepare}. */
+    default void prepare() {}
   }
 
   /** For a chain that starts empty in each epoch. */
@@ -43,6 +46,11 @@ public record Segment(int dropsOldest, int dropsNewest, Content content, Runnabl
     @Override
     public void writeTo(OutputStream out) throws IOException {
       segment.content.writeTo(out);
+    }
+
+    @Override
+    public void prepare() {
+      segment.content.prepare();
     }
 
     @Override

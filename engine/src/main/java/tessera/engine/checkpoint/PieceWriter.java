@@ -1,0 +1,295 @@
+package tessera.engine.checkpoint;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import tessera.engine.port.Scheduler;
+import tessera.engine.step.Snapshot;
+import tessera.engine.task.Scope;
+import tessera.engine.wire.EpochMessage.ChainChange;
+import tessera.engine.wire.EpochMessage.PieceReport;
+import tessera.engine.wire.Payload;
+import tessera.engine.wire.PieceName;
+import tessera.engine.wire.Plan;
+
+/**
+ * One attempt at making a piece durable, on the saving task. The piece has a <em>slot</em> for each
+ * copy or stripe, and is durable once each slot has one finished {@link Upload} to some holder.
+ *
+ * <pre>
+ * planned --a pass over the snapshots--> sending --the last append is answered--> durable
+ *                                           |--the holder cannot write--> a backup is planned
+ *                                           `--it holds up the others---> a backup is planned
+ * </pre>
+ *
+ * <p>A backup goes to a spare holder, and whichever upload of a slot finishes first is reported (a
+ * hedged request: Dean and Barroso, "The Tail at Scale"). So a healthy cluster sends no extra byte,
+ * and the report names only holders that have synced. The writer's own disk is a holder like any
+ * other. If there is no spare, the attempt ends, and the next has fewer stripes. {@code
+ * faults/model/backups.pml} checks these rules.
+ */
+final class PieceWriter {
+  /** A holder is slow once it has doubled the write's time, and added at least this much. */
+  private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final Duration POLL = Duration.ofMillis(20);
+
+  /** Appends that may be unanswered: 12 MiB, to all holders together. */
+  private static final int CHUNKS_AHEAD = 96;
+
+  /** Stripes may be up to 48 MiB ahead, so that one busy holder does not stop the others. */
+  private static final int MOST_CHUNKS_AHEAD = 384;
+
+  /** But by no more than this fraction of the writer's heap. */
+  private static final int HEAP_FRACTION = 32;
+
+  /** No cell is larger than a neighbour's window, which tests shrink to have small pieces cut. */
+  private static final int LEAST_CELL_BYTES = 16;
+
+  /** What all the attempts of one worker in one epoch share. */
+  record Context(Scope scope, Scheduler scheduler, Plan plan, Copies copies, Spares spares) {}
+
+  /** Unwinds a pass when the piece has to be laid out differently. */
+  private static final class Restart extends IOException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** One copy or stripe. The first upload is to its usual holder, and the rest are backups. */
+  private record Slot(int index, List<Upload> uploads) {
+    Upload latest() {
+      return uploads.getLast();
+    }
+
+    Optional<Upload> winner() {
+      return uploads.stream().filter(Upload::isDurable).findFirst();
+    }
+
+    boolean isDone() {
+      return winner().isPresent();
+    }
+  }
+
+  private final Context context;
+  private final Scope scope;
+  private final Spares spares;
+  private final PieceName piece;
+  private final boolean mayStripe;
+  private final boolean mayRestart;
+  private final Holders holders;
+  private final Stripes stripes;
+  private final long begunNanos;
+
+  /** Empty until the first row has shown whether the piece is large enough for stripes. */
+  private final List<Slot> slots = new ArrayList<>();
+
+  private final List<Upload> planned = new ArrayList<>();
+  private final List<Upload> sending = new ArrayList<>();
+  private volatile CompletableFuture<Boolean> news = new CompletableFuture<>();
+  private volatile boolean timerSet;
+  private boolean striped;
+  private int rowsAhead;
+
+  PieceWriter(Context context, PieceName piece, boolean mayStripe, boolean mayRestart) {
+    this.context = context;
+    this.piece = piece;
+    this.mayStripe = mayStripe;
+    this.mayRestart = mayRestart;
+    scope = context.scope;
+    spares = context.spares;
+    holders = spares.place(mayStripe);
+    int cellBytes = Math.clamp(context.plan.windowBytes(), LEAST_CELL_BYTES, Payload.CAPACITY);
+    stripes =
+        holders.striped().isEmpty()
+            ? new Stripes(1, Payload.CAPACITY)
+            : Stripes.across(holders.striped().size(), cellBytes);
+    begunNanos = scope.nowNanos();
+  }
+
+  /**
+   * Returns once the piece is durable; or nothing, if it should be tried again at once on other
+   * holders. An empty piece is never written.
+   *
+   * @throws IOException if a holder cannot write, and no other can take its place
+   */
+  Optional<PieceReport> write(List<Snapshot> snapshots) throws IOException {
+    try {
+      List<ChainChange> changes = pass(snapshots);
+      while (true) {
+        await(slot -> planned.isEmpty() && !slot.isDone());
+        if (slots.stream().allMatch(Slot::isDone)) {
+          return Optional.of(report(changes));
+        }
+        if (!pass(snapshots).equals(changes)) {
+          throw new IllegalStateException("a snapshot gave other bytes when it was written again");
+        }
+      }
+    } catch (Restart _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Sends the piece to the planned uploads; the first pass plans them itself. */
+  private List<ChainChange> pass(List<Snapshot> snapshots) throws IOException {
+    sending.addAll(planned);
+    planned.clear();
+    List<ChainChange> changes = new PieceEncoder(stripes, this::send).encode(snapshots);
+    sending.clear();
+    return changes;
+  }
+
+  private void send(PieceEncoder.Row row) throws IOException {
+    if (slots.isEmpty()) {
+      layOut(!row.isLast() && !holders.striped().isEmpty());
+    }
+    for (Slot slot : slots) {
+      Upload upload = slot.latest();
+      if (sending.contains(upload)) {
+        for (PieceEncoder.Chunk chunk :
+            isWhole(slot) ? row.whole() : List.of(row.cell(slot.index - 1))) {
+          upload.append(context.copies, piece, chunk, this::wake);
+        }
+      }
+    }
+    if (!row.isLast()) {
+      await(
+          slot ->
+              sending.contains(slot.latest())
+                  && slot.latest().unanswered() > rowsAhead * chunksPerRow(slot));
+    }
+  }
+
+  private void layOut(boolean asStripes) {
+    striped = asStripes;
+    for (int holder : striped ? holders.striped() : holders.copies()) {
+      sending.add(new Upload(holder, scope));
+      slots.add(new Slot(slots.size(), new ArrayList<>(List.of(sending.getLast()))));
+    }
+    long heapChunks =
+        context.plan.members().get(piece.writer()).heapBytes() / HEAP_FRACTION / Payload.CAPACITY;
+    int chunks = striped ? Math.clamp(heapChunks, CHUNKS_AHEAD, MOST_CHUNKS_AHEAD) : CHUNKS_AHEAD;
+    rowsAhead = chunks / slots.stream().mapToInt(this::chunksPerRow).sum();
+  }
+
+  private boolean isWhole(Slot slot) {
+    return !striped || slot.index == 0;
+  }
+
+  private int chunksPerRow(Slot slot) {
+    return isWhole(slot) ? stripes.width() : 1;
+  }
+
+  /**
+   * Waits until no slot is blocking. Time counts against a holder only while half of the slots have
+   * nothing outstanding: otherwise it is the writer that is slow, or everyone.
+   */
+  private void await(Predicate<Slot> blocking) throws IOException {
+    while (true) {
+      // Before looking, so that no answer is missed.
+      news = new CompletableFuture<>();
+      for (Slot slot : slots) {
+        review(slot);
+      }
+      List<Upload> awaited = slots.stream().filter(blocking).map(Slot::latest).toList();
+      if (awaited.isEmpty()) {
+        return;
+      }
+      long idle =
+          slots.stream().filter(slot -> slot.isDone() || slot.latest().unanswered() == 0).count();
+      boolean heldUp = 2 * idle >= slots.size() && !awaited.stream().allMatch(Upload::isLate);
+      if (heldUp) {
+        setTimer();
+      }
+      long fromNanos = scope.nowNanos();
+      scope.await(news);
+      if (heldUp) {
+        // A longer wait means that this process was paused.
+        long nanos = Math.min(scope.nowNanos() - fromNanos, 2 * POLL.toNanos());
+        awaited.forEach(upload -> upload.heldUp(nanos));
+      }
+    }
+  }
+
+  private void review(Slot slot) throws IOException {
+    Upload upload = slot.latest();
+    if (slot.isDone()) {
+      planned.remove(upload);
+      sending.remove(upload);
+    } else if (upload.hasFailed()) {
+      if (!replace(slot)) {
+        throw giveUp(upload);
+      }
+    } else if (!upload.isLate() && upload.heldUpNanos() > patienceWith(upload)) {
+      upload.markLate();
+      replace(slot);
+    }
+  }
+
+  private long patienceWith(Upload upload) {
+    return Math.max(LEAST_PATIENCE_NANOS, scope.nowNanos() - begunNanos - upload.heldUpNanos());
+  }
+
+  /** Returns whether a backup was planned. An upload that has had all its bytes may still win. */
+  private boolean replace(Slot slot) throws Restart {
+    Upload upload = slot.latest();
+    spares.avoid(upload);
+    // No holder gets two slots, since both would be the same file.
+    List<Integer> used =
+        slots.stream().flatMap(each -> each.uploads.stream()).map(Upload::holder).toList();
+    List<Integer> latest = slots.stream().map(each -> each.latest().holder()).toList();
+    Optional<Integer> spare = spares.replacement(latest, slot.index, striped, used);
+    if (spare.isPresent()) {
+      sending.remove(upload);
+      slot.uploads.add(new Upload(spare.get(), scope));
+      planned.add(slot.latest());
+      return true;
+    }
+    if (mayRestart && striped && !spares.place(mayStripe).uses(upload.holder())) {
+      throw new Restart();
+    }
+    return false;
+  }
+
+  /** First lets the others finish, or each attempt would queue more behind a slow holder. */
+  private IOException giveUp(Upload failed) {
+    while (true) {
+      news = new CompletableFuture<>();
+      if (slots.stream().allMatch(slot -> slot.latest().unanswered() == 0)) {
+        String holder = context.plan.nameOf(failed.holder());
+        return new IOException(holder + " cannot write: " + failed.problem());
+      }
+      scope.await(news);
+    }
+  }
+
+  private void setTimer() {
+    if (!timerSet) {
+      timerSet = true;
+      context.scheduler.schedule(
+          POLL,
+          () -> {
+            timerSet = false;
+            wake();
+          });
+    }
+  }
+
+  private void wake() {
+    news.complete(true);
+  }
+
+  private PieceReport report(List<ChainChange> changes) {
+    List<Integer> winners =
+        slots.stream().map(slot -> slot.winner().orElseThrow().holder()).toList();
+    winners.forEach(spares::forgive);
+    Plan plan = context.plan;
+    return new PieceReport(
+        piece,
+        plan.spec().savesOnWorkers() ? winners.stream().map(plan::nameOf).toList() : List.of(),
+        striped ? stripes.cellBytes() : 0,
+        changes);
+  }
+}

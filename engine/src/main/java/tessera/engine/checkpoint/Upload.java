@@ -1,0 +1,87 @@
+package tessera.engine.checkpoint;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import tessera.engine.task.Scope;
+import tessera.engine.wire.PieceName;
+
+/**
+ * One copy or stripe on its way to one holder. The saving task sends, and the loop takes answers.
+ */
+final class Upload {
+  private final int holder;
+  private final Scope scope;
+  private final AtomicInteger unanswered = new AtomicInteger();
+  private volatile String problem = "";
+  private volatile boolean durable;
+  private volatile long answeredNanos;
+
+  // Only the saving task uses these.
+  private long heldUpNanos;
+  private boolean late;
+
+  Upload(int holder, Scope scope) {
+    this.holder = holder;
+    this.scope = scope;
+    answeredNanos = scope.nowNanos();
+  }
+
+  /** Sends the next bytes. The action runs on the loop once they are answered. */
+  void append(Copies copies, PieceName piece, PieceEncoder.Chunk chunk, Runnable onAnswer) {
+    boolean last = chunk.last();
+    unanswered.incrementAndGet();
+    copies.append(
+        holder,
+        piece,
+        chunk,
+        answer -> {
+          problem = problem.isEmpty() ? answer : problem;
+          durable = last && problem.isEmpty();
+          answeredNanos = scope.nowNanos();
+          unanswered.decrementAndGet();
+          onAnswer.run();
+        });
+  }
+
+  int holder() {
+    return holder;
+  }
+
+  int unanswered() {
+    return unanswered.get();
+  }
+
+  /** When the latest answer came. */
+  long answeredNanos() {
+    return answeredNanos;
+  }
+
+  boolean isDurable() {
+    return durable;
+  }
+
+  boolean hasFailed() {
+    return !problem.isEmpty();
+  }
+
+  String problem() {
+    return problem;
+  }
+
+  /** For how long the writer has waited for this upload while others were idle. */
+  long heldUpNanos() {
+    return heldUpNanos;
+  }
+
+  void heldUp(long nanos) {
+    heldUpNanos += nanos;
+  }
+
+  /** Whether the writer has already looked for a spare holder because this one is slow. */
+  boolean isLate() {
+    return late;
+  }
+
+  void markLate() {
+    late = true;
+  }
+}
