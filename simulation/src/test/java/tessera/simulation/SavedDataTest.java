@@ -170,7 +170,7 @@ class SavedDataTest {
     updateEveryKey(SECOND);
     assertThat(job.events()).noneMatch(event -> event.kind().equals("fault"));
     worker(0).kill();
-    
+
     checkCounts();
   }
 

@@ -145,6 +145,30 @@ class ChainTest {
     assertThat(partition.bytes()).isLessThan(50_000L * 200);
   }
 
+  @ParameterizedTest
+  @EnumSource(Lifetime.class)
+  void denseSnapshotOutlastsLaterRoundsAndPinsOnlyItsPackedBytes(Lifetime lifetime)
+      throws IOException {
+    int keys = 400_000;
+    NumberPartition partition = dense(keys, lifetime);
+    long unpinned = partition.bytes();
+    Snapshot pinned = null;
+    Map<Long, Long> expected = Map.of();
+    for (int round = 0; round < 4; round++) {
+      LongStream.range(0, keys).forEach(key -> update(partition, key, random.nextInt(1 << 28)));
+      partition.commit();
+      if (pinned == null) {
+        expected = contents(partition);
+        pinned = partition.snapshot(0, 0);
+      }
+    }
+    assertThat(partition.bytes() - unpinned).isBetween(3L * keys, 4L * keys);
+
+    chain.save(pinned);
+    checkRestores(expected, dense(keys, lifetime));
+    assertThat(partition.bytes()).isEqualTo(unpinned);
+  }
+
   @Test
   void aDenseTableThatChangesLittleSavesLittle() throws IOException {
     NumberPartition partition = dense(100_000, Lifetime.JOB);

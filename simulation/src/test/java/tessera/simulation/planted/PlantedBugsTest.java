@@ -94,7 +94,6 @@ class PlantedBugsTest {
               "slot.index, striped, used)",
               "slot.index, striped, List.of())",
               "SavedMeansDurable"),
-          
           new PlantedBug(
               "old pieces removed before the new record is written",
               "engine/checkpoint/Checkpoints",
