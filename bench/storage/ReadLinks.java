@@ -4,6 +4,7 @@ import java.lang.management.ThreadMXBean;
 import java.util.List;
 import tessera.storage.Storage;
 import tessera.storage.links.LinkSource;
+import tessera.storage.records.Split;
 
 /**
  * Reads inputs on one thread, three times each, and prints the speed. The first pass includes the
@@ -15,20 +16,19 @@ public final class ReadLinks {
   public static void main(String[] inputs) throws IOException {
     LinkSource source = Storage.links(Storage.files());
     for (String input : inputs) {
-      List<LinkSource.Split> splits = source.split(input, 32 << 20);
+      List<Split> splits = source.split(input, 32 << 20);
       for (int pass = 1; pass <= 3; pass++) {
         System.out.printf("%s, pass %d: %s%n", input, pass, measure(source, splits));
       }
     }
   }
 
-  private static String measure(LinkSource source, List<LinkSource.Split> splits)
-      throws IOException {
+  private static String measure(LinkSource source, List<Split> splits) throws IOException {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long[] linksAndChecksum = new long[2];
     long startNanos = System.nanoTime();
     long startCpuNanos = threads.getCurrentThreadCpuTime();
-    for (LinkSource.Split split : splits) {
+    for (Split split : splits) {
       source.read(
           split,
           LinkSource.Columns.LINKS,
@@ -45,7 +45,7 @@ public final class ReadLinks {
     return "%.2f s; by the thread's CPU time %.2f GB/s, %.1f ns a link; %d links, checksum %x"
         .formatted(
             (System.nanoTime() - startNanos) / 1e9,
-            splits.stream().mapToLong(LinkSource.Split::bytes).sum() / cpuNanos,
+            splits.stream().mapToLong(Split::bytes).sum() / cpuNanos,
             cpuNanos / linksAndChecksum[0],
             linksAndChecksum[0],
             linksAndChecksum[1]);

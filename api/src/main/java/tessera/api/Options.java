@@ -1,5 +1,6 @@
 package tessera.api;
 
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -24,6 +25,11 @@ public interface Options {
   /** A required {@link #optionalLocation location}. */
   default String location(String name) {
     return optionalLocation(name).orElseThrow(() -> missing(name));
+  }
+
+  /** A required {@link #optionalLocation location} that may be given several times. */
+  default List<String> locations(String name) {
+    return List.of(location(name));
   }
 
   /** A required whole number within bounds, which may end in K, M or B. */

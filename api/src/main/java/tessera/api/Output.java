@@ -85,6 +85,16 @@ public record Output(String location, boolean overwrite, Format format, Compress
     /** Adds a field in unsigned decimal, as page ids are written. */
     Lines addUnsigned(long value);
 
+    /** As {@link #add(long)}, but in Parquet the column is an int32. */
+    default Lines addInt32(int value) {
+      return add(value);
+    }
+
+    /** As {@link #addUnsigned}, but in Parquet the column is an unsigned int32. */
+    default Lines addUnsignedInt32(int value) {
+      return addUnsigned(Integer.toUnsignedLong(value));
+    }
+
     /** Adds a field that reads back as exactly this double. */
     Lines add(double value);
 

@@ -15,8 +15,8 @@ import tessera.api.Tables;
 
 /**
  * A directed graph that is loaded before the program starts and never changes. Its vertices are
- * range-partitioned by id, and an edge lives with its source. Ids are unsigned, and no value is
- * reserved.
+ * range-partitioned by id, and an edge lives with its source. Ids are ordered as unsigned numbers,
+ * whatever their type in the files, and no value is reserved.
  */
 public record Graph(int index, String name, GraphInput input) implements Input<Graph.View> {
   /** Adds a graph to a job's tables. */
@@ -51,7 +51,7 @@ public record Graph(int index, String name, GraphInput input) implements Input<G
 
   @Override
   public List<String> locations() {
-    return Stream.concat(Stream.of(input.location()), input.vertices().stream()).toList();
+    return Stream.concat(input.files().locations().stream(), input.vertices().stream()).toList();
   }
 
   /** One partition's vertices and their edges, as a kernel sees them. */

@@ -21,6 +21,11 @@ public interface VertexIds {
    */
   OptionalLong parse(String id);
 
+  /** Whether the ids came from signed columns, so that a user expects negative ones to be least. */
+  default boolean areSigned() {
+    return false;
+  }
+
   /**
    * Says that the first {@code count} of these vertices are about to be written. Text ids that
    * other workers hold are then fetched together, where each would otherwise take a round trip.

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.engine.port.FileStore;
 import tessera.storage.Storage;
-import tessera.storage.links.LinkSource.Split;
+import tessera.storage.records.Split;
 
 class HdfsIT {
   private final byte[] bytes = Store.randomBytes(20_000_000);

@@ -3,9 +3,12 @@ package tessera.interop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -13,8 +16,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
+import tessera.api.FileInput;
 import tessera.storage.Storage;
+import tessera.storage.links.IdType;
 import tessera.storage.links.LinkSource;
+import tessera.storage.links.ReadSummary;
+import tessera.storage.links.TextEdges;
+import tessera.storage.records.Split;
 
 class ParquetIT {
   private static final String LINKS =
@@ -47,9 +55,69 @@ class ParquetIT {
   }
 
   @Test
-  void aNegativeInt64IsALargeIdAndOtherColumnsAreIgnored() throws Exception {
+  void aNegativeIdIsGivenAsItsBitsAndOtherColumnsAreIgnored() throws Exception {
     assertThat(Store.links(write("SELECT 'x' AS url, 2::INT AS dst, -1::BIGINT AS src"), 1000))
         .containsExactly(-1, 2, Double.doubleToLongBits(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2.5::FLOAT", "2.5::DECIMAL(4,1)", "2.5::DECIMAL(30,9)", "'2.5'"})
+  void aWeightIsFoundInAnyCaseAndType(String weight) throws Exception {
+    assertThat(Store.links(write("SELECT " + weight + " AS Weight, 1 AS SRC, 2 AS dst"), 1000))
+        .containsExactly(1, 2, Double.doubleToLongBits(2.5));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "INT, INT, 7, INT32",
+    "SMALLINT, INT, 2147483648, INT64",
+    "UINTEGER, UINTEGER, 4294967295, UINT32",
+    "UINTEGER, INT, 7, INT64",
+    "INT, BIGINT, 7, INT64",
+    "UINTEGER, UBIGINT, 7, UINT64",
+    "BIGINT, BIGINT, 9223372036854775808, UINT64"
+  })
+  void theIdTypeIsThatOfTheColumnsWidenedToHoldEveryId(
+      String sourceType, String targetType, String idInText, IdType expected) throws Exception {
+    write("SELECT 1::%s AS src, 2::%s AS dst".formatted(sourceType, targetType));
+    Files.writeString(directory.resolve("text"), "1 " + idInText);
+    LinkSource source = Storage.links(Store.FILES);
+    ReadSummary summary = ReadSummary.EMPTY;
+    for (Split split : source.split(directory.toString(), 1 << 20)) {
+      summary = summary.with(source.read(split, LinkSource.Columns.LINKS, (_, _, _, _) -> {}));
+    }
+    assertThat(IdType.recordedIn(summary.counts())).isEqualTo(expected);
+  }
+
+  @Test
+  void stringsAndIntegersAreReadAsTextIdsAndNullsAreBadRecords() throws Exception {
+    String file =
+        write(
+            "SELECT [1] AS other, -i AS \"to\", nullif('é ' || i, 'é 7') AS \"from\""
+                + " FROM range(5000) t(i)");
+    assertThatThrownBy(() -> Store.links(file, 1 << 20)).hasMessageContaining("--ids text");
+    LinkSource source = Storage.links(Store.FILES);
+    FileInput input =
+        new FileInput(List.of(file), List.of("2", "to"), FileInput.Header.ABSENT, false, 1);
+    List<String> edges = new ArrayList<>();
+    ReadSummary summary =
+        source.readText(
+            source.split(input, 1 << 30).getFirst(),
+            LinkSource.Columns.LINKS,
+            batch -> {
+              for (int i = 0; i < batch.count(); i++) {
+                edges.add(
+                    text(batch, batch.sourceStarts()[i], batch.sourceEnds()[i])
+                        + text(batch, batch.targetStarts()[i], batch.targetEnds()[i]));
+              }
+            });
+    assertThat(edges).hasSize(4999).startsWith("é 00", "é 1-1").endsWith("é 4999-4999");
+    assertThat(summary.badRecords().report().getLast())
+        .endsWith("row 8: expected an id, found null");
+  }
+
+  private static String text(TextEdges batch, int start, int end) {
+    return new String(batch.bytes(), start, end - start, StandardCharsets.UTF_8);
   }
 
   @Test
@@ -69,8 +137,11 @@ class ParquetIT {
       delimiter = '|',
       textBlock =
           """
-          SELECT 1 AS source, 2 AS dst                        | expected an int64 column "src"
-          SELECT 1 AS src, 2.5 AS dst                         | expected an int64 column "dst"
+          SELECT 1 AS source, 2 AS dst                        | expected the columns src and dst
+          SELECT 1 AS src, 2.5 AS dst                         | expected integers in the column "dst"
+          SELECT 1 AS src, 2 AS dst, 3 AS cost                | no column is called weight, but "cost"
+          SELECT 1 AS src, 2 AS dst, 0.5 AS km                | no column is called weight, but "km"
+          SELECT 1 AS src, 2 AS dst, '3' AS edge_length       | no column is called weight, but
           SELECT i AS src, nullif(i, 5000) AS dst FROM range(6000) t(i) | row 5001: expected an id
           SELECT 1 AS src, 2 AS dst, -1::DOUBLE AS weight     | row 1: expected a finite weight
           """)

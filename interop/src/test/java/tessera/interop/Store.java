@@ -8,6 +8,7 @@ import java.util.stream.LongStream;
 import tessera.engine.port.FileStore;
 import tessera.storage.Storage;
 import tessera.storage.links.LinkSource;
+import tessera.storage.records.Split;
 
 /** The kinds of store, and short ways to use them. */
 enum Store {
@@ -56,7 +57,7 @@ enum Store {
   static long[] links(String location, long splitBytes) throws IOException {
     LinkSource source = Storage.links(FILES);
     LongStream.Builder links = LongStream.builder();
-    for (LinkSource.Split split : source.split(location, splitBytes)) {
+    for (Split split : source.split(location, splitBytes)) {
       source.read(
           split,
           LinkSource.Columns.WEIGHTED_LINKS,

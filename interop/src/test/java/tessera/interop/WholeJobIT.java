@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.engine.port.FileStore.Entry;
 import tessera.storage.generate.GraphFiles;
 import tessera.storage.generate.GraphRecipe;
@@ -134,6 +135,32 @@ class WholeJobIT {
         .map(fields -> fields[0] + " " + Double.parseDouble(fields[1]))
         .sorted()
         .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BIGINT", "INTEGER", "UINTEGER"})
+  void idsLeaveInTheirTypeSoThatAJoinFindsThemAll(String type) throws Exception {
+    String least = type.equals("UINTEGER") ? "4000000000" : "-50";
+    DuckDb.run(
+        "COPY (SELECT (%s + i)::%s AS src, (%1$s + i // 2)::%2$s AS dst FROM range(100) t(i)) TO '%s/in.parquet'",
+        least, type, scratch);
+    Machine.run(
+        tessera(
+            "run",
+            "paths",
+            "--cluster",
+            cluster,
+            "--source",
+            least,
+            "--input=" + scratch + "/in.parquet",
+            "--output=" + scratch + "/out",
+            "--output-format=parquet"));
+    assertThat(
+            DuckDb.run(
+                "SELECT typeof(id) FROM '%s/out/part-*.parquet' JOIN '%1$s/in.parquet' ON id = src",
+                scratch))
+        .hasSize(100)
+        .containsOnly(type);
   }
 
   /** Returns once the job has saved its first checkpoint. */

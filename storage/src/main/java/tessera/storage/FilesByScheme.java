@@ -72,6 +72,11 @@ final class FilesByScheme implements FileStore {
   }
 
   @Override
+  public String resolveLinks(String location) throws IOException {
+    return storeOf(location).resolveLinks(location);
+  }
+
+  @Override
   public void makeDirectory(String directory) throws IOException {
     storeOf(directory).makeDirectory(directory);
   }

@@ -3,7 +3,8 @@
  * in.
  *
  * <p>The stores are {@code local}, {@code hdfs} and {@code s3}, the last two built on {@code
- * remote}. {@code links} and {@code parquet} read and write formats over any of them, and {@code
+ * remote}. {@code records} reads text, CSV and Parquet from any of them, with {@code compression},
+ * {@code codecs} and {@code parquet}. {@code links} makes edges of those records, and {@code
  * generate} makes up data. {@code optional} loads the packages that need large libraries.
  */
 package tessera.storage;

@@ -25,6 +25,7 @@ import tessera.storage.generate.GraphFiles;
 import tessera.storage.generate.GraphFiles.Layout;
 import tessera.storage.generate.GraphRecipe;
 import tessera.storage.links.LinkSource;
+import tessera.storage.records.Split;
 
 class GeneratedGraphTest {
   @TempDir Path directory;
@@ -140,7 +141,7 @@ class GeneratedGraphTest {
   void theLastLinksOfFortyBillionStayAmongThreeBillionPagesAndMostlyNearHome() throws IOException {
     LinkSource source = Storage.links(Storage.files());
     long[] near = {0};
-    LinkSource.Split last = source.split("generated:web?links=40B", 22_000_000).getLast();
+    Split last = source.split("generated:web?links=40B", 22_000_000).getLast();
     source.read(
         last,
         LinkSource.Columns.LINKS,

@@ -23,9 +23,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
 import tessera.engine.port.FileStore;
+import tessera.storage.compression.Compression;
 import tessera.storage.generate.ReadOnlyFiles;
 import tessera.storage.links.LinkSource;
 import tessera.storage.links.LinkSource.Columns;
+import tessera.storage.records.Split;
 
 class TextLinksTest {
   @TempDir Path directory;
@@ -76,7 +78,7 @@ class TextLinksTest {
       assertThatThrownBy(() -> Read.links(file, 50_001))
           .isInstanceOf(BadInputException.class)
           .hasMessageStartingWith(file + ":30001: expected ")
-          .hasMessageEndingWith(", found \"" + line + "\"");
+          .hasMessageContaining(", found \"" + line + "\"; ");
     }
   }
 
@@ -110,7 +112,7 @@ class TextLinksTest {
   void aFileThatChangedIsRefused() throws IOException {
     Path file = write("1 2\n");
     FileTime time = Files.getLastModifiedTime(file);
-    LinkSource.Split split = source.split(file.toString(), 100).getFirst();
+    Split split = source.split(file.toString(), 100).getFirst();
     Files.setLastModifiedTime(write("1 3\n"), FileTime.from(time.toInstant().plusMillis(1)));
     assertThatThrownBy(() -> source.read(split, Columns.LINKS, (_, _, _, _) -> {}))
         .isInstanceOf(BadInputException.class)
@@ -121,12 +123,13 @@ class TextLinksTest {
   void aChangeThatKeepsTheSizeAndTheTimeShowsInTheChecksum() throws IOException {
     Path file = write("1 2\n");
     FileTime time = Files.getLastModifiedTime(file);
-    LinkSource.Split split = source.split(file.toString(), 100).getFirst();
-    int first = source.read(split, Columns.LINKS, (_, _, _, _) -> {});
+    Split split = source.split(file.toString(), 100).getFirst();
+    int first = source.read(split, Columns.LINKS, (_, _, _, _) -> {}).checksum();
     Files.createLink(directory.resolve("another name"), file);
-    assertThat(source.read(split, Columns.LINKS, (_, _, _, _) -> {})).isEqualTo(first);
+    assertThat(source.read(split, Columns.LINKS, (_, _, _, _) -> {}).checksum()).isEqualTo(first);
     Files.setLastModifiedTime(write("1 3\n"), time);
-    assertThat(source.read(split, Columns.LINKS, (_, _, _, _) -> {})).isNotEqualTo(first);
+    assertThat(source.read(split, Columns.LINKS, (_, _, _, _) -> {}).checksum())
+        .isNotEqualTo(first);
   }
 
   @Test
@@ -174,7 +177,7 @@ class TextLinksTest {
   private record BreaksOff(OneFile file) implements FileStore.Reader {
     @Override
     public int read(long position, byte[] into, int offset, int length) throws IOException {
-      if (position + length > 4) {
+      if (position + length > Compression.MAGIC_BYTES) {
         throw new EOFException("the answer broke off");
       }
       return file.read(position, into, offset, length);

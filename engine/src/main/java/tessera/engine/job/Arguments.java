@@ -1,6 +1,7 @@
 package tessera.engine.job;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -35,36 +36,51 @@ public final class Arguments implements Options {
 
   @Override
   public Optional<String> optionalText(String name) {
+    return values(name, 1).stream().findFirst();
+  }
+
+  private List<String> values(String name, int most) {
     known.add(name);
-    for (int at = 0; at < words.size(); at++) {
+    List<String> values = new ArrayList<>();
+    for (int at = 0; at < words.size() && values.size() < most; at++) {
       if (words.get(at).startsWith(name + "=")) {
         used.set(at);
-        return Optional.of(words.get(at).substring(name.length() + 1));
-      }
-      if (words.get(at).equals(name)) {
+        values.add(words.get(at).substring(name.length() + 1));
+      } else if (words.get(at).equals(name)) {
         if (at + 1 == words.size() || words.get(at + 1).startsWith("--")) {
           throw new BadInputException(name + " needs a value");
         }
         used.set(at, at + 2);
-        return Optional.of(words.get(at + 1));
+        values.add(words.get(at + 1));
       }
     }
-    return Optional.empty();
+    return values;
   }
 
   @Override
   public Optional<String> optionalLocation(String name) {
-    Optional<String> text = optionalText(name);
-    if (text.isPresent() && text.get().isBlank()) {
+    return optionalText(name).map(text -> toLocation(name, text));
+  }
+
+  @Override
+  public List<String> locations(String name) {
+    List<String> values = values(name, Integer.MAX_VALUE);
+    return values.isEmpty()
+        ? Options.super.locations(name)
+        : values.stream().map(text -> toLocation(name, text)).toList();
+  }
+
+  private String toLocation(String name, String text) {
+    if (text.isBlank()) {
       throw new BadInputException(name + " needs a path or URI");
     }
-    return text.map(location -> resolve(directory, location));
+    return resolve(directory, text);
   }
 
   /** A URI as it is, or a path made absolute; only a root ends with a slash. */
   public static String resolve(String directory, String location) {
     // Hadoop writes hdfs:/path and file:/path too, which must not pass for relative paths.
-    if (location.matches("(?s)([a-z][a-z0-9]*://|(hdfs|s3a?):/|generated:).*")
+    if (location.matches("(?s)([a-z][a-z0-9]*://|(hdfs|viewfs|s3a?):/|generated:).*")
         && !location.startsWith("file://")) {
       return location.replaceFirst("(?<=[^:/])/+$", "");
     }

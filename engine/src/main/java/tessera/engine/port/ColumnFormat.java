@@ -12,6 +12,8 @@ public interface ColumnFormat {
   enum ColumnType {
     SIGNED,
     UNSIGNED,
+    INT32,
+    UNSIGNED_INT32,
     DOUBLE,
     TEXT
   }

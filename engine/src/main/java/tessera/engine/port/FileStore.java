@@ -41,6 +41,11 @@ public interface FileStore {
     return (location + "/").replaceAll("/+", "/").replaceFirst("^s3a:", "s3:");
   }
 
+  /** The name of an existing file or directory without symbolic links, if the store has those. */
+  default String resolveLinks(String location) throws IOException {
+    return location;
+  }
+
   /** Says who else uses the store from now on. It only makes it faster, and returns at once. */
   default void keep(Company company) {}
 

@@ -112,6 +112,11 @@ final class Script {
   private Steps stepsOf(int input) {
     return new Steps() {
       @Override
+      public void note(String message) {
+        handles.scope.post(() -> progress.note(message));
+      }
+
+      @Override
       public Placement placement() {
         return placement;
       }

@@ -13,4 +13,7 @@ public interface Steps {
    * @param own what only certain workers are told, by worker; the others get an empty array
    */
   byte[] run(byte[] common, Map<Integer, byte[]> own);
+
+  /** Tells the user something about the input, as a {@code note} event. */
+  default void note(String message) {}
 }

@@ -16,6 +16,7 @@ import tessera.api.Program;
 import tessera.api.Tables;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
+import tessera.graph.VertexIds;
 
 /**
  * PageRank for a surfer who picks links in proportion to their weights, and who starts, and starts
@@ -69,11 +70,12 @@ public final class PersonalisedRank implements Job {
             Codec.DOUBLE,
             (partition, restart) -> {
               Output.Lines lines = partition.of(output);
+              VertexIds ids = partition.of(links).ids();
               partition
                   .of(links)
                   .forEachVertex(
                       page ->
-                          lines.addUnsigned(page.id()).add(rankOf.page(page, restart)).endLine());
+                          ids.write(lines, page.id()).add(rankOf.page(page, restart)).endLine());
             });
 
     return controller -> {
@@ -98,7 +100,7 @@ public final class PersonalisedRank implements Job {
   private static long[] parseSeeds(String text) {
     try {
       return Arrays.stream(text.split(",", -1))
-          .mapToLong(Long::parseUnsignedLong)
+          .mapToLong(id -> id.startsWith("-") ? Long.parseLong(id) : Long.parseUnsignedLong(id))
           .sorted()
           .distinct()
           .toArray();

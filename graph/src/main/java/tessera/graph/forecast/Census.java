@@ -8,6 +8,7 @@ import java.util.stream.LongStream;
 import tessera.api.BadInputException;
 import tessera.graph.GraphInput;
 import tessera.storage.links.LinkSource;
+import tessera.storage.records.Split;
 
 /**
  * What a sample says of a graph's shape.
@@ -93,7 +94,7 @@ public final class Census {
   }
 
   public static Census take(LinkSource source, GraphInput input) throws IOException {
-    List<LinkSource.Split> splits = source.split(input.location(), SPLIT_BYTES);
+    List<Split> splits = source.split(input.files(), SPLIT_BYTES);
     List<Stretch> stretches = Stretch.sample(source, splits);
     if (stretches.isEmpty()) {
       throw new BadInputException(input.location() + ": holds no links");

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import tessera.storage.links.LinkSource;
-import tessera.storage.links.LinkSource.Split;
+import tessera.storage.records.Split;
 
 /** Some links that follow each other in the input. */
 record Stretch(long[] sources, long[] targets) {

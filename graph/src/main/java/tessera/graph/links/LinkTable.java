@@ -18,6 +18,7 @@ import tessera.graph.links.bundle.Pages;
 import tessera.graph.links.load.Loader;
 import tessera.graph.links.load.WorkerLoad;
 import tessera.graph.view.LoadedLinks;
+import tessera.storage.links.IdType;
 import tessera.storage.links.LinkSource;
 
 /** A job's links on one node. The controller's instance only orders steps, and holds nothing. */
@@ -65,6 +66,10 @@ public final class LinkTable implements KernelInput, KeyRanges {
   /** A partition that this worker owns. */
   public LinkPartition member(int partition) {
     return heldLinks().member(partition);
+  }
+
+  public IdType idType() {
+    return load.idType();
   }
 
   HeldLinks heldLinks() {

@@ -20,7 +20,7 @@ import tessera.engine.wire.Failure;
 import tessera.engine.wire.Wire;
 import tessera.graph.VertexValues;
 import tessera.storage.links.LinkSource;
-import tessera.storage.links.LinkSource.Split;
+import tessera.storage.records.Split;
 
 /** An earlier job's results. Loading only deals out the splits; kernels read them when they ask. */
 public final class ValueTable implements KernelInput {

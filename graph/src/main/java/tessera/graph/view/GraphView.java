@@ -30,7 +30,7 @@ final class GraphView implements Graph.View {
   private final Pages pages;
   private final KernelRun run;
   private final int[] sendsByTable;
-  private final VertexIds ids = new UnsignedIds();
+  private final VertexIds ids;
 
   GraphView(LoadedLinks loaded, Graph links, LinkPartition member, KernelRun run) {
     this.loaded = loaded;
@@ -38,6 +38,7 @@ final class GraphView implements Graph.View {
     this.member = member;
     this.run = run;
     pages = member.pages();
+    ids = new NumericIds(loaded.idType());
     sendsByTable = new int[run.tables().all().size()];
   }
 

@@ -27,6 +27,7 @@ import tessera.graph.links.LinkTable;
 import tessera.graph.links.Wave;
 import tessera.graph.links.Weir;
 import tessera.graph.links.route.Scan;
+import tessera.storage.links.IdType;
 
 /** A loaded table of links, joined to the tables on its pages for one epoch. */
 public final class LoadedLinks implements KernelInput.Views, PreparedExchange {
@@ -66,6 +67,10 @@ public final class LoadedLinks implements KernelInput.Views, PreparedExchange {
   @Override
   public Graph.View view(KernelRun run) {
     return new GraphView(this, links.links(), links.member(run.partition()), run);
+  }
+
+  IdType idType() {
+    return links.idType();
   }
 
   /** Whether the table's waves hold doubles that are yet to be weighed, and not a merge's bits. */

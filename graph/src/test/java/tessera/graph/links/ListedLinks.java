@@ -3,7 +3,10 @@ package tessera.graph.links;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import tessera.api.FileInput;
 import tessera.storage.links.LinkSource;
+import tessera.storage.links.ReadSummary;
+import tessera.storage.records.Split;
 
 /** Links in memory, in a fixed number of splits. Counts how many it is asked to read. */
 final class ListedLinks implements LinkSource {
@@ -22,7 +25,8 @@ final class ListedLinks implements LinkSource {
   }
 
   @Override
-  public List<Split> split(String location, long targetBytes) {
+  public List<Split> split(FileInput input, long targetBytes) {
+    String location = input.name();
     long size = at(location).size();
     return IntStream.range(0, SPLITS)
         .mapToObj(
@@ -33,7 +37,7 @@ final class ListedLinks implements LinkSource {
   }
 
   @Override
-  public int read(Split split, Columns columns, Sink sink) {
+  public ReadSummary read(Split split, Columns columns, Sink sink) {
     for (long from = split.start(); from < split.end(); from += 1000) {
       List<Link> batch =
           at(split.location()).subList((int) from, (int) Math.min(split.end(), from + 1000));
@@ -44,7 +48,7 @@ final class ListedLinks implements LinkSource {
           batch.stream().mapToDouble(Link::weight).toArray(),
           batch.size());
     }
-    return 0;
+    return ReadSummary.EMPTY;
   }
 
   @Override

@@ -43,8 +43,11 @@ public final class Components implements Job {
               Graph.View own = partition.of(links);
               Islands islands = partition.get(local);
               for (int place = 0; place < own.size(); place++) {
-                if (islands.isLocalMinimum(place)) {
-                  partition.of(labels).update(own.idAt(place), flip(own.idAt(place)));
+                int root = islands.rootOf(place);
+                long key = islands.keyOf(own.idAt(place));
+                // Negative ids come after the others, so the root's need not be the smallest.
+                if (islands.mayHoldMinimum(root) && key <= islands.keyOf(own.idAt(root))) {
+                  partition.of(labels).update(own.idAt(root), key);
                 }
               }
             });
@@ -96,7 +99,7 @@ public final class Components implements Job {
         own,
         root,
         (neighbour, _) -> {
-          if (label < flip(neighbour) && !islands.isInside(neighbour)) {
+          if (label < islands.keyOf(neighbour) && !islands.isInside(neighbour)) {
             labels.update(neighbour, label);
           }
         });
@@ -109,7 +112,7 @@ public final class Components implements Job {
     for (int first = 0; first < own.size(); first += batch.length) {
       int count = Math.min(batch.length, own.size() - first);
       for (int i = 0; i < count; i++) {
-        batch[i] = flip(labels.get(own.idAt(islands.rootOf(first + i))));
+        batch[i] = islands.idOf(labels.get(own.idAt(islands.rootOf(first + i))));
       }
       ids.prefetch(batch, count);
       for (int i = 0; i < count; i++) {
@@ -117,10 +120,5 @@ public final class Components implements Job {
         ids.write(lines, batch[i]).endLine();
       }
     }
-  }
-
-  /** Turns the unsigned order of ids into the signed order of {@link Merge#min}, and back. */
-  private static long flip(long id) {
-    return id ^ Long.MIN_VALUE;
   }
 }

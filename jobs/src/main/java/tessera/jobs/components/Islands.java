@@ -2,12 +2,13 @@ package tessera.jobs.components;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import tessera.graph.Graph;
 
 /**
  * One partition's pages, grouped by the links that stay inside it. An island is known by its
- * <em>root</em>, the place of its smallest page, and its <em>shore</em> is the pages that have
- * links to other partitions.
+ * <em>root</em>, the place of its first page, and its <em>shore</em> is the pages that have links
+ * to other partitions.
  */
 final class Islands {
   private static final int NONE = -1;
@@ -23,10 +24,17 @@ final class Islands {
   private final long firstId;
   private final long idSpan;
 
+  /** See {@link #keyOf}. */
+  private final long signFlip;
+
+  private final long smallestKey;
+
   Islands(Graph.View links) {
     int size = links.size();
     firstId = size == 0 ? 0 : links.idAt(0);
     idSpan = size == 0 ? 0 : links.idAt(size - 1) - firstId;
+    signFlip = links.ids().areSigned() ? 0 : Long.MIN_VALUE;
+    smallestKey = IntStream.range(0, size).mapToLong(i -> keyOf(links.idAt(i))).min().orElse(0);
     roots = new int[size];
     Arrays.setAll(roots, place -> place);
     links.forEachVertex(page -> survey(links, page));
@@ -51,7 +59,7 @@ final class Islands {
         (neighbour, _) -> {
           if (!isInside(neighbour)) {
             shore.set(place);
-            if (Long.compareUnsigned(neighbour, firstId) < 0) {
+            if (keyOf(neighbour) < smallestKey) {
               nextToSmaller.set(place);
             }
           } else if (Long.compareUnsigned(neighbour, page.id()) < 0) {
@@ -81,9 +89,18 @@ final class Islands {
     return roots[place];
   }
 
-  /** Whether the page is a root with no smaller page next to its island. */
-  boolean isLocalMinimum(int place) {
-    return roots[place] == place && !nextToSmaller.get(place);
+  /** Whether the island with this root may hold the smallest id of its component. */
+  boolean mayHoldMinimum(int root) {
+    return !nextToSmaller.get(root);
+  }
+
+  /** A number whose signed order is the order of the ids, whether they are signed or not. */
+  long keyOf(long id) {
+    return id ^ signFlip;
+  }
+
+  long idOf(long key) {
+    return key ^ signFlip;
   }
 
   /** Visits the links of an island's shore, some of which stay inside. */

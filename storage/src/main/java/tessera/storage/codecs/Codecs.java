@@ -1,33 +1,48 @@
 package tessera.storage.codecs;
 
-import com.github.luben.zstd.RecyclingBufferPool;
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import net.jpountz.lz4.LZ4Factory;
-import net.jpountz.lz4.LZ4FrameInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
-import org.apache.commons.compress.compressors.lz4.FramedLZ4CompressorInputStream;
 import org.xerial.snappy.Snappy;
+import tessera.storage.compression.BulkInput;
 import tessera.storage.compression.CodecLibraries;
 import tessera.storage.compression.Compression;
 
 /** zstd from zstd-jni, lz4 from lz4-java, snappy from snappy-java, bzip2 from Commons Compress. */
 public final class Codecs implements CodecLibraries {
   private static final int BUFFER_BYTES = 1 << 16;
-  private static final int LZ4_FLAGS_OFFSET = 4;
-  private static final int LZ4_INDEPENDENT_BLOCKS = 0x20;
 
   @Override
   public InputStream decompress(Compression format, InputStream compressed) throws IOException {
+    InputStream content = open(format, compressed);
+    return new BulkInput() {
+      @Override
+      public int read(byte[] into, int offset, int length) throws IOException {
+        try {
+          return content.read(into, offset, length);
+        } catch (RuntimeException e) {
+          // Some of the libraries report damage in this way.
+          throw new IOException(e.getMessage(), e);
+        }
+      }
+
+      @Override
+      public void close() throws IOException {
+        content.close();
+      }
+    };
+  }
+
+  private static InputStream open(Compression format, InputStream compressed) throws IOException {
     return switch (format) {
-      case ZSTD -> new ZstdInputStreamNoFinalizer(compressed, RecyclingBufferPool.INSTANCE);
+      case ZSTD -> new ZstdFrames(compressed);
       case BZIP2 ->
           new BZip2CompressorInputStream(buffered(compressed), /* decompressConcatenated= */ true);
-      case LZ4 -> lz4Frames(buffered(compressed));
+      case LZ4 -> new Lz4Frames(buffered(compressed));
       case HADOOP_LZ4 -> new HadoopBlocks(buffered(compressed), Codecs::lz4Chunk);
       case HADOOP_SNAPPY -> new HadoopBlocks(buffered(compressed), Codecs::snappyChunk);
       case NONE, GZIP -> throw new IllegalArgumentException(format + " needs no library");
@@ -37,20 +52,6 @@ public final class Codecs implements CodecLibraries {
   @Override
   public OutputStream compressZstd(OutputStream file, int level) throws IOException {
     return new ZstdOutputStreamNoFinalizer(file, level).setChecksum(true);
-  }
-
-  /** lz4-java is the faster, but cannot read blocks that refer to earlier ones. */
-  private static InputStream lz4Frames(InputStream compressed) throws IOException {
-    compressed.mark(LZ4_FLAGS_OFFSET + 1);
-    byte[] head = compressed.readNBytes(LZ4_FLAGS_OFFSET + 1);
-    compressed.reset();
-    boolean independent =
-        head.length > LZ4_FLAGS_OFFSET
-            && head[0] == 4 // Not a skippable frame.
-            && (head[LZ4_FLAGS_OFFSET] & LZ4_INDEPENDENT_BLOCKS) != 0;
-    return independent
-        ? new LZ4FrameInputStream(compressed)
-        : new FramedLZ4CompressorInputStream(compressed, /* decompressConcatenated= */ true);
   }
 
   private static int lz4Chunk(byte[] chunk, int length, byte[] into, int room) {

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 
-/** The formats that the JDK lacks. Closing a returned stream closes the one that it wraps. */
+/** The formats that the JDK lacks. A returned stream is for one thread, and must be closed. */
 public interface CodecLibraries {
   InputStream decompress(Compression format, InputStream compressed) throws IOException;
 

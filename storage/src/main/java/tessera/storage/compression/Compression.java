@@ -93,6 +93,9 @@ public enum Compression {
     } else if (magic.startsWith("0") && magic.charAt(1) < '9') {
       // The high byte of a block's length: a control character with which no text begins.
       return named == LZ4 ? HADOOP_LZ4 : named == HADOOP_SNAPPY ? HADOOP_SNAPPY : NONE;
+    } else if (head.length < MAGIC_BYTES && named != NONE && !magic.endsWith("0a")) {
+      // Cut short within its magic number.
+      return named;
     }
     return NONE;
   }
@@ -109,8 +112,8 @@ public enum Compression {
   }
 
   /**
-   * The file's content. Damage, a missing end included, is an {@link IOException} or a {@link
-   * RuntimeException}, never a short read. The stream must be closed, to free native memory.
+   * The file's content. Damage, a missing end included, is an {@link IOException}, never a short
+   * read. The stream must be closed, to free native memory.
    */
   public InputStream decompress(InputStream file) throws IOException {
     return switch (this) {

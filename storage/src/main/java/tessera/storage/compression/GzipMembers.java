@@ -12,7 +12,7 @@ import java.util.zip.ZipException;
  * a later member's header, a failed read included, for the end of the file: that would lose data.
  * Damage is always a {@link ZipException}; any other failure is the store's, and worth a retry.
  */
-public final class GzipMembers extends BulkInput {
+final class GzipMembers extends BulkInput {
   /** The two bytes that mark gzip, and the one that means deflate. */
   private static final int MAGIC = 0x088b1f;
 
@@ -30,7 +30,7 @@ public final class GzipMembers extends BulkInput {
   private int limit;
   private boolean inMember;
 
-  public GzipMembers(InputStream compressed, int bufferBytes) {
+  GzipMembers(InputStream compressed, int bufferBytes) {
     this.compressed = compressed;
     this.buffer = new byte[bufferBytes];
   }

@@ -1,16 +1,26 @@
 package tessera.storage.generate;
 
+import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import tessera.api.BadInputException;
+import tessera.api.FileInput;
 import tessera.storage.links.LinkSource;
+import tessera.storage.links.ReadSummary;
+import tessera.storage.links.TextEdges;
+import tessera.storage.records.Split;
 
 /** The input {@code generated:web?links=500M&seed=1}. A split is a range of link numbers. */
 public final class GeneratedLinks implements LinkSource {
   /** Raise it whenever a recipe's links change: a resumed job must not mix two graphs. */
   private static final String VERSION = "1";
+
+  @Override
+  public List<Split> split(FileInput input, long targetBytes) {
+    return input.locations().stream().flatMap(each -> split(each, targetBytes).stream()).toList();
+  }
 
   @Override
   public List<Split> split(String location, long targetBytes) {
@@ -35,7 +45,27 @@ public final class GeneratedLinks implements LinkSource {
   }
 
   @Override
-  public int read(Split split, Columns columns, Sink sink) throws InterruptedIOException {
+  public ReadSummary read(Split split, Columns columns, Sink sink) throws InterruptedIOException {
+    GraphRecipe recipe = GraphRecipe.parse(split.location());
+    if (recipe.ids() == GraphRecipe.Ids.URLS) {
+      throw new BadInputException(split.location() + ": its ids are URLs; add --ids text");
+    }
+    return generate(new Graph(recipe), split, columns, sink);
+  }
+
+  @Override
+  public ReadSummary readText(Split split, Columns columns, TextSink sink) throws IOException {
+    GraphRecipe recipe = GraphRecipe.parse(split.location());
+    if (recipe.ids() != GraphRecipe.Ids.URLS) {
+      return LinkSource.super.readText(split, columns, sink);
+    }
+    Graph graph = new Graph(recipe);
+    return generate(
+        graph, split, columns, TextEdges.spelling(graph.urls()::append, Urls.MAX_BYTES, sink));
+  }
+
+  private static ReadSummary generate(Graph graph, Split split, Columns columns, Sink sink)
+      throws InterruptedIOException {
     if (columns == Columns.IDS || columns == Columns.VALUES) {
       throw new BadInputException(split.location() + ": expected a file, as this holds only links");
     }
@@ -43,11 +73,6 @@ public final class GeneratedLinks implements LinkSource {
       throw new BadInputException(
           split.location() + ": the generator changed after the job started; run the job again");
     }
-    GraphRecipe recipe = GraphRecipe.parse(split.location());
-    if (recipe.ids() == GraphRecipe.Ids.URLS) {
-      throw new BadInputException(split.location() + ": its ids are URLs; add --ids text");
-    }
-    Graph graph = new Graph(recipe);
     long[] sources = new long[Graph.BATCH_LINKS];
     long[] targets = new long[Graph.BATCH_LINKS];
     double[] weights = new double[Graph.BATCH_LINKS];
@@ -62,7 +87,7 @@ public final class GeneratedLinks implements LinkSource {
       }
       sink.accept(sources, targets, weights, count);
     }
-    return 0;
+    return ReadSummary.EMPTY;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package tessera.storage.links;
 
 import java.nio.charset.StandardCharsets;
+import tessera.storage.links.LinkSource.Columns;
 
 /** A cursor over the fields of a line that ends in a newline. It keeps the line's first fault. */
 final class Fields {
@@ -18,9 +19,21 @@ final class Fields {
   /** Any whole number of so many digits is exactly a double, and so is that power of ten. */
   private static final int EXACT_DIGITS = 15;
 
+  private final Columns kind;
+  private final SeenIds seen;
   private byte[] text = new byte[0];
   private int position;
   private Fault fault = Fault.NONE;
+  private boolean lastIdNegative;
+
+  Fields(Columns kind, SeenIds seen) {
+    this.kind = kind;
+    this.seen = seen;
+  }
+
+  void reset() {
+    fault = Fault.NONE;
+  }
 
   void begin(byte[] line, int start) {
     text = line;
@@ -46,7 +59,70 @@ final class Fields {
     return position + 1;
   }
 
+  /** The id that is all of a range. */
+  long idIn(byte[] bytes, int start, int end) {
+    int length = end - start;
+    if (Digits.length(bytes, start) == length && Digits.isPlainId(bytes, start, length)) {
+      fault = Fault.NONE;
+      lastIdNegative = false;
+      return Digits.plainId(bytes, start, length);
+    }
+    byte replaced = beginRange(bytes, start, end);
+    long id = id();
+    endRange(end, replaced);
+    return id;
+  }
+
+  /** The number that is all of a range. */
+  double numberIn(byte[] bytes, int start, int end) {
+    byte replaced = beginRange(bytes, start, end);
+    double number = number();
+    endRange(end, replaced);
+    return number;
+  }
+
+  /** Makes a line of the range, by putting a newline after it until {@link #endRange}. */
+  private byte beginRange(byte[] bytes, int start, int end) {
+    byte replaced = bytes[end];
+    bytes[end] = '\n';
+    begin(bytes, start);
+    return replaced;
+  }
+
+  private void endRange(int end, byte replaced) {
+    text[end] = replaced;
+    if (position != end) {
+      fail(Fault.SYNTAX);
+    }
+  }
+
+  /** Notes an id of the record that was just read, once that is known to be good. */
+  void noteAccepted(long id) {
+    if (lastIdNegative) {
+      seen.addNegativeText(id);
+    } else {
+      seen.addUnsignedText(id);
+    }
+  }
+
+  /**
+   * An edge's ids are unsigned. Those in a list of vertices or of earlier results may be negative,
+   * as the edges that they go with may come from signed Parquet columns.
+   */
   long id() {
+    lastIdNegative = text[position] == '-' && !kind.areEdges();
+    if (!lastIdNegative) {
+      return unsignedId();
+    }
+    position++;
+    long id = -unsignedId();
+    if (id >= 0) {
+      fail(Fault.SYNTAX);
+    }
+    return id;
+  }
+
+  private long unsignedId() {
     int start = position;
     long id = 0;
     while (Digits.isDigit(text[position])) {
@@ -64,10 +140,19 @@ final class Fields {
     return id;
   }
 
-  double weight(boolean mayBeNegative) {
+  boolean isValidWeight(double weight) {
+    return Double.isFinite(weight) && (weight >= 0 || kind == Columns.LINKS);
+  }
+
+  /** Describes what {@link #isValidWeight} accepts. */
+  String validWeight() {
+    return kind == Columns.LINKS ? "a finite weight" : "a finite weight that is not negative";
+  }
+
+  double weight() {
     boolean soundSoFar = fault == Fault.NONE;
     double weight = number();
-    if (soundSoFar && (!Double.isFinite(weight) || (weight < 0 && !mayBeNegative))) {
+    if (soundSoFar && !isValidWeight(weight)) {
       fault = Fault.BAD_WEIGHT;
     }
     // Adding zero turns -0.0 into 0.0.

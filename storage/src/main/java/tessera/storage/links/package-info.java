@@ -1,2 +1,2 @@
-/** Cuts link files into splits and decodes them, over any store. */
+/** Reads the edges of graphs, on top of {@link tessera.storage.records}. */
 package tessera.storage.links;

@@ -82,6 +82,15 @@ public final class LocalFiles implements FileStore {
   }
 
   @Override
+  public String resolveLinks(String location) throws IOException {
+    try {
+      return path(location).toRealPath().toString();
+    } catch (NoSuchFileException _) {
+      return location;
+    }
+  }
+
+  @Override
   public void makeDirectory(String directory) throws IOException {
     Path path = path(directory);
     Path existing = parent(path);

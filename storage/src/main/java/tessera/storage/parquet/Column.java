@@ -1,76 +1,124 @@
 package tessera.storage.parquet;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReaderImpl;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.io.api.PrimitiveConverter;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.EnumLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.Float16LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.StringLogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
+import tessera.storage.records.RecordBatch;
+import tessera.storage.records.ValueType;
 
-/** One column of numbers in one row group, read a value at a time. */
+/** One column of one row group, read into batches. */
 final class Column {
   private final ColumnReader reader;
-  private final PrimitiveTypeName type;
+  private final PrimitiveTypeName physicalType;
+  private final ValueType type;
   private final int presentLevel;
-  private final boolean unsigned;
+
+  /** For decimals, how many digits follow the point; otherwise -1. */
+  private final int scale;
 
   Column(ColumnDescriptor column, PageReadStore rowGroup) {
-    // The writer's version matters only to columns of text, and a file need not give one.
+    // A file need not give its writer's version. Without it, the library reads as safely as it can.
     reader =
         new ColumnReaderImpl(
             column,
             rowGroup.getPageReader(column),
             new PrimitiveConverter() {},
             /* writerVersion= */ null);
-    type = column.getPrimitiveType().getPrimitiveTypeName();
+    PrimitiveType field = column.getPrimitiveType();
+    physicalType = field.getPrimitiveTypeName();
+    type = typeOf(field);
     presentLevel = column.getMaxDefinitionLevel();
-    unsigned =
-        column.getPrimitiveType().getLogicalTypeAnnotation()
-                instanceof IntLogicalTypeAnnotation kind
-            && !kind.isSigned();
+    scale =
+        field.getLogicalTypeAnnotation() instanceof DecimalLogicalTypeAnnotation decimal
+            ? decimal.getScale()
+            : -1;
   }
 
-  /** Whether a field holds plain numbers: not lists, dates or scaled decimals. */
-  static boolean holdsNumbers(Type field, boolean wholeOnly) {
+  static ValueType typeOf(Type field) {
     if (!(field instanceof PrimitiveType column) || field.isRepetition(Type.Repetition.REPEATED)) {
-      return false;
+      return ValueType.OTHER;
     }
-    var meaning = column.getLogicalTypeAnnotation();
+    LogicalTypeAnnotation meaning = column.getLogicalTypeAnnotation();
+    if (meaning instanceof DecimalLogicalTypeAnnotation
+        || meaning instanceof Float16LogicalTypeAnnotation) {
+      return ValueType.REAL;
+    }
+    boolean integer = meaning == null || meaning instanceof IntLogicalTypeAnnotation;
+    boolean unsigned = meaning instanceof IntLogicalTypeAnnotation kind && !kind.isSigned();
+    boolean text =
+        meaning == null
+            || meaning instanceof StringLogicalTypeAnnotation
+            || meaning instanceof EnumLogicalTypeAnnotation;
     return switch (column.getPrimitiveTypeName()) {
-      case INT64, INT32 -> meaning == null || meaning instanceof IntLogicalTypeAnnotation;
-      case DOUBLE, FLOAT -> !wholeOnly;
-      default -> false;
+      case INT32 -> !integer ? ValueType.OTHER : unsigned ? ValueType.UINT32 : ValueType.INT32;
+      case INT64 -> !integer ? ValueType.OTHER : unsigned ? ValueType.UINT64 : ValueType.INT64;
+      case DOUBLE, FLOAT -> ValueType.REAL;
+      case BINARY, FIXED_LEN_BYTE_ARRAY -> text ? ValueType.TEXT : ValueType.OTHER;
+      default -> ValueType.OTHER;
     };
   }
 
-  boolean isNull() {
-    return reader.getCurrentDefinitionLevel() < presentLevel;
+  /** Reads the next rows into one of the batch's columns. */
+  void read(RecordBatch batch, int index, int rows) {
+    RecordBatch.Column into = batch.column(index);
+    for (int row = 0; row < rows; row++) {
+      into.missing[row] = reader.getCurrentDefinitionLevel() < presentLevel;
+      if (!into.missing[row]) {
+        switch (into.type) {
+          case TEXT -> readText(batch, into, row);
+          case REAL -> into.reals[row] = real();
+          default -> into.integers[row] = integer();
+        }
+      }
+      reader.consume();
+    }
   }
 
-  /** All 64 bits count, so a negative int64 is an id of 2^63 or more. */
-  long id() {
-    if (type == PrimitiveTypeName.INT64) {
+  private void readText(RecordBatch batch, RecordBatch.Column into, int row) {
+    ByteBuffer text = type == ValueType.TEXT ? reader.getBinary().toByteBuffer() : digits();
+    into.starts[row] = batch.allocate(text.remaining());
+    into.ends[row] = into.starts[row] + text.remaining();
+    text.get(batch.bytes(), into.starts[row], text.remaining());
+  }
+
+  private ByteBuffer digits() {
+    long value = integer();
+    String digits = type == ValueType.UINT64 ? Long.toUnsignedString(value) : Long.toString(value);
+    return ByteBuffer.wrap(digits.getBytes(StandardCharsets.US_ASCII));
+  }
+
+  private long integer() {
+    if (physicalType == PrimitiveTypeName.INT64) {
       return reader.getLong();
     }
-    return unsigned ? Integer.toUnsignedLong(reader.getInteger()) : reader.getInteger();
+    int value = reader.getInteger();
+    return type == ValueType.UINT32 ? Integer.toUnsignedLong(value) : value;
   }
 
-  double number() {
-    return switch (type) {
+  private double real() {
+    return switch (physicalType) {
       case DOUBLE -> reader.getDouble();
       case FLOAT -> reader.getFloat();
-      default -> {
-        long whole = id();
-        yield unsigned && whole < 0 ? whole + 0x1p64 : whole;
-      }
+      case INT32, INT64 -> BigDecimal.valueOf(integer(), scale).doubleValue();
+      default ->
+          scale < 0
+              ? Float.float16ToFloat(reader.getBinary().get2BytesLittleEndian())
+              : new BigDecimal(new BigInteger(reader.getBinary().getBytes()), scale).doubleValue();
     };
-  }
-
-  /** Moves to the next row. The current value must have been read, unless it is null. */
-  void next() {
-    reader.consume();
   }
 }

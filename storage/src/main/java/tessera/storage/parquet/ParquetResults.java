@@ -60,6 +60,10 @@ public final class ParquetResults implements ColumnFormat {
             case UNSIGNED ->
                 Types.required(PrimitiveTypeName.INT64)
                     .as(LogicalTypeAnnotation.intType(64, false));
+            case INT32 -> Types.required(PrimitiveTypeName.INT32);
+            case UNSIGNED_INT32 ->
+                Types.required(PrimitiveTypeName.INT32)
+                    .as(LogicalTypeAnnotation.intType(32, false));
             case DOUBLE -> Types.required(PrimitiveTypeName.DOUBLE);
             case TEXT ->
                 Types.required(PrimitiveTypeName.BINARY).as(LogicalTypeAnnotation.stringType());
@@ -103,6 +107,7 @@ public final class ParquetResults implements ColumnFormat {
         out.startField(schema.getFieldName(column), column);
         switch (columns.get(column)) {
           case SIGNED, UNSIGNED -> out.addLong(row.numbers()[column]);
+          case INT32, UNSIGNED_INT32 -> out.addInteger((int) row.numbers()[column]);
           case DOUBLE -> out.addDouble(Double.longBitsToDouble(row.numbers()[column]));
           case TEXT -> out.addBinary(Binary.fromConstantByteArray(row.texts()[column]));
         }

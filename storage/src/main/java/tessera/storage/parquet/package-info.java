@@ -1,2 +1,2 @@
-/** Parquet links in and results out. Loaded with the optional libraries. */
+/** Parquet records in and results out. Loaded with the optional libraries. */
 package tessera.storage.parquet;

@@ -27,6 +27,8 @@ public final class ComparedPart implements Output.Lines, Closeable {
   private static final byte TEXT = 3;
   private static final byte END = 4;
   private static final int LINES_BETWEEN_CHECKS = 4096;
+  private static final byte INT32 = 5;
+  private static final byte UNSIGNED_INT32 = 6;
 
   private final PartFile file;
   private final KernelRun run;
@@ -65,6 +67,22 @@ public final class ComparedPart implements Output.Lines, Closeable {
   public Output.Lines addUnsigned(long value) {
     if (!hold(UNSIGNED, value)) {
       file.addUnsigned(value);
+    }
+    return this;
+  }
+
+  @Override
+  public Output.Lines addInt32(int value) {
+    if (!hold(INT32, value)) {
+      file.addInt32(value);
+    }
+    return this;
+  }
+
+  @Override
+  public Output.Lines addUnsignedInt32(int value) {
+    if (!hold(UNSIGNED_INT32, value)) {
+      file.addUnsignedInt32(value);
     }
     return this;
   }
@@ -184,6 +202,8 @@ public final class ComparedPart implements Output.Lines, Closeable {
       switch (fields.get()) {
         case SIGNED -> file.add(fields.getLong());
         case UNSIGNED -> file.addUnsigned(fields.getLong());
+        case INT32 -> file.addInt32((int) fields.getLong());
+        case UNSIGNED_INT32 -> file.addUnsignedInt32((int) fields.getLong());
         case DOUBLE -> file.add(fields.getDouble());
         case TEXT -> {
           int length = fields.getInt();

@@ -50,6 +50,14 @@ abstract sealed class PartFile implements Closeable permits PartLines, PartRows 
 
   abstract void add(long value);
 
+  void addInt32(int value) {
+    add(value);
+  }
+
+  void addUnsignedInt32(int value) {
+    addUnsigned(Integer.toUnsignedLong(value));
+  }
+
   abstract void add(double value);
 
   abstract void add(byte[] text, int offset, int length);

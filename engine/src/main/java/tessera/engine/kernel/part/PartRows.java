@@ -42,6 +42,16 @@ final class PartRows extends PartFile {
   }
 
   @Override
+  void addInt32(int value) {
+    add(ColumnType.INT32, value, NO_TEXT);
+  }
+
+  @Override
+  void addUnsignedInt32(int value) {
+    add(ColumnType.UNSIGNED_INT32, Integer.toUnsignedLong(value), NO_TEXT);
+  }
+
+  @Override
   void add(double value) {
     add(ColumnType.DOUBLE, Double.doubleToLongBits(value), NO_TEXT);
   }

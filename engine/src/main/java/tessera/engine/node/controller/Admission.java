@@ -8,6 +8,7 @@ import tessera.api.Output;
 import tessera.api.Partitioner;
 import tessera.engine.checkpoint.PieceDirectory;
 import tessera.engine.job.Declarations;
+import tessera.engine.job.Glob;
 import tessera.engine.output.Claims;
 import tessera.engine.output.OutputDirectory;
 import tessera.engine.output.Publication;
@@ -117,12 +118,15 @@ final class Admission {
 
   private static void checkInput(String input, Optional<Output> output, FileStore files)
       throws IOException {
-    if (!input.startsWith("generated:") && files.describe(input).isEmpty()) {
-      throw new BadInputException(input + ": no such file or directory");
+    if (input.startsWith("generated:")) {
+      return;
     }
-    if (output.isPresent() && files.liesIn(input, output.get().location())) {
-      throw new BadInputException(
-          input + " lies in the output directory, and would be replaced; choose another --output");
+    for (FileStore.Entry match : Glob.expand(files, input)) {
+      if (output.isPresent() && files.liesIn(match.location(), output.get().location())) {
+        throw new BadInputException(
+            match.location()
+                + " lies in the output directory, and would be replaced; choose another --output");
+      }
     }
   }
 }

@@ -23,6 +23,7 @@ import tessera.graph.links.share.Readers;
 import tessera.graph.links.share.Reading;
 import tessera.graph.links.share.Speeds;
 import tessera.graph.links.share.Stretch;
+import tessera.storage.links.IdType;
 import tessera.storage.links.LinkSource;
 
 /**
@@ -82,8 +83,12 @@ public final class Loader {
 
     int[] all = IntStream.range(0, placement.partitions()).toArray();
     long[] bundles = sorted(run(new Order.Shuffle(cut, all, links), Map.of(), long[].class));
+    Map<String, Long> counts =
+        introduce(new Order.Introduce(bundles, bundles, all, parsed.summary().idType()));
+    counts.putAll(parsed.summary().counts());
+    parsed.summary().notes(input.files(), input.weighted()).forEach(steps::note);
     return new Loaded(
-        introduce(new Order.Introduce(bundles, bundles, all)),
+        counts,
         Wire.encode(Layout.class, Layout.of(splits.bytesEach(), cut, extents)),
         Cutting.sizes(cut, costs, placement.partitions()));
   }
@@ -99,8 +104,11 @@ public final class Loader {
     if (held.bare().length == 0 && strangers.length == 0) {
       return;
     }
-    Map<String, Long> counts = introduce(new Order.Introduce(bundles, strangers, held.bare()));
-    if (!counts.equals(recorded.counts())) {
+    Map<String, Long> counts =
+        introduce(
+            new Order.Introduce(
+                bundles, strangers, held.bare(), IdType.recordedIn(recorded.counts())));
+    if (!recorded.counts().entrySet().containsAll(counts.entrySet())) {
       throw changed();
     }
   }
@@ -114,6 +122,7 @@ public final class Loader {
     long samples = Math.clamp(128L * placement.partitions(), 1 << 15, 1 << 18);
     Order parse = new Order.Parse(Math.max(1, expectedLinks / samples), expectedLinks);
     ParseStep.Report parsed = run(parse, readers.encode(), ParseStep.Report.class);
+    parsed.summary().check(input.files());
     if (parsed.extents().stream().allMatch(extent -> extent.count() == 0)) {
       throw new BadInputException(input.location() + ": holds no links");
     }

@@ -1,6 +1,7 @@
 package tessera.graph.links.load;
 
 import tessera.graph.links.ids.Cut;
+import tessera.storage.links.IdType;
 
 /** What every worker is told about a step of loading. {@link Loader} gives their sequence. */
 sealed interface Order {
@@ -34,5 +35,5 @@ sealed interface Order {
    * @param strangers the bundles that send to every partition, ascending
    * @param bare the partitions that have no pages yet, to which every bundle sends
    */
-  record Introduce(long[] bundles, long[] strangers, int[] bare) implements Order {}
+  record Introduce(long[] bundles, long[] strangers, int[] bare, IdType idType) implements Order {}
 }

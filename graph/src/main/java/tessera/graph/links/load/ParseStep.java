@@ -17,6 +17,7 @@ import tessera.graph.links.share.Reading;
 import tessera.graph.links.share.Sample;
 import tessera.graph.links.share.Speeds;
 import tessera.storage.links.LinkSource;
+import tessera.storage.links.ReadSummary;
 
 /**
  * Reads a worker's splits into packed runs and samples them. Ranges are cut only afterwards, from
@@ -39,6 +40,7 @@ final class ParseStep implements Step {
       long most,
       long packedBytes,
       Sample sample,
+      ReadSummary summary,
       List<Speeds.Speed> speeds) {
     /** One for each split. */
     List<Extent> extentsInOrder() {
@@ -52,6 +54,7 @@ final class ParseStep implements Step {
           Bits.maxUnsigned(most, other.most),
           packedBytes + other.packedBytes,
           sample.with(other.sample),
+          summary.with(other.summary),
           Stream.concat(speeds.stream(), other.speeds.stream()).toList());
     }
   }
@@ -99,7 +102,14 @@ final class ParseStep implements Step {
     Speeds.Speed speed = new Speeds.Speed(worker, nanos < LEAST_TIMED_NANOS ? 0 : links / nanos);
     return Wire.encode(
         Report.class,
-        new Report(all.extents, all.least, all.most, all.packedBytes, all.sample, List.of(speed)));
+        new Report(
+            all.extents,
+            all.least,
+            all.most,
+            all.packedBytes,
+            all.sample,
+            all.summary,
+            List.of(speed)));
   }
 
   @Override
@@ -116,6 +126,7 @@ final class ParseStep implements Step {
     private final Sample.Drawing drawing = new Sample.Drawing(order.linksEach());
     private final List<Extent> extents = new ArrayList<>();
     private final Bounds all = new Bounds();
+    private ReadSummary summary = ReadSummary.EMPTY;
     private long packedBytes;
     private long nanos;
 
@@ -128,7 +139,7 @@ final class ParseStep implements Step {
       long startNanos = lane.nowNanos();
       Bounds sources = new Bounds();
       Run run = Run.blank(reading.lone() ? 1 : columns);
-      int checksum =
+      ReadSummary found =
           reading.read(
               source,
               input,
@@ -143,9 +154,11 @@ final class ParseStep implements Step {
                 }
                 keep(values, count, run, reading.lone() ? lonePages : links);
               });
+      summary = summary.with(found);
       nanos += lane.nowNanos() - startNanos;
       extents.add(
-          new Extent(reading.index(), sources.count, sources.least(), sources.most(), checksum));
+          new Extent(
+              reading.index(), sources.count, sources.least(), sources.most(), found.checksum()));
       if (sources.count > 0) {
         all.add(new long[] {sources.least(), sources.most()}, 2);
       }
@@ -160,7 +173,8 @@ final class ParseStep implements Step {
     }
 
     Report report() {
-      return new Report(extents, all.least(), all.most(), packedBytes, drawing.sample(), List.of());
+      return new Report(
+          extents, all.least(), all.most(), packedBytes, drawing.sample(), summary, List.of());
     }
   }
 

@@ -7,7 +7,7 @@ import tessera.graph.GraphInput;
 import tessera.graph.links.ids.Bits;
 import tessera.graph.links.share.Reading;
 import tessera.storage.links.LinkSource;
-import tessera.storage.links.LinkSource.Split;
+import tessera.storage.records.Split;
 
 /**
  * An input cut into splits: first those of its links, then those of its lone pages.
@@ -29,11 +29,11 @@ record Splits(long bytesEach, List<Reading> readings) {
 
   static Splits of(LinkSource source, GraphInput input, long bytesEach) throws IOException {
     List<Reading> readings = new ArrayList<>();
-    for (Split split : source.split(input.location(), bytesEach)) {
+    for (Split split : source.split(input.files(), bytesEach)) {
       readings.add(new Reading(readings.size(), split, false));
     }
-    if (input.vertices().isPresent()) {
-      for (Split split : source.split(input.vertices().get(), bytesEach)) {
+    if (input.vertexFiles().isPresent()) {
+      for (Split split : source.split(input.vertexFiles().get(), bytesEach)) {
         readings.add(new Reading(readings.size(), split, true));
       }
     }

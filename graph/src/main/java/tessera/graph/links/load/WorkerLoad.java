@@ -13,6 +13,7 @@ import tessera.graph.links.bundle.Popular;
 import tessera.graph.links.ids.Cut;
 import tessera.graph.links.packed.Blocks;
 import tessera.graph.links.share.Reading;
+import tessera.storage.links.IdType;
 import tessera.storage.links.LinkSource;
 
 /** A worker's side of loading: makes the step for each order, and keeps what the steps leave. */
@@ -21,6 +22,7 @@ public final class WorkerLoad {
   private final LinkSource source;
   private final LongToDoubleFunction gauge;
   private volatile @Nullable HeldLinks heldLinks;
+  private volatile IdType idType = IdType.UINT64;
 
   /** What one step parsed for the very next to shuffle. */
   private volatile @Nullable Parsed parsed;
@@ -34,6 +36,10 @@ public final class WorkerLoad {
 
   public HeldLinks heldLinks() {
     return Objects.requireNonNull(heldLinks, "the links have not been loaded");
+  }
+
+  public IdType idType() {
+    return idType;
   }
 
   public Step step(Placement placement, int worker, byte[] common, byte[] own) {
@@ -61,8 +67,10 @@ public final class WorkerLoad {
               Reading.decode(own),
               under(shuffle.cut(), placement),
               before != null ? before : nothingParsed(shuffle.links(), placement, worker));
-      case Order.Introduce introduce ->
-          new IntroduceStep(heldLinks(), placement, worker, introduce, input);
+      case Order.Introduce introduce -> {
+        idType = introduce.idType();
+        yield new IntroduceStep(heldLinks(), placement, worker, introduce, input);
+      }
     };
   }
 

@@ -10,7 +10,8 @@ import tessera.graph.GraphInput;
 import tessera.graph.links.packed.Run;
 import tessera.storage.links.LinkSource;
 import tessera.storage.links.LinkSource.Columns;
-import tessera.storage.links.LinkSource.Split;
+import tessera.storage.links.ReadSummary;
+import tessera.storage.records.Split;
 
 /**
  * A split that a worker is to read.
@@ -41,14 +42,12 @@ public record Reading(int index, Split split, boolean lone, Optional<Integer> ch
     return Math.max(1, split.bytes());
   }
 
-  /**
-   * Hands over each link, and its reverse if the input is undirected, or else each lone page.
-   * Returns the split's checksum.
-   */
-  public int read(LinkSource source, GraphInput input, Lane lane, Sink sink) throws IOException {
+  /** Hands over each link, and its reverse if the input is undirected, or else each lone page. */
+  public ReadSummary read(LinkSource source, GraphInput input, Lane lane, Sink sink)
+      throws IOException {
     boolean weighted = input.weighted() && !lone;
     long[][] columns = new long[lone ? 1 : Run.columnsFor(input)][0];
-    int found =
+    ReadSummary found =
         source.read(
             split,
             lone ? Columns.IDS : weighted ? Columns.WEIGHTED_LINKS : Columns.LINKS,
@@ -68,7 +67,7 @@ public record Reading(int index, Split split, boolean lone, Optional<Integer> ch
                 sink.accept(columns, count);
               }
             });
-    if (checksum.orElse(found) != found) {
+    if (checksum.orElse(found.checksum()) != found.checksum()) {
       throw new BadInputException(
           split.location() + ": changed since the job loaded it, so the job must start anew");
     }

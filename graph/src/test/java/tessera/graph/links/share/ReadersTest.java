@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.engine.step.Placement;
 import tessera.graph.links.ids.Bits;
-import tessera.storage.links.LinkSource.Split;
+import tessera.storage.records.Split;
 
 /** Who reads what of 600 sorted files, each written on its own host, and who then owns it. */
 class ReadersTest {

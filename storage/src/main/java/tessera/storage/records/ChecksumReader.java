@@ -1,4 +1,4 @@
-package tessera.storage.links;
+package tessera.storage.records;
 
 import java.io.IOException;
 import java.util.zip.CRC32C;

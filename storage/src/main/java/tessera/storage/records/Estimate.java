@@ -1,4 +1,4 @@
-package tessera.storage.links;
+package tessera.storage.records;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -9,23 +9,22 @@ import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
-import tessera.storage.links.LinkSource.Split;
 import tessera.storage.remote.Sampling;
 
-/** Guesses how many links an input has, from how dense a few of its splits are. */
+/** Guesses how many records an input has, from how dense a few of its splits are. */
 record Estimate(Density density) {
   private static final int SAMPLED_SPLITS = 12;
   private static final Duration FOR_FIRST_SAMPLE = Duration.ofSeconds(6);
   private static final Duration FOR_NEXT_SAMPLE = Duration.ofMillis(300);
-  private static final double USUAL_LINKS_A_BYTE = 1.0 / 24;
+  private static final double USUAL_RECORDS_PER_BYTE = 1.0 / 24;
 
   /** Takes one sample. */
   interface Density {
-    /** Links for each of {@link Split#bytes}. */
+    /** Records for each of {@link Split#bytes}. */
     double of(Split split) throws IOException;
   }
 
-  long linksIn(List<Split> splits) throws IOException {
+  long recordsIn(List<Split> splits) throws IOException {
     double totalBytes = splits.stream().mapToLong(Split::bytes).sum();
     List<Split> samples = samples(splits, totalBytes);
     if (samples.isEmpty()) {
@@ -71,8 +70,8 @@ record Estimate(Density density) {
             FOR_NEXT_SAMPLE);
     if (mean.isEmpty()) {
       LoggerFactory.getLogger(Estimate.class)
-          .warn("no sample of the input could be read in time; guessing how many links it has");
+          .warn("no sample of the input could be read in time; guessing how many records it has");
     }
-    return mean.orElse(USUAL_LINKS_A_BYTE);
+    return mean.orElse(USUAL_RECORDS_PER_BYTE);
   }
 }

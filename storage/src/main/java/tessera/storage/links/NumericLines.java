@@ -3,18 +3,19 @@ package tessera.storage.links;
 import java.util.Arrays;
 import tessera.storage.links.LinkSource.Columns;
 import tessera.storage.links.LinkSource.Sink;
+import tessera.storage.records.BadRecordLog;
+import tessera.storage.records.LineParser;
 
-/** Turns whole lines into batches of links, with no allocation. */
-final class LineParser {
-  /** The parser may load this many bytes past the last line, but never uses them. */
-  static final int LOOKAHEAD_BYTES = 64;
-
+/** The fast path for text with numeric ids in the usual columns. It allocates nothing. */
+final class NumericLines implements LineParser {
   private static final int BATCH_LINKS = 4096;
   private static final int RUN_LINKS = 64;
 
   private final Columns columns;
   private final Sink sink;
-  private final Fields fields = new Fields();
+  private final SeenIds seen;
+  private final BadRecordLog log;
+  private final Fields fields;
   private final long[] sources;
   private final long[] targets;
   private final double[] weights;
@@ -23,7 +24,10 @@ final class LineParser {
   /** Whether the last link had no weight, as the next one then probably has none. */
   private boolean tryPlainLines;
 
-  LineParser(Columns columns, Sink sink, long expectedBytes) {
+  NumericLines(Columns columns, Sink sink, long expectedBytes, SeenIds seen, BadRecordLog log) {
+    this.seen = seen;
+    this.log = log;
+    fields = new Fields(columns, seen);
     this.columns = columns;
     this.sink = sink;
     int capacity = Math.clamp(expectedBytes, 16, BATCH_LINKS);
@@ -32,8 +36,8 @@ final class LineParser {
     weights = new double[capacity];
   }
 
-  /** Parses lines up to {@code limit}, just after a newline. The array begins at {@code base}. */
-  void parse(byte[] text, int start, int limit, long base) throws MalformedLine {
+  @Override
+  public void parse(byte[] text, int start, int limit, long base) {
     int position = start;
     while (position < limit) {
       int next = tryPlainLines ? parsePlainLines(text, position, limit) : position;
@@ -44,11 +48,27 @@ final class LineParser {
     }
   }
 
-  void flush() {
+  @Override
+  public void finish() {
+    flush();
+  }
+
+  private void flush() {
     if (count > 0) {
+      if (columns.areEdges()) {
+        seen.addUnsignedText(bitsOf(sources, count) | bitsOf(targets, count));
+      }
       sink.accept(sources, targets, weights, count);
       count = 0;
     }
+  }
+
+  private static long bitsOf(long[] ids, int count) {
+    long bits = 0;
+    for (int i = 0; i < count; i++) {
+      bits |= ids[i];
+    }
+    return bits;
   }
 
   /**
@@ -82,13 +102,17 @@ final class LineParser {
     return position;
   }
 
-  private int parseAnyLine(byte[] text, int start, long base) throws MalformedLine {
+  private int parseAnyLine(byte[] text, int start, long base) {
     fields.begin(text, start);
     if (fields.hasNext()) {
-      if (!readFields() || fields.hasNext()) {
-        throw new MalformedLine(expected(), text, start, base + start);
+      if (readFields() && !fields.hasNext()) {
+        if (!columns.areEdges()) {
+          fields.noteAccepted(sources[count]);
+        }
+        count++;
+      } else {
+        log.addText(base + start, expected(), text, start, fields.nextLine());
       }
-      count++;
     }
     return fields.nextLine();
   }
@@ -101,7 +125,7 @@ final class LineParser {
       case LINKS, WEIGHTED_LINKS -> {
         targets[count] = fields.id();
         tryPlainLines = !fields.hasNext();
-        weights[count] = tryPlainLines ? 1 : fields.weight(columns == Columns.LINKS);
+        weights[count] = tryPlainLines ? 1 : fields.weight();
       }
     }
     return fields.fault() == Fields.Fault.NONE;
@@ -110,17 +134,8 @@ final class LineParser {
   private String expected() {
     return switch (fields.fault()) {
       case ID_TOO_LARGE -> "ids of at most 18446744073709551615";
-      case BAD_WEIGHT ->
-          columns == Columns.LINKS
-              ? "\"source target weight\" with a finite weight"
-              : "\"source target weight\" with a finite weight that is not negative";
-      case NONE, SYNTAX ->
-          switch (columns) {
-            case IDS -> "\"id\"";
-            case VALUES -> "\"id value\"";
-            case LINKS -> "\"source target\"";
-            case WEIGHTED_LINKS -> "\"source target [weight]\"";
-          };
+      case BAD_WEIGHT -> "\"source target weight\" with " + fields.validWeight();
+      case NONE, SYNTAX -> ColumnChoice.layout(columns);
     };
   }
 }

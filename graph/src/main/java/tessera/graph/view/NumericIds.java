@@ -1,0 +1,38 @@
+package tessera.graph.view;
+
+import java.util.OptionalLong;
+import tessera.api.Output;
+import tessera.graph.VertexIds;
+import tessera.storage.links.IdType;
+
+/** Ids that are numbers, which kernels see as their 64 bits and which leave in their own type. */
+record NumericIds(IdType type) implements VertexIds {
+  @Override
+  public Output.Lines write(Output.Lines lines, long vertex) {
+    return switch (type) {
+      case INT32 -> lines.addInt32(Math.toIntExact(vertex));
+      case UINT32 -> lines.addUnsignedInt32((int) vertex);
+      case INT64 -> lines.add(vertex);
+      case UINT64 -> lines.addUnsigned(vertex);
+    };
+  }
+
+  @Override
+  public String format(long vertex) {
+    return areSigned() ? Long.toString(vertex) : Long.toUnsignedString(vertex);
+  }
+
+  @Override
+  public OptionalLong parse(String id) {
+    try {
+      return OptionalLong.of(areSigned() ? Long.parseLong(id) : Long.parseUnsignedLong(id));
+    } catch (NumberFormatException _) {
+      return OptionalLong.empty();
+    }
+  }
+
+  @Override
+  public boolean areSigned() {
+    return type.isSigned();
+  }
+}

@@ -1,0 +1,134 @@
+package tessera.storage.parquet;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.apache.parquet.ParquetReadOptions;
+import org.apache.parquet.column.page.PageReadStore;
+import org.apache.parquet.conf.PlainParquetConfiguration;
+import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.apache.parquet.schema.MessageType;
+import tessera.api.BadInputException;
+import tessera.storage.records.BadRecordLog;
+import tessera.storage.records.OpenSplit;
+import tessera.storage.records.RecordBatch;
+import tessera.storage.records.RecordFormat;
+import tessera.storage.records.RecordSink;
+import tessera.storage.records.Schema;
+import tessera.storage.records.Selection;
+import tessera.storage.records.ValueType;
+
+/**
+ * Reads the top-level columns of Parquet. A row group belongs to the split that holds its middle.
+ */
+public final class ParquetRecords implements RecordFormat {
+  @Override
+  public void read(OpenSplit input, RecordSink sink, BadRecordLog log) throws IOException {
+    String location = input.split().location();
+    try (ParquetFileReader reader =
+        open(input, options().withRange(input.split().start(), input.split().end()))) {
+      MessageType all = reader.getFileMetaData().getSchema();
+      List<Schema.Field> fields =
+          all.getFields().stream()
+              .map(field -> new Schema.Field(field.getName(), Column.typeOf(field)))
+              .toList();
+      if (fields.isEmpty()) {
+        throw new BadInputException(location + ": damaged Parquet file: it has no columns");
+      }
+      Schema schema = new Schema(location, Schema.Format.PARQUET, fields);
+      Selection selection = sink.select(schema);
+      MessageType wanted =
+          new MessageType(all.getName(), selection.columns().stream().map(all::getType).toList());
+      refuseMissingCodecs(location, reader.getRowGroups(), wanted);
+      RecordBatch batch = new RecordBatch(batchTypes(schema, selection), log, sink);
+      reader.setRequestedSchema(wanted);
+      for (PageReadStore next; (next = decode(input, reader::readNextRowGroup)) != null; ) {
+        try (PageReadStore group = next) {
+          readRowGroup(input, group, wanted, batch);
+        }
+      }
+    } catch (BadRecordLog.LimitExceeded e) {
+      throw e.at(location + ": row " + e.position(), List.of());
+    }
+  }
+
+  private static void readRowGroup(
+      OpenSplit input, PageReadStore group, MessageType wanted, RecordBatch batch)
+      throws IOException {
+    List<Column> columns =
+        decode(
+            input,
+            () -> wanted.getColumns().stream().map(each -> new Column(each, group)).toList());
+    long firstRow = group.getRowIndexOffset().orElse(0L) + 1;
+    for (long done = 0; done < group.getRowCount(); done += RecordBatch.CAPACITY) {
+      int rows = (int) Math.min(RecordBatch.CAPACITY, group.getRowCount() - done);
+      decode(
+          input,
+          () -> {
+            for (int i = 0; i < columns.size(); i++) {
+              columns.get(i).read(batch, i, rows);
+            }
+            return batch;
+          });
+      batch.flushRows(firstRow + done, rows);
+    }
+  }
+
+  private static List<ValueType> batchTypes(Schema schema, Selection selection) {
+    return IntStream.range(0, selection.columns().size())
+        .mapToObj(
+            i ->
+                i < selection.textColumns()
+                    ? ValueType.TEXT
+                    : schema.typeOf(selection.columns().get(i)))
+        .toList();
+  }
+
+  private static void refuseMissingCodecs(
+      String location, List<BlockMetaData> rowGroups, MessageType wanted) {
+    for (BlockMetaData rowGroup : rowGroups) {
+      for (ColumnChunkMetaData chunk : rowGroup.getColumns()) {
+        CompressionCodecName codec = chunk.getCodec();
+        if ((codec == CompressionCodecName.BROTLI || codec == CompressionCodecName.LZO)
+            && wanted.containsPath(chunk.getPath().toArray())) {
+          throw new BadInputException(
+              ("%s: Tessera cannot read Parquet that is compressed with %s; write it with snappy,"
+                      + " zstd, gzip or lz4")
+                  .formatted(location, codec));
+        }
+      }
+    }
+  }
+
+  @Override
+  public double recordsPerByte(OpenSplit input) throws IOException {
+    try (ParquetFileReader reader = open(input, options())) {
+      return reader.getRecordCount() / (double) input.fileBytes();
+    }
+  }
+
+  private static ParquetFileReader open(OpenSplit input, ParquetReadOptions.Builder options)
+      throws IOException {
+    return decode(input, () -> ParquetFileReader.open(new SplitFile(input), options.build()));
+  }
+
+  private static ParquetReadOptions.Builder options() {
+    return ParquetReadOptions.builder(new PlainParquetConfiguration())
+        .usePageChecksumVerification(true);
+  }
+
+  /**
+   * Parquet reports damage by many kinds of exception. The sink's own must not pass through here.
+   */
+  private static <T> T decode(OpenSplit input, Callable<T> step) throws IOException {
+    try {
+      return step.call();
+    } catch (Exception e) {
+      throw input.damaged("or unsupported Parquet", e);
+    }
+  }
+}

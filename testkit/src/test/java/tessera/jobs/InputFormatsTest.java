@@ -1,0 +1,121 @@
+package tessera.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jgrapht.Graphs;
+import org.jgrapht.alg.connectivity.ConnectivityInspector;
+import org.jgrapht.graph.DefaultEdge;
+import org.jgrapht.graph.Pseudograph;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.BadInputException;
+import tessera.engine.port.ColumnFormat;
+import tessera.engine.port.ColumnFormat.ColumnType;
+import tessera.jobs.components.Components;
+import tessera.jobs.pagerank.PageRank;
+import tessera.jobs.paths.Paths;
+import tessera.storage.Storage;
+import tessera.testkit.JobResult;
+import tessera.testkit.JobTester;
+import tessera.testkit.TesseraExtension;
+
+/** Whole jobs on signed ids and bad records. The tester repeats each run with crashes. */
+@ExtendWith(TesseraExtension.class)
+class InputFormatsTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7})
+  void componentsOfSignedIdsAreLabelledByTheirSmallestSignedId(int partitions, JobTester tester)
+      throws IOException {
+    Random random = new Random(partitions);
+    long[] ids = random.longs(500).toArray();
+    long[] ends = random.ints(700, 0, ids.length).mapToLong(i -> ids[i]).toArray();
+    var graph = new Pseudograph<Long, DefaultEdge>(DefaultEdge.class);
+    for (int i = 0; i < ends.length; i += 2) {
+      Graphs.addEdgeWithVertices(graph, ends[i], ends[i + 1]);
+    }
+    graph.addVertex(Long.MIN_VALUE);
+    Map<String, String> expected = new HashMap<>();
+    for (Set<Long> component : new ConnectivityInspector<>(graph).connectedSets()) {
+      component.forEach(id -> expected.put(id.toString(), Collections.min(component).toString()));
+    }
+    JobResult result =
+        tester
+            .partitions(partitions)
+            .file("edges", parquet(ColumnType.SIGNED, ends))
+            .file("more", Long.MIN_VALUE + "\n")
+            .run(Components::new, "--input=edges", "--columns=0,1", "--vertices=more");
+    assertThat(result.byKey()).isEqualTo(expected);
+  }
+
+  @Test
+  void optionsAndEarlierResultsTakeSignedIds(JobTester tester) throws IOException {
+    tester.crashRuns(0).file("edges", parquet(ColumnType.INT32, -5, 3, 3, -7));
+    assertThat(tester.run(Paths::new, "--input=edges", "--columns=0,1", "--source", "-5").lines())
+        .containsExactlyInAnyOrder("-5 0.0", "3 1.0", "-7 2.0");
+    tester.file("start", "-5 0.5\n3 0.125\n-7 0.375\n");
+    JobResult ranks =
+        tester.run(
+            PageRank::new,
+            "--input=edges",
+            "--columns=0,1",
+            "--start=start",
+            "--damping=1",
+            "--iterations=1");
+    assertThat(ranks.byKey()).containsEntry("3", "0.625").containsKeys("-5", "-7");
+  }
+
+  @Test
+  void idsThatNoOneTypeHoldsAreRefused(JobTester tester) throws IOException {
+    tester.file("edges/signed", parquet(ColumnType.SIGNED, -1, 2));
+    tester.file("edges/unsigned", parquet(ColumnType.UNSIGNED, -1, 2));
+    assertThatThrownBy(() -> tester.run(Components::new, "--input=edges", "--columns=0,1"))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContainingAll("signed has negative ids", "unsigned has ids of 2^63");
+    tester.file("text", "1 2\n").file("vertices", "-1\n");
+    assertThatThrownBy(() -> tester.run(Components::new, "--input=text", "--vertices=vertices"))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("vertices has negative ids");
+  }
+
+  @Test
+  void badRecordsAreCountedOverAllFilesAndShown(JobTester tester) {
+    String good =
+        IntStream.range(0, 99).mapToObj(i -> i + "," + i / 2 + "\n").collect(Collectors.joining());
+    for (int day = 0; day < 5; day++) {
+      tester.file("crawl/day=" + day + "/edges.csv", "from,to\noops" + day + ",1\n" + good);
+    }
+    JobResult result =
+        tester.run(Components::new, "--input=crawl/day=*/", "--header", "--max-bad-records=5");
+    assertThat(result.lines()).hasSize(99);
+    assertThat(result.notes()).hasSize(6).startsWith("Skipped 5 bad records:");
+    assertThat(result.notes().getLast()).contains("day=4/edges.csv: byte 8", "\"oops4,1\"");
+    assertThatThrownBy(
+            () -> tester.run(Components::new, "--input=crawl", "--header", "--max-bad-records=4"))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("has 5 bad records, and --max-bad-records allows 4");
+  }
+
+  /** Two columns, given row by row. */
+  private static byte[] parquet(ColumnType type, long... ids) throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    ColumnFormat.Encoder rows = Storage.output().parquet().begin(file, List.of(type, type));
+    for (int i = 0; i < ids.length; i += 2) {
+      rows.add(new long[] {ids[i], ids[i + 1]}, new byte[2][0]);
+    }
+    rows.finish();
+    return file.toByteArray();
+  }
+}
