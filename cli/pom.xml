@@ -117,6 +117,10 @@
                   <targetPath>lib/optional</targetPath>
                 </resource>
                 <resource>
+                  <directory>../node/${build.folder}/x509</directory>
+                  <targetPath>lib/x509</targetPath>
+                </resource>
+                <resource>
                   <directory>../api/${build.folder}</directory>
                   <includes>
                     <include>tessera-api-${project.version}-sources.jar</include>

@@ -76,6 +76,8 @@ spec:
               - { key: cluster.properties, path: cluster.properties }
               - { key: key.pem, path: credentials/key.pem }
               - { key: certificate.pem, path: credentials/certificate.pem }
+              - { key: authority.pem, path: credentials/authority.pem }
+              - { key: secret.pem, path: credentials/secret.pem }
   volumeClaimTemplates:
     - metadata:
         name: state

@@ -46,7 +46,10 @@ public final class Client implements AutoCloseable {
     this.timeout = timeout;
   }
 
-  /** Uses the addresses and credentials that {@code cluster up} or {@code cluster init} wrote. */
+  /**
+   * Uses the addresses and credentials that {@code cluster up}, {@code init} or {@code grant}
+   * wrote.
+   */
   public static Client connect(Path clusterDirectory) throws IOException {
     return connect(ClusterDirectory.open(clusterDirectory));
   }
@@ -147,6 +150,20 @@ public final class Client implements AutoCloseable {
   /** Returns once no job needs the worker, so that it can be stopped with no rollback. */
   public void drain(String worker) {
     ask(new Request.Drain(worker));
+  }
+
+  /**
+   * Returns once the certificate with this serial is revoked for good.
+   *
+   * @param force even if a node still uses it
+   */
+  public void revoke(long serial, boolean force) {
+    ask(new Request.Revoke(serial, force));
+  }
+
+  /** The serials of all revoked certificates. */
+  public List<Long> revoked() {
+    return ((Reply.Revoked) ask(new Request.ListRevoked())).serials();
   }
 
   /** Any request, without waiting for its reply. */

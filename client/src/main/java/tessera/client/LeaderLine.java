@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import tessera.client.RequestException.Reason;
@@ -31,6 +32,7 @@ final class LeaderLine implements ControllerLine.Listener {
   private static final long LONGEST_PROBE_GAP_NANOS = Duration.ofMillis(250).toNanos();
 
   private final Scheduler scheduler;
+  private final Network network;
   private final String addresses;
   private final List<ControllerLine> lines;
   private final Map<Long, Question> open = new LinkedHashMap<>();
@@ -49,6 +51,7 @@ final class LeaderLine implements ControllerLine.Listener {
 
   LeaderLine(List<String> controllers, Scheduler scheduler, Network network) {
     this.scheduler = scheduler;
+    this.network = network;
     addresses = String.join(", ", controllers);
     lines =
         controllers.stream()
@@ -98,6 +101,7 @@ final class LeaderLine implements ControllerLine.Listener {
 
   private void tick() {
     long now = scheduler.nowNanos();
+    network.refusal().ifPresent(reason -> endAll(question -> question.lockedOut(reason)));
     long oldestNanos = 0;
     for (Question question : List.copyOf(open.values())) {
       if (question.expired(now)) {
@@ -181,9 +185,13 @@ final class LeaderLine implements ControllerLine.Listener {
   }
 
   private void abandonAll(String reason) {
-    List<Question> abandoned = List.copyOf(open.values());
+    endAll(question -> question.abandon(reason));
+  }
+
+  private void endAll(Consumer<Question> ending) {
+    List<Question> ended = List.copyOf(open.values());
     open.clear();
-    abandoned.forEach(question -> question.abandon(reason));
+    ended.forEach(ending);
   }
 
   @Override

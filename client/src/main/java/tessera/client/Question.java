@@ -118,6 +118,11 @@ final class Question {
     fail(copies == 0 ? Reason.UNREACHABLE : Reason.OUTCOME_UNKNOWN, why);
   }
 
+  /** This client's credentials have expired or were revoked. */
+  void lockedOut(String why) {
+    fail(copies == 0 ? Reason.REFUSED : Reason.OUTCOME_UNKNOWN, why);
+  }
+
   private void fail(Reason reason, String message) {
     reply.completeExceptionally(new RequestException(reason, message));
   }

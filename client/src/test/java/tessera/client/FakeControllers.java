@@ -14,6 +14,7 @@ import java.util.function.Function;
 import tessera.engine.port.Network;
 import tessera.engine.port.Scheduler;
 import tessera.engine.wire.Frames;
+import tessera.engine.wire.Identity;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Reply;
 import tessera.engine.wire.Request;
@@ -64,6 +65,11 @@ final class FakeControllers implements Scheduler, Network {
   @Override
   public Connection connect(String address, Receiver receiver) {
     return new Connection() {
+      @Override
+      public Optional<Identity> peer() {
+        return Optional.of(Identity.ANY_NODE);
+      }
+
       @Override
       public void send(ByteBuffer head, ByteBuffer body) {
         if (head.remaining() > MAX_FRAME_BYTES) {

@@ -58,9 +58,11 @@ public final class ControllerProcess extends NodeProcess {
     Address address = cluster.portsOf(options.id()).engine();
     String host = listenHost(options, address);
     String name = "controller-" + options.id();
+    cluster.credentials().requireNode();
     StateDirectory state = StateDirectory.lock(options.state());
     state.claim(cluster.id(), "controller", name, () -> name);
     state.startLog();
+    state.keep(cluster.credentials().revoked());
 
     // ZooKeeper and TLS each take a while to load, so they load side by side.
     Ensemble ensemble =
@@ -68,6 +70,7 @@ public final class ControllerProcess extends NodeProcess {
             ? EmbeddedEnsemble.start(cluster, options.id(), host, state.path(), NodeProcess::halt)
             : ExistingEnsemble.start(cluster, NodeProcess::halt);
     ControllerProcess process = new ControllerProcess(state, cluster);
+    process.admitClients();
     Ports ports = process.listen(address.withHost(host), address.host(), jobs);
     ControllerSettings settings =
         new ControllerSettings(

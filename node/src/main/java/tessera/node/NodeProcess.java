@@ -58,6 +58,10 @@ public abstract sealed class NodeProcess permits ControllerProcess, WorkerProces
     }
   }
 
+  final void admitClients() {
+    network.admitClients();
+  }
+
   final Ports listen(Address local, String advertisedHost, JobLoader jobs) throws IOException {
     network.listen(local, advertisedHost);
     FileStore files = Storage.files();

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
 import tessera.node.cluster.DurableFiles;
+import tessera.node.cluster.RevocationList;
 
 /**
  * One node's disk: locked against a second process, and stamped with its cluster and its name.
@@ -87,6 +88,11 @@ final class StateDirectory implements Closeable {
       DurableFiles.sync(Objects.requireNonNullElse(path.getParent(), path));
     }
     return name;
+  }
+
+  /** Has this node remember revoked certificates through a restart. */
+  void keep(RevocationList revoked) throws IOException {
+    revoked.keepIn(path.resolve("revoked"));
   }
 
   /** Starts the log here, once the directory is known to be this node's. */

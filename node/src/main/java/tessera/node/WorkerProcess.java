@@ -54,6 +54,7 @@ public final class WorkerProcess extends NodeProcess {
     ClusterDirectory cluster = options.cluster();
     Address local = listenAddress(options);
     String host = advertisedHost(options, local);
+    cluster.credentials().requireNode();
     StateDirectory state = StateDirectory.lock(options.state());
     SecureRandom random = new SecureRandom();
     String name =
@@ -63,6 +64,7 @@ public final class WorkerProcess extends NodeProcess {
             options.name(),
             () -> "worker-" + HexFormat.of().toHexDigits(random.nextLong(), 12));
     state.startLog();
+    state.keep(cluster.credentials().revoked());
 
     WorkerProcess process = new WorkerProcess(state, options);
     Ports ports = process.listen(local, host, jobs);

@@ -9,6 +9,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
@@ -18,6 +19,7 @@ import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.engine.wire.Role;
 import tessera.node.Keepers.Keeper;
 import tessera.node.cluster.Address;
 import tessera.node.cluster.ClusterDirectory;
@@ -254,10 +256,13 @@ class EmbeddedEnsembleIT {
     try (Keepers keepers = new Keepers(directory, 3)) {
       Keeper leader = keepers.leader();
       Credentials ours = keepers.cluster.credentials();
+      keepers.cluster.grant("client", Role.SUBMIT, Duration.ofDays(1), directory.resolve("client"));
+      Credentials client = ClusterDirectory.open(directory.resolve("client")).credentials();
       ControllerPorts ports = keepers.cluster.ports().get(leader.id);
       for (Address port : List.of(ports.quorum(), ports.election(), ports.witness())) {
         assertThat(admits(port, ours, new ClusterKey(ours))).as("a member at " + port).isTrue();
         assertThat(admits(port, ours, new ClusterKey(strangers))).as("a stranger").isFalse();
+        assertThat(admits(port, ours, new ClusterKey(client))).as("a client").isFalse();
         assertThat(admits(port, ours)).as("a peer with no key").isFalse();
         assertThat(answerToPlainText(port)).doesNotContain("Zookeeper");
       }
@@ -275,7 +280,7 @@ class EmbeddedEnsembleIT {
   private static boolean admits(Address port, Credentials server, KeyManager... keys)
       throws Exception {
     SSLContext context = SSLContext.getInstance("TLSv1.3");
-    context.init(keys, new TrustManager[] {new ClusterTrust(server)}, null);
+    context.init(keys, new TrustManager[] {ClusterTrust.ofNodes(server)}, null);
     try (SSLSocket socket =
         (SSLSocket) context.getSocketFactory().createSocket(port.host(), port.port())) {
       socket.startHandshake();

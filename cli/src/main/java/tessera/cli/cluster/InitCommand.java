@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.cli.command.Action;
@@ -37,12 +38,15 @@ final class InitCommand implements Action {
   @Option(names = "--zookeeper", paramLabel = "HOST:PORT,...", description = ZOOKEEPER)
   String zookeeper = "";
 
+  @Mixin Validity validity = new Validity();
+
   @Override
   public void perform() throws IOException {
-    ClusterDirectory.create(directory, controllers, zookeeper);
+    ClusterDirectory.create(directory, controllers, zookeeper, validity.duration);
     if (!zookeeper.isEmpty()) {
       System.err.println("Set up TLS to ZooKeeper in " + directory.resolve("zookeeper.properties"));
     }
     System.err.println("Copy " + directory + " to every machine, keeping its permissions.");
+    System.err.println("Machines do not need authority/ in it, which issues credentials.");
   }
 }

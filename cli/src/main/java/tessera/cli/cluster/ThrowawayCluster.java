@@ -50,7 +50,7 @@ public final class ThrowawayCluster implements AutoCloseable {
     String temporary = System.getenv().getOrDefault("TMPDIR", "");
     Path parent = Path.of(temporary.isEmpty() ? System.getProperty("java.io.tmpdir") : temporary);
     home = Files.createTempDirectory(parent, "tessera-").toRealPath();
-    directory = ClusterDirectory.createLocal(home, 1, "");
+    directory = ClusterDirectory.createThrowaway(home);
     local = new LocalCluster(home, 1, size, true);
   }
 

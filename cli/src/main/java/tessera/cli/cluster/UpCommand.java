@@ -83,6 +83,7 @@ final class UpCommand implements Action {
     }
     ClusterDirectory cluster = ClusterDirectory.open(home);
     LocalCluster.requireLocal(cluster);
+    cluster.credentials().requireNode();
     if (controllers > 0 && controllers != cluster.controllers().size()) {
       throw new BadInputException(
           "%s was made with --controllers %d, and that cannot change"

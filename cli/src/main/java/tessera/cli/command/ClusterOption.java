@@ -12,7 +12,8 @@ public final class ClusterOption {
       names = "--cluster",
       required = true,
       paramLabel = "DIR",
-      description = "The directory that \"cluster up\" or \"cluster init\" made.")
+      description =
+          "The directory that \"cluster up\", \"cluster init\" or \"cluster grant\" made.")
   Path directory;
 
   public ClusterDirectory open() throws IOException {

@@ -14,11 +14,11 @@ public final class Token {
 
   private Token() {}
 
-  /** The same wherever the cluster's directory is, and it gives away nothing of the key. */
+  /** The same on every node, and it gives away nothing of their secret. */
   public static String of(ClusterDirectory cluster) throws IOException {
     try {
       Mac mac = Mac.getInstance(ALGORITHM);
-      mac.init(new SecretKeySpec(cluster.credentials().key().getEncoded(), ALGORITHM));
+      mac.init(new SecretKeySpec(cluster.credentials().secret(), ALGORITHM));
       return HexFormat.of()
           .formatHex(mac.doFinal("dashboard".getBytes(StandardCharsets.UTF_8)), 0, 16);
     } catch (GeneralSecurityException e) {

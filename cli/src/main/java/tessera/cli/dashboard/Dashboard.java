@@ -7,7 +7,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,14 +78,14 @@ public final class Dashboard {
     // Read once, when the JDK's server is first used. They bound what a stalled client can hold.
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
     System.setProperty("sun.net.httpserver.maxRspTime", "30");
-    System.setProperty("jdk.httpserver.maxConnections", "200");
+    System.setProperty("jdk.httpserver.maxConnections", "1000");
+    System.setProperty("sun.net.httpserver.maxReqHeaderSize", "32768");
     return HttpServer.create(new InetSocketAddress(address.host(), address.port()), 0);
   }
 
   static void serve(HttpServer server, Source source, Optional<String> token) {
     server.createContext("/", new Routes(source, new Gate(token)));
-    server.setExecutor(
-        Executors.newCachedThreadPool(Thread.ofPlatform().name("dashboard").daemon().factory()));
+    server.setExecutor(Thread::startVirtualThread);
     server.start();
   }
 

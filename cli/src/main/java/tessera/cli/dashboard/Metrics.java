@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import tessera.cli.operate.StatusJson;
 import tessera.engine.wire.Event;
+import tessera.engine.wire.Identity;
 import tessera.engine.wire.JobState;
 import tessera.engine.wire.Message.JobProgress;
 import tessera.engine.wire.Message.Timing;
@@ -29,6 +30,14 @@ final class Metrics {
           label("controller", controller.id()),
           controller.leader() ? 1 : 0);
     }
+    metrics.add(
+        "credentials_expiry_timestamp_seconds",
+        "When the first of the nodes' credentials expires.",
+        "",
+        status.identities().values().stream()
+            .mapToLong(Identity::expiryEpochSecond)
+            .min()
+            .orElse(0));
     status.workers().forEach(metrics::worker);
     for (Status.Job job : status.jobs()) {
       metrics.job(job);

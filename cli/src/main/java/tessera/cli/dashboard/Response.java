@@ -7,6 +7,8 @@ import java.nio.charset.StandardCharsets;
 
 /** An answer over HTTP. All that the dashboard serves is text. */
 record Response(int code, String type, String body) {
+  private static final int WRITE_BYTES = 16 << 10;
+
   static Response text(int code, String line) {
     return new Response(code, "text/plain", line + "\n");
   }
@@ -26,7 +28,10 @@ record Response(int code, String type, String body) {
     } else {
       byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
       request.sendResponseHeaders(code, bytes.length);
-      request.getResponseBody().write(bytes);
+      // The server keeps a buffer for each connection that is twice the size of its largest write.
+      for (int at = 0; at < bytes.length; at += WRITE_BYTES) {
+        request.getResponseBody().write(bytes, at, Math.min(WRITE_BYTES, bytes.length - at));
+      }
     }
   }
 }

@@ -12,21 +12,49 @@ import java.util.Objects;
 import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.client.RequestException;
+import tessera.engine.task.FairQuota;
 import tessera.engine.wire.Event;
 import tessera.engine.wire.Failure;
 import tessera.engine.wire.Json;
 import tessera.engine.wire.Reply;
 
 /** What is at each of the dashboard's paths. Nothing here changes anything. */
-record Routes(Source source, Gate gate) implements HttpHandler {
+final class Routes implements HttpHandler {
   private static final Map<String, String> TYPES =
       Map.of(
           "html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
 
+  /** Each may hold an answer of megabytes until its client has read it. */
+  static final int MAX_OPEN_REQUESTS = 64;
+
+  private final Source source;
+  private final Gate gate;
+  private final FairQuota openRequests = new FairQuota(MAX_OPEN_REQUESTS);
+
+  Routes(Source source, Gate gate) {
+    this.source = source;
+    this.gate = gate;
+  }
+
   @Override
   public void handle(HttpExchange request) throws IOException {
     try (request) {
-      answer(request).send(request);
+      String path = String.valueOf(request.getRequestURI().getPath());
+      boolean large = path.startsWith("/api/") || path.equals("/metrics");
+      // By path too, so that a host whose pages wait for events can still have its metrics.
+      Object client = List.of(request.getRemoteAddress().getAddress(), path.equals("/metrics"));
+      if (!large) {
+        answer(request).send(request);
+      } else if (openRequests.tryAcquire(client, 1)) {
+        try {
+          answer(request).send(request);
+        } finally {
+          openRequests.release(client, 1);
+        }
+      } else {
+        request.getResponseHeaders().add("Retry-After", "1");
+        Response.text(429, "This host has too many requests open.").send(request);
+      }
     }
   }
 

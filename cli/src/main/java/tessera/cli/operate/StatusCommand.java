@@ -2,6 +2,8 @@ package tessera.cli.operate;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -11,6 +13,7 @@ import tessera.cli.command.Numbers;
 import tessera.cli.command.Token;
 import tessera.client.Client;
 import tessera.engine.wire.Status;
+import tessera.node.cluster.ClusterDirectory;
 
 /** {@code tessera status}. */
 @Command(
@@ -41,9 +44,16 @@ public final class StatusCommand implements Action {
       System.out.println(Token.of(cluster.open()));
       return;
     }
-    try (Client client = cluster.connect()) {
-      Status status = client.withTimeout(timeout).status();
-      System.out.println(json ? StatusJson.of(status) : StatusText.of(status));
+    ClusterDirectory directory = cluster.open();
+    try (Client client = Client.connect(directory).withTimeout(timeout)) {
+      Status status = client.status();
+      List<String> warnings = ExpiryWarnings.of(status, directory, client, Instant.now());
+      if (json) {
+        System.out.println(StatusJson.of(status).put("warnings", warnings));
+      } else {
+        System.out.println(StatusText.of(status));
+        warnings.forEach(warning -> System.out.println("\nWarning: " + warning));
+      }
     }
   }
 }

@@ -1,6 +1,7 @@
 package tessera.cli.operate;
 
 import java.util.Locale;
+import tessera.engine.wire.Identity;
 import tessera.engine.wire.Json;
 import tessera.engine.wire.Status;
 
@@ -37,6 +38,7 @@ public final class StatusJson {
         .put("state_dir", controller.stateDirectory())
         .put("leader", controller.leader())
         .put("address", controller.address())
+        .put("credentials", credentials(controller.identity()))
         .put("dashboard", controller.dashboard())
         .put("problem", controller.problem());
   }
@@ -49,11 +51,19 @@ public final class StatusJson {
         .put("state_dir", worker.stateDirectory())
         .put("partitions", worker.partitions())
         .put("address", worker.member().address())
+        .put("credentials", credentials(worker.identity()))
         .put("rack", worker.member().rack())
         .put("threads", worker.member().lanes())
         .put("heap_bytes", worker.member().heapBytes())
         .put("excluded", worker.excluded())
         .put("table_bytes", tableBytes(worker));
+  }
+
+  public static Json credentials(Identity identity) {
+    return new Json()
+        .put("serial", identity.serialText())
+        .put("role", identity.role().label())
+        .put("expires", identity.expiry().toString());
   }
 
   /** What all of a worker's tables hold. */

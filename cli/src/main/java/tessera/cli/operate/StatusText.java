@@ -98,7 +98,8 @@ public final class StatusText {
                     ""));
   }
 
-  private static <T> String table(List<?> headings, List<T> items, Function<T, List<?>> cells) {
+  /** Rows under headings, in aligned columns. */
+  public static <T> String table(List<?> headings, List<T> items, Function<T, List<?>> cells) {
     List<List<?>> rows = new ArrayList<>();
     rows.add(headings);
     items.forEach(item -> rows.add(cells.apply(item)));

@@ -1,6 +1,7 @@
 package tessera.cli.dashboard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static tessera.cli.Browser.get;
 
 import com.sun.net.httpserver.HttpServer;
@@ -9,9 +10,14 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import tessera.cli.Browser;
+import tessera.engine.wire.JobState;
+import tessera.engine.wire.Reply;
+import tessera.engine.wire.Status;
 import tessera.node.cluster.Address;
 
 /** The server and the page, on a made-up cluster. */
@@ -83,6 +89,42 @@ class DashboardTest {
             "tessera_job_barrier_wait_seconds{name=\"nightly\"} 4.2",
             "tessera_job_last_round_seconds{name=\"nightly\"} 1.1",
             "tessera_table_bytes{name=\"nightly\",table=\"a \\\"table\\\"\"} 72000000000");
+  }
+
+  @Test
+  void hostWithTooManyOpenRequestsIsRefusedMoreButGetsMetrics() throws IOException {
+    CompletableFuture<Reply.Progress> news = new CompletableFuture<>();
+    AtomicInteger waiting = new AtomicInteger();
+    server = Dashboard.listen(new Address(Address.LOOPBACK, 0));
+    Source source =
+        new Source() {
+          @Override
+          public Status status() {
+            return new ThousandWorkers().status();
+          }
+
+          @Override
+          public Reply.Progress events(String job, long afterSerial) {
+            waiting.incrementAndGet();
+            return news.join();
+          }
+
+          @Override
+          public void probe() {}
+        };
+    Dashboard.serve(server, source, Optional.empty());
+    for (int i = 0; i < Routes.MAX_OPEN_REQUESTS / 2; i++) {
+      try (Socket socket = new Socket(Address.LOOPBACK, server.getAddress().getPort())) {
+        String head = "GET /api/events HTTP/1.1\r\nHost: localhost\r\n\r\n";
+        socket.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
+      }
+    }
+    await().until(() -> waiting.get() == Routes.MAX_OPEN_REQUESTS / 2);
+    assertThat(statusLine("GET /api/events", "localhost")).contains("429");
+    assertThat(statusLine("GET /metrics", "localhost")).contains("200");
+    assertThat(statusLine("GET /health", "localhost")).contains("200");
+    news.complete(new Reply.Progress(List.of(), JobState.RUNNING, Optional.empty()));
+    await().until(() -> statusLine("GET /api/events", "localhost").contains("200"));
   }
 
   private String serve(Optional<String> token) throws IOException {

@@ -11,6 +11,7 @@ import tessera.engine.step.Activity;
 import tessera.engine.step.HotKey;
 import tessera.engine.wire.Event;
 import tessera.engine.wire.Event.Field;
+import tessera.engine.wire.Identity;
 import tessera.engine.wire.JobState;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
@@ -47,7 +48,9 @@ final class ThousandWorkers implements Source {
     List<Status.Tally> tallies =
         List.of(new Status.Tally(1, events.getFirst()), new Status.Tally(30, events.getLast()));
     return new Status(
-        List.of(new Status.Controller("controller-0", "a:7400", 1, "/", "", true, "")),
+        List.of(
+            new Status.Controller(
+                "controller-0", "a:7400", Identity.ANY_NODE, 1, "/", "", true, "")),
         workers,
         List.of(
             new Status.Job(
@@ -87,6 +90,6 @@ final class ThousandWorkers implements Source {
             Optional.empty());
     Member member = new Member("worker-" + number, 1, "host:" + number, "", 1, 3L << 30);
     return new Status.Worker(
-        member, 1, "/", 4, number == 90 ? "is drained" : "", List.of(progress));
+        member, Identity.ANY_NODE, 1, "/", 4, number == 90 ? "is drained" : "", List.of(progress));
   }
 }

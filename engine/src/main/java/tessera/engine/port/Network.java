@@ -1,6 +1,9 @@
 package tessera.engine.port;
 
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import tessera.engine.wire.Identity;
 
 /**
  * Connections that carry whole frames in order. A connection may break or fall silent at any time,
@@ -19,8 +22,27 @@ public interface Network {
   /** Returns at once. Frames sent meanwhile wait; a failure shows as {@link Receiver#closed}. */
   Connection connect(String address, Receiver receiver);
 
+  /** What this process's own certificate says. It changes when that is replaced. */
+  default Identity identity() {
+    return Identity.ANY_NODE;
+  }
+
+  /** Why the cluster no longer accepts this process's certificate, if that is known to be so. */
+  default Optional<String> refusal() {
+    return Optional.empty();
+  }
+
+  /**
+   * Ends and refuses the connections of the certificates with these serials: here at once, and on
+   * every other node as soon as it has a path to this one.
+   */
+  default void revoke(List<Long> serials) {}
+
   /** One end of a connection, compared by identity. */
   interface Connection {
+    /** Who is at the other end. Empty until that is known, and again once it has been revoked. */
+    Optional<Identity> peer();
+
     /**
      * Sends the remaining bytes of both buffers as one frame, copying them before it returns. Never
      * blocks, and does nothing on a closed connection. Called by one thread at a time.

@@ -13,6 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.engine.port.Network.Connection;
 import tessera.engine.wire.Frames;
+import tessera.engine.wire.Identity;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.WireException;
 
@@ -145,6 +146,11 @@ final class Detours {
     Indirect(String via, String to) {
       this.via = via;
       this.to = to;
+    }
+
+    @Override
+    public Optional<Identity> peer() {
+      return Optional.of(Identity.ANY_NODE);
     }
 
     @Override

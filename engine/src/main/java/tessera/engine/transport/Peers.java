@@ -3,13 +3,16 @@ package tessera.engine.transport;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 import tessera.engine.port.Network;
 import tessera.engine.port.Network.Connection;
 import tessera.engine.port.Scheduler;
 import tessera.engine.task.Ticks;
 import tessera.engine.wire.Frames;
+import tessera.engine.wire.Identity;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Payload;
 import tessera.engine.wire.WireException;
@@ -186,11 +189,17 @@ public final class Peers {
   private final class Decoder implements Network.Receiver {
     @Override
     public void received(Connection connection, ByteBuffer bytes) {
+      Optional<Identity> sender = connection.peer();
+      if (sender.isEmpty()) {
+        return;
+      }
       try {
-        Frames.Frame frame = Frames.decode(bytes);
+        Frames.Frame frame = Frames.decode(bytes, sender.get().role());
         scheduler.post(() -> Peers.this.received(connection, frame));
       } catch (WireException e) {
-        LOG.warn("refusing {}: {}", connection, e.getMessage());
+        // A client must not be able to fill the log.
+        LOG.atLevel(sender.get().isNode() ? Level.WARN : Level.DEBUG)
+            .log("refusing {}: {}", connection, e.getMessage());
         scheduler.post(() -> refuse(connection));
       }
     }
@@ -203,7 +212,11 @@ public final class Peers {
     /** Any frame carries this node's build, so the other end can say what is wrong too. */
     private void refuse(Connection connection) {
       reply(connection, new Message.Hello(""));
-      scheduler.schedule(Ticks.LENGTH, connection::close);
+      if (connection.peer().filter(Identity::isNode).isPresent()) {
+        scheduler.schedule(Ticks.LENGTH, connection::close);
+      } else {
+        connection.close();
+      }
     }
   }
 }

@@ -18,6 +18,9 @@ public final class Frames {
   /** The most bytes of a jar, an argument, shared values or aggregates: each goes in one frame. */
   public static final int MAX_VALUE_BYTES = 48 << 20;
 
+  /** More than a call may have requests. An element of one byte can take a hundred as objects. */
+  private static final int MAX_CLIENT_ELEMENTS = 1 << 18;
+
   private Frames() {}
 
   /** A decoded frame. */
@@ -41,13 +44,22 @@ public final class Frames {
 
   /** Decodes a frame, keeping no reference to it, or throws {@link WireException}. */
   public static Frame decode(ByteBuffer frame) {
+    return decode(frame, Role.NODE);
+  }
+
+  /** The same, but also throws if the sender's role does not allow the frame. */
+  public static Frame decode(ByteBuffer frame, Role sender) {
     int build = Wire.read(Integer.class, frame);
     if (build != BUILD) {
       throw new WireException(
           "it runs build %x of Tessera and this process runs %x; use one release on all machines"
               .formatted(build, BUILD));
     }
-    Message message = Wire.read(Message.class, frame);
+    boolean node = sender == Role.NODE;
+    Message message = Wire.read(Message.class, frame, node ? Long.MAX_VALUE : MAX_CLIENT_ELEMENTS);
+    if (!Permissions.maySend(sender, message) || (!node && frame.hasRemaining())) {
+      throw new WireException("only a node may send this " + message.getClass().getSimpleName());
+    }
     if (!frame.hasRemaining()) {
       return new Frame(message, Payload.NONE);
     }

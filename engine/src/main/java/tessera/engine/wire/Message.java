@@ -35,6 +35,7 @@ public sealed interface Message {
    */
   record Heartbeat(
       Member worker,
+      Identity identity,
       long beat,
       long pid,
       String stateDirectory,

@@ -50,6 +50,9 @@ public sealed interface Reply {
   /** Entries of a log, oldest first. Each begins with its time, and may have several lines. */
   record Logged(List<String> entries) implements Reply {}
 
+  /** The serials of all revoked certificates. */
+  record Revoked(List<Long> serials) implements Reply {}
+
   static Reply badInput(String message) {
     return new Refused(new Failure(Failure.Kind.BAD_INPUT, message, ""));
   }

@@ -66,4 +66,14 @@ public sealed interface Request {
    * @param job only what concerns this job; empty for all
    */
   record Log(String node, String job, int entries) implements Request {}
+
+  /**
+   * Revokes a certificate for good. Answered by {@link Reply.Accepted} once that is recorded.
+   *
+   * @param force even if a node still uses it
+   */
+  record Revoke(long serial, boolean force) implements Request {}
+
+  /** Answered by {@link Reply.Revoked}. */
+  record ListRevoked() implements Request {}
 }

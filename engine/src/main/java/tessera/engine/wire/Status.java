@@ -1,10 +1,20 @@
 package tessera.engine.wire;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import tessera.engine.step.Activity;
 
 /** The cluster as its leader sees it. Only workers that are answering are listed. */
 public record Status(List<Controller> controllers, List<Worker> workers, List<Job> jobs) {
+  /** The certificate that each node uses for new connections, by the node's name. */
+  public Map<String, Identity> identities() {
+    Map<String, Identity> identities = new LinkedHashMap<>();
+    controllers.forEach(controller -> identities.put(controller.id(), controller.identity()));
+    workers.forEach(worker -> identities.put(worker.member().name(), worker.identity()));
+    return identities;
+  }
+
   /**
    * A controller.
    *
@@ -14,13 +24,14 @@ public record Status(List<Controller> controllers, List<Worker> workers, List<Jo
   public record Controller(
       String id,
       String address,
+      Identity identity,
       long pid,
       String stateDirectory,
       String dashboard,
       boolean leader,
       String problem) {
     public Controller standingBy() {
-      return new Controller(id, address, pid, stateDirectory, dashboard, false, problem);
+      return new Controller(id, address, identity, pid, stateDirectory, dashboard, false, problem);
     }
   }
 
@@ -32,6 +43,7 @@ public record Status(List<Controller> controllers, List<Worker> workers, List<Jo
    */
   public record Worker(
       Member member,
+      Identity identity,
       long pid,
       String stateDirectory,
       int partitions,

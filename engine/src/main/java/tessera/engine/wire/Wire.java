@@ -31,8 +31,13 @@ public final class Wire {
   }
 
   static <T> T read(Class<T> type, ByteBuffer in) {
+    return read(type, in, Long.MAX_VALUE);
+  }
+
+  /** Refuses a value whose lists, maps and arrays of numbers together have more elements. */
+  static <T> T read(Class<T> type, ByteBuffer in, long maxElements) {
     try {
-      return type.cast(Format.of(type).read(new WireReader(in)));
+      return type.cast(Format.of(type).read(new WireReader(in, maxElements)));
     } catch (BufferUnderflowException _) {
       throw new WireException("a " + type.getSimpleName() + " was cut short");
     }

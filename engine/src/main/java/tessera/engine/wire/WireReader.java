@@ -7,9 +7,11 @@ final class WireReader {
   private static final int MAX_DEPTH = 32;
 
   private final ByteBuffer in;
+  private long elementsLeft;
   private int depth;
 
-  WireReader(ByteBuffer in) {
+  WireReader(ByteBuffer in, long maxElements) {
+    elementsLeft = maxElements;
     this.in = in;
   }
 
@@ -36,11 +38,16 @@ final class WireReader {
 
   /** How many elements follow, each of at least a byte. */
   int length() {
-    return below(in.remaining());
+    int length = below(in.remaining());
+    elementsLeft -= length;
+    if (elementsLeft < 0) {
+      throw new WireException("the message has too many elements");
+    }
+    return length;
   }
 
   byte[] bytes() {
-    byte[] bytes = new byte[length()];
+    byte[] bytes = new byte[below(in.remaining())];
     in.get(bytes);
     return bytes;
   }

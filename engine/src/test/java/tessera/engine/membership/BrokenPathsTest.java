@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.engine.step.Activity;
+import tessera.engine.wire.Identity;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
 
@@ -52,6 +53,7 @@ class BrokenPathsTest {
     roster.heard(
         new Message.Heartbeat(
             members.get(worker),
+            Identity.ANY_NODE,
             1,
             1,
             "",

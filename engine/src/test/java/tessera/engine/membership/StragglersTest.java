@@ -10,6 +10,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.engine.step.Activity;
+import tessera.engine.wire.Identity;
 import tessera.engine.wire.JobSpec;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
@@ -89,6 +90,14 @@ class StragglersTest {
             "",
             Optional.empty());
     return new Message.Heartbeat(
-        worker, round, 1, "", false, new Message.Mark(1, 1, 1), List.of(progress), List.of());
+        worker,
+        Identity.ANY_NODE,
+        round,
+        1,
+        "",
+        false,
+        new Message.Mark(1, 1, 1),
+        List.of(progress),
+        List.of());
   }
 }

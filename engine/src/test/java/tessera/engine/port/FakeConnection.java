@@ -3,7 +3,9 @@ package tessera.engine.port;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import tessera.engine.wire.Frames;
+import tessera.engine.wire.Identity;
 import tessera.engine.wire.Message;
 
 /** Keeps the messages that are sent on it. */
@@ -15,6 +17,11 @@ public final class FakeConnection implements Network.Connection {
     List<Message> taken = List.copyOf(sent);
     sent.clear();
     return taken;
+  }
+
+  @Override
+  public Optional<Identity> peer() {
+    return Optional.of(Identity.ANY_NODE);
   }
 
   @Override

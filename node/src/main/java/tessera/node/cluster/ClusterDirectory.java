@@ -4,39 +4,81 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
+import tessera.engine.wire.Role;
 
 /**
- * All that a process needs to find and join a cluster. Every machine has a copy of the directory.
+ * All that a process needs to find and join a cluster. Every machine and client has one.
  *
- * @param id tells this cluster from any other, at the same addresses or not
- * @param zooKeeper the connect string of an existing ensemble, or empty if it is embedded
+ * <pre>
+ * cluster.properties   the cluster's id and its controllers' addresses
+ * credentials/         the holder's {@link Credentials}
+ * authority/           the {@link Authority}, only where credentials are issued
+ * </pre>
  */
-public record ClusterDirectory(
-    Path path, String id, List<ControllerPorts> ports, String zooKeeper) {
+public final class ClusterDirectory {
   private static final String SETTINGS = "cluster.properties";
   private static final String ZOOKEEPER_SETTINGS = "zookeeper.properties";
   private static final String ZOOKEEPER_SECURE = "zookeeper.client.secure";
   private static final String CREDENTIALS = "credentials";
+  private static final String AUTHORITY = "authority";
   private static final String FORMAT = "1";
+  private static final String NODES = "nodes";
+  private static final int SECRET_BYTES = 32;
+
+  private final Path path;
+  private final String id;
+  private final List<ControllerPorts> ports;
+  private final String zooKeeper;
+  private @Nullable Credentials credentials;
+
+  private ClusterDirectory(Path path, String id, List<ControllerPorts> ports, String zooKeeper) {
+    this.path = path;
+    this.id = id;
+    this.ports = ports;
+    this.zooKeeper = zooKeeper;
+  }
 
   /** Makes a cluster whose controllers are at the given {@code HOST:PORT}s. */
   public static ClusterDirectory create(Path directory, List<String> controllers, String zooKeeper)
       throws IOException {
+    return create(directory, controllers, zooKeeper, Authority.DEFAULT_VALIDITY);
+  }
+
+  /** The same, with the nodes' credentials valid for so long. */
+  public static ClusterDirectory create(
+      Path directory, List<String> controllers, String zooKeeper, Duration validity)
+      throws IOException {
     List<Address> engines = controllers.stream().map(String::strip).map(Address::parse).toList();
-    return write(directory, ControllerPorts.derive(engines), zooKeeper);
+    return prepare(directory, ControllerPorts.derive(engines), zooKeeper).withAuthority(validity);
   }
 
   /** Makes a cluster on this machine's loopback interface, on ports that are free now. */
   public static ClusterDirectory createLocal(Path directory, int controllers, String zooKeeper)
       throws IOException {
     checkCount(controllers, zooKeeper);
+    return prepare(directory, freePorts(controllers), zooKeeper)
+        .withAuthority(Authority.DEFAULT_VALIDITY);
+  }
+
+  /** Makes a local cluster for one job. It has no authority, and so is quicker to make. */
+  public static ClusterDirectory createThrowaway(Path directory) throws IOException {
+    ClusterDirectory cluster = prepare(directory, freePorts(1), "");
+    SelfSignedCertificate.write(directory.resolve(CREDENTIALS), "tessera-" + cluster.id);
+    cluster.writeSettings(directory);
+    return cluster;
+  }
+
+  private static List<ControllerPorts> freePorts(int controllers) throws IOException {
     List<Address> free = new ArrayList<>();
     for (int port : FreePorts.take(4 * controllers)) {
       free.add(new Address(Address.LOOPBACK, port));
@@ -46,7 +88,7 @@ public record ClusterDirectory(
       ports.add(
           new ControllerPorts(free.get(i), free.get(i + 1), free.get(i + 2), free.get(i + 3)));
     }
-    return write(directory, ports, zooKeeper);
+    return ports;
   }
 
   public static boolean exists(Path directory) {
@@ -70,6 +112,24 @@ public record ClusterDirectory(
     }
   }
 
+  public Path path() {
+    return path;
+  }
+
+  /** Tells this cluster from any other, at the same addresses or not. */
+  public String id() {
+    return id;
+  }
+
+  public List<ControllerPorts> ports() {
+    return ports;
+  }
+
+  /** The connect string of an existing ensemble, or empty if it is embedded. */
+  public String zooKeeper() {
+    return zooKeeper;
+  }
+
   /** Each controller's {@code host:port}, in the order of their ids. */
   public List<String> controllers() {
     return ports.stream().map(controller -> controller.engine().toString()).toList();
@@ -89,8 +149,84 @@ public record ClusterDirectory(
     return ports.stream().allMatch(controller -> controller.engine().loopback());
   }
 
-  public Credentials credentials() throws IOException {
-    return Credentials.read(path.resolve(CREDENTIALS));
+  /** Always the same object, so that all connections of a process learn of a revocation. */
+  public synchronized Credentials credentials() throws IOException {
+    if (credentials == null) {
+      credentials = new Credentials(path.resolve(CREDENTIALS));
+    }
+    return credentials;
+  }
+
+  /** Empty if this copy of the directory does not have it. */
+  public Optional<Authority> authority() {
+    return Optional.of(new Authority(path.resolve(AUTHORITY), id)).filter(Authority::exists);
+  }
+
+  /** Refuses a copy of the directory that does not have the authority. */
+  public Authority requireAuthority() throws IOException {
+    String advice =
+        credentials().current().authority().isPresent()
+            ? "use the directory that \"cluster init\" or \"cluster up\" made"
+            : "stop the cluster, and give it one with \"tessera cluster renew\"";
+    return authority()
+        .orElseThrow(
+            () -> new BadInputException(path + " has no certificate authority; " + advice));
+  }
+
+  /**
+   * Writes a directory for this cluster with new credentials, and without the authority. If it was
+   * written before, its credentials are replaced, and processes that use it take up the new ones.
+   */
+  public Authority.Grant grant(String name, Role role, Duration validity, Path output)
+      throws IOException {
+    Authority authority = requireAuthority();
+    checkGrantable(output, role);
+    Authority.Grant grant = authority.issue(name, role, validity, output.resolve(CREDENTIALS));
+    if (role == Role.NODE) {
+      writeSecret(output, credentials().secret());
+      Path zooKeeperSettings = path.resolve(ZOOKEEPER_SETTINGS);
+      if (Files.exists(zooKeeperSettings)) {
+        DurableFiles.write(output.resolve(ZOOKEEPER_SETTINGS), Files.readString(zooKeeperSettings));
+      }
+    }
+    writeSettings(output);
+    return grant;
+  }
+
+  /** Replaces this directory's own credentials. A cluster that has no authority gets one. */
+  public Authority.Grant renew(Duration validity) throws IOException {
+    if (credentials().current().authority().isEmpty() && authority().isEmpty()) {
+      // What was derived from the shared key stays as it is, so the record can still be read.
+      writeSecret(path, credentials().secret());
+      new Authority(path.resolve(AUTHORITY), id).create();
+    }
+    return requireAuthority().issue(NODES, Role.NODE, validity, path.resolve(CREDENTIALS));
+  }
+
+  private void checkGrantable(Path output, Role role) throws IOException {
+    if (!exists(output)) {
+      if (Files.exists(output) && !isEmptyDirectory(output)) {
+        throw new BadInputException(output + " is not empty; choose another --output");
+      }
+      return;
+    }
+    if (!open(output).id.equals(id)) {
+      throw new BadInputException(output + " is for another cluster; choose another --output");
+    }
+    boolean forNodes = Files.exists(output.resolve(CREDENTIALS).resolve(Credentials.SECRET_FILE));
+    if (forNodes && role != Role.NODE) {
+      throw new BadInputException(
+          output + " holds what only nodes may have; choose another --output for a client");
+    }
+  }
+
+  private static boolean isEmptyDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return false;
+    }
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.findAny().isEmpty();
+    }
   }
 
   /**
@@ -160,7 +296,8 @@ public record ClusterDirectory(
     return Stream.of(list.split(",", -1)).map(Address::parse).toList();
   }
 
-  private static ClusterDirectory write(
+  /** Checks the arguments, and makes the empty directory. */
+  private static ClusterDirectory prepare(
       Path directory, List<ControllerPorts> ports, String zooKeeper) throws IOException {
     checkCount(ports.size(), zooKeeper);
     if (!zooKeeper.isEmpty()) {
@@ -174,7 +311,27 @@ public record ClusterDirectory(
     }
     String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
     Files.createDirectories(directory);
-    Credentials.create(directory.resolve(CREDENTIALS), "tessera-" + id);
+    return new ClusterDirectory(directory.toAbsolutePath(), id, List.copyOf(ports), zooKeeper);
+  }
+
+  private ClusterDirectory withAuthority(Duration validity) throws IOException {
+    Authority authority = new Authority(path.resolve(AUTHORITY), id);
+    authority.create();
+    authority.issue(NODES, Role.NODE, validity, path.resolve(CREDENTIALS));
+    byte[] secret = new byte[SECRET_BYTES];
+    new SecureRandom().nextBytes(secret);
+    writeSecret(path, secret);
+    writeSettings(path);
+    return this;
+  }
+
+  private static void writeSecret(Path directory, byte[] secret) throws IOException {
+    Pem.write(
+        directory.resolve(CREDENTIALS).resolve(Credentials.SECRET_FILE), "TESSERA SECRET", secret);
+  }
+
+  /** Called last, so that a directory with settings always has its credentials. */
+  private void writeSettings(Path directory) throws IOException {
     StringBuilder text = new StringBuilder("# Keep this file the same on every machine.\n");
     text.append("format=").append(FORMAT).append("\nid=").append(id);
     text.append("\nzookeeper=").append(zooKeeper);
@@ -182,8 +339,6 @@ public record ClusterDirectory(
     for (int i = 0; i < ports.size(); i++) {
       text.append("controller.").append(i).append('=').append(ports.get(i)).append('\n');
     }
-    // Last, so that a directory with settings always has its credentials.
     DurableFiles.write(directory.resolve(SETTINGS), text.toString());
-    return new ClusterDirectory(directory.toAbsolutePath(), id, List.copyOf(ports), zooKeeper);
   }
 }

@@ -1,100 +1,165 @@
 package tessera.node.cluster;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
-import java.security.KeyPair;
-import java.security.KeyPairGenerator;
-import java.security.PrivateKey;
-import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.security.spec.ECGenParameterSpec;
-import java.security.spec.PKCS8EncodedKeySpec;
-import java.util.Base64;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
+import tessera.engine.wire.Identity;
 
 /**
- * The one key that every member and client of a cluster holds. Whoever can submit a job can run
- * code on every node, so there is nothing for separate keys to separate.
+ * Who this process is, and whom it trusts: its key, its certificate, the cluster's authority, and
+ * the certificates that it knows to be revoked. The key and certificate can be replaced on disk
+ * while the process runs; see {@link #reload}. Safe for any thread.
  */
-public record Credentials(PrivateKey key, X509Certificate certificate) {
-  private static final String KEY_FILE = "key.pem";
-  private static final String CERTIFICATE_FILE = "certificate.pem";
+public final class Credentials {
+  static final String SECRET_FILE = "secret.pem";
 
-  static void create(Path directory, String name) throws IOException {
-    Files.createDirectories(directory);
-    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
-    try {
-      KeyPair keys = newKeys();
-      writePem(directory.resolve(KEY_FILE), "PRIVATE KEY", keys.getPrivate().getEncoded());
-      writePem(
-          directory.resolve(CERTIFICATE_FILE),
-          "CERTIFICATE",
-          SelfSignedCertificate.make(keys, name));
-    } catch (GeneralSecurityException e) {
-      throw new IOException("this JDK cannot make a P-256 key", e);
-    }
+  private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
+
+  private final Path folder;
+  private final RevocationList revoked = new RevocationList();
+
+  /** A signature takes milliseconds to check. Only certificates that passed are kept. */
+  private final Map<X509Certificate, Identity> verified = new ConcurrentHashMap<>();
+
+  private volatile KeyMaterial current;
+  private String lastComplaint = "";
+
+  Credentials(Path folder) throws IOException {
+    this.folder = folder;
+    current = KeyMaterial.read(folder);
+    verified.put(current.certificate(), current.identity());
   }
 
   /** Has the JDK compute its tables for the curve, which is most of the cost of a first key. */
   public static void warm() {
+    var _ = KeyMaterial.newKeys();
+  }
+
+  public KeyMaterial current() {
+    return current;
+  }
+
+  public Identity identity() {
+    return current.identity();
+  }
+
+  public RevocationList revoked() {
+    return revoked;
+  }
+
+  /** What a certificate says, if the cluster's authority signed it. It may since have lapsed. */
+  public Identity verify(X509Certificate certificate) throws CertificateException {
+    Identity known = verified.get(certificate);
+    if (known != null) {
+      return known;
+    }
     try {
-      newKeys();
-    } catch (GeneralSecurityException _) {
-      // Reported if a key is really needed.
+      // With no authority there is only this process's own certificate, which is known.
+      certificate.verify(current.authority().orElseThrow(CertificateException::new).getPublicKey());
+    } catch (GeneralSecurityException e) {
+      throw new CertificateException("the peer has the credentials of another cluster", e);
+    }
+    Identity identity =
+        Certificates.identity(certificate)
+            .orElseThrow(() -> new CertificateException("the peer's certificate has no role"));
+    verified.put(certificate, identity);
+    return identity;
+  }
+
+  /** Whether a certificate that was once good has expired or been revoked. */
+  public boolean hasLapsed(Identity identity) {
+    return revoked.contains(identity.serial()) || identity.hasExpired(Instant.now());
+  }
+
+  /** Why the cluster no longer accepts this process's own certificate, if it does not. */
+  public Optional<String> refusal() {
+    Identity own = identity();
+    if (!hasLapsed(own)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "the credentials in %s %s; get new ones with \"tessera cluster %s\""
+            .formatted(
+                folder,
+                revoked.contains(own.serial()) ? "were revoked" : "expired at " + own.expiry(),
+                own.isNode() ? "renew" : "grant"));
+  }
+
+  /** Refuses credentials with which a node could not join. */
+  public void requireNode() {
+    requireNodeRole("run a node");
+    if (identity().hasExpired(Instant.now())) {
+      throw new BadInputException(refusal().orElseThrow());
     }
   }
 
-  private static KeyPair newKeys() throws GeneralSecurityException {
-    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-    generator.initialize(new ECGenParameterSpec("secp256r1"));
-    return generator.generateKeyPair();
+  /**
+   * Random bytes that all nodes share and no client has. They outlast a change of keys, so the
+   * dashboard's token and the password for an external ZooKeeper are derived from them.
+   */
+  public byte[] secret() throws IOException {
+    requireNodeRole("read the nodes' secret");
+    Path file = folder.resolve(SECRET_FILE);
+    return current.authority().isEmpty() && !Files.exists(file)
+        ? current.key().getEncoded()
+        : Pem.read(file);
   }
 
-  static Credentials read(Path directory) throws IOException {
-    try {
-      byte[] key = readPem(directory.resolve(KEY_FILE));
-      byte[] certificate = readPem(directory.resolve(CERTIFICATE_FILE));
-      return new Credentials(
-          KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(key)),
-          (X509Certificate)
-              CertificateFactory.getInstance("X.509")
-                  .generateCertificate(new ByteArrayInputStream(certificate)));
-    } catch (NoSuchFileException e) {
-      throw new BadInputException(e.getFile() + " is missing; copy the whole cluster directory");
-    } catch (AccessDeniedException e) {
-      throw new BadInputException(e.getFile() + " is not readable; run as the cluster's owner");
-    } catch (GeneralSecurityException | IllegalArgumentException | CharacterCodingException e) {
+  private void requireNodeRole(String action) {
+    if (!identity().isNode()) {
       throw new BadInputException(
-          "the credentials in " + directory + " are damaged; copy the cluster directory again");
+          "the credentials in %s have the role %s, and it takes the role node to %s"
+              .formatted(folder, identity().role().label(), action));
     }
   }
 
-  private static void writePem(Path file, String label, byte[] encoded) throws IOException {
-    String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(encoded);
-    DurableFiles.write(
-        file, "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n");
-  }
-
-  private static byte[] readPem(Path file) throws IOException {
-    StringBuilder body = new StringBuilder();
-    for (String line : Files.readAllLines(file)) {
-      if (!line.startsWith("-----")) {
-        body.append(line.strip());
+  /**
+   * Uses the folder's key and certificate for new connections, if they have been replaced. Files
+   * that are half copied, or that are no replacement for the present ones, are ignored.
+   */
+  public synchronized void reload() {
+    try {
+      Path file = folder.resolve(KeyMaterial.CERTIFICATE_FILE);
+      if (!Files.exists(file)) {
+        return;
       }
+      KeyMaterial found = KeyMaterial.read(folder);
+      if (found.certificate().equals(current.certificate()) && found.key().equals(current.key())) {
+        return;
+      }
+      Identity next = verify(found.certificate());
+      if (!found.keyMatches()) {
+        complain("the key is not the certificate's");
+      } else if (next.isNode() != identity().isNode()) {
+        complain("the new ones have the role " + next.role().label());
+      } else if (hasLapsed(next)) {
+        complain("the new ones have expired or were revoked");
+      } else {
+        current = new KeyMaterial(found.key(), found.certificate(), current.authority(), next);
+        lastComplaint = "";
+        LOG.info("now using the credentials {}, valid until {}", next.serialText(), next.expiry());
+      }
+    } catch (CertificateException _) {
+      complain("the new ones are not from this cluster's authority");
+    } catch (IOException | BadInputException e) {
+      complain(String.valueOf(e.getMessage()));
     }
-    return Base64.getDecoder().decode(body.toString());
   }
 
-  @Override
-  public String toString() {
-    return "credentials of " + certificate.getSubjectX500Principal();
+  private void complain(String reason) {
+    if (!reason.equals(lastComplaint)) {
+      lastComplaint = reason;
+      LOG.warn("{} has changed, but the credentials in use are kept: {}", folder, reason);
+    }
   }
 }

@@ -34,6 +34,12 @@ public final class DurableFiles {
     sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));
   }
 
+  /** Makes a directory, or takes one that is there, which only its owner can enter. */
+  static void createPrivateDirectory(Path directory) throws IOException {
+    Files.createDirectories(directory);
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+  }
+
   /** Writes one line, and after it a line with its checksum. */
   public static void writeSealed(Path file, String line) throws IOException {
     write(file, sealed(line));

@@ -3,6 +3,8 @@ package tessera.node.cluster;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.Signature;
@@ -10,7 +12,8 @@ import java.util.HexFormat;
 
 /**
  * Lays out the smallest X.509 certificate (RFC 5280) for a P-256 key, which the JDK then signs. The
- * JDK has no public builder, and both {@code keytool} and a library cost more than a small job.
+ * cluster of a single {@code run} has no {@link Authority}, and shares this certificate: loading a
+ * library to make one would add a good part to a small job's time.
  */
 final class SelfSignedCertificate {
   private static final int INTEGER = 0x02;
@@ -26,8 +29,19 @@ final class SelfSignedCertificate {
 
   private SelfSignedCertificate() {}
 
-  /** The certificate's DER encoding. It is valid at any time, so no clock can lock a node out. */
-  static byte[] make(KeyPair keys, String name) throws GeneralSecurityException {
+  /** Writes a new key and its certificate. That never expires: the cluster ends with its job. */
+  static void write(Path folder, String name) throws IOException {
+    DurableFiles.createPrivateDirectory(folder);
+    KeyPair keys = KeyMaterial.newKeys();
+    Pem.write(folder.resolve(KeyMaterial.KEY_FILE), Pem.KEY, keys.getPrivate().getEncoded());
+    try {
+      Pem.write(folder.resolve(KeyMaterial.CERTIFICATE_FILE), Pem.CERTIFICATE, make(keys, name));
+    } catch (GeneralSecurityException e) {
+      throw new IOException("this JDK cannot sign with a P-256 key", e);
+    }
+  }
+
+  private static byte[] make(KeyPair keys, String name) throws GeneralSecurityException {
     byte[] algorithm = element(SEQUENCE, ECDSA_WITH_SHA256);
     byte[] subject =
         element(SEQUENCE, element(SET, element(SEQUENCE, COMMON_NAME, text(UTF8_STRING, name))));

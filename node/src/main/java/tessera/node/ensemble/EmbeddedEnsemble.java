@@ -51,7 +51,8 @@ public final class EmbeddedEnsemble implements Ensemble {
       ClusterDirectory cluster, int id, String listenHost, Path state, Consumer<Throwable> broken)
       throws IOException {
     EmbeddedEnsemble ensemble = new EmbeddedEnsemble(cluster, id, listenHost, state);
-    ZooKeeperSettings.apply(cluster.credentials());
+    QuorumTls tls = new QuorumTls(cluster.credentials());
+    ZooKeeperSettings.apply(tls);
     ServiceUtils.setSystemExitProcedure(_ -> ensemble.exitRequested = true);
     Thread.ofPlatform()
         .daemon()
@@ -59,19 +60,20 @@ public final class EmbeddedEnsemble implements Ensemble {
         .uncaughtExceptionHandler((_, failure) -> broken.accept(failure))
         .start(ensemble::supervise);
     if (cluster.ports().size() > 1) {
-      ensemble.startWitness(broken);
+      ensemble.startWitness(tls, broken);
     }
     return ensemble;
   }
 
   /** On a loop of its own, because a leader's loop may be busy when the others need an answer. */
-  private void startWitness(Consumer<Throwable> broken) throws IOException {
+  private void startWitness(QuorumTls tls, Consumer<Throwable> broken) throws IOException {
     LoopScheduler scheduler = new LoopScheduler(broken);
     NettyNetwork network = new NettyNetwork(scheduler, new Tls(cluster.credentials()), 0);
     Address address = cluster.ports().get(id).witness();
     network.listen(address.withHost(listenHost), address.host());
     network.accept(new Witness(guard));
     scheduler.post(new Inquiry(id, cluster.ports(), guard, scheduler, network)::tick);
+    tls.watch(scheduler);
   }
 
   @Override

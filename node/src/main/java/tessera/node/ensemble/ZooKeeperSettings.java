@@ -1,15 +1,9 @@
 package tessera.node.ensemble;
 
-import java.security.GeneralSecurityException;
 import java.util.Objects;
 import java.util.function.Supplier;
-import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
-import tessera.node.cluster.Credentials;
-import tessera.node.net.ClusterKey;
-import tessera.node.net.ClusterTrust;
 import tessera.node.net.Tls;
 
 /** What ZooKeeper reads only from system properties; hence one embedded member to a process. */
@@ -21,17 +15,17 @@ public final class ZooKeeperSettings {
 
   static final int CATCH_UP_TICKS = 50;
 
-  private static volatile @Nullable Credentials credentials;
+  private static volatile @Nullable QuorumTls tls;
 
   private ZooKeeperSettings() {}
 
-  static void apply(Credentials clusterCredentials) {
-    credentials = clusterCredentials;
+  static void apply(QuorumTls quorumTls) {
+    tls = quorumTls;
     set("admin.enableServer", "false");
     set("ssl.quorum.context.supplier.class", Context.class.getName());
     set("ssl.quorum.enabledProtocols", Tls.PROTOCOL);
     set("ssl.quorum.clientAuth", "need");
-    // A peer is known by the cluster's certificate, which names no host.
+    // A peer is known by its certificate, which names no host.
     set("ssl.quorum.hostnameVerification", "false");
     // Catching up from the leader's log loses writes when that log has a gap; see DataDirectory.
     set("forceSnapshotSync", "true");
@@ -51,24 +45,11 @@ public final class ZooKeeperSettings {
     System.setProperty("zookeeper." + name, value);
   }
 
-  private static Credentials credentials() {
-    return Objects.requireNonNull(credentials);
-  }
-
   /** ZooKeeper makes this by its name. */
   public static final class Context implements Supplier<SSLContext> {
     @Override
     public SSLContext get() {
-      try {
-        SSLContext context = SSLContext.getInstance(Tls.PROTOCOL);
-        context.init(
-            new KeyManager[] {new ClusterKey(credentials())},
-            new TrustManager[] {new ClusterTrust(credentials())},
-            null);
-        return context;
-      } catch (GeneralSecurityException e) {
-        throw new IllegalStateException("this JDK has no " + Tls.PROTOCOL, e);
-      }
+      return Objects.requireNonNull(tls).newContext();
     }
   }
 }

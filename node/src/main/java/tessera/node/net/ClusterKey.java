@@ -4,39 +4,49 @@ import java.net.Socket;
 import java.security.Principal;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedKeyManager;
 import org.jspecify.annotations.Nullable;
 import tessera.node.cluster.Credentials;
+import tessera.node.cluster.KeyMaterial;
 
-/** Offers the cluster's key to every peer. A key store would spend start-up on encrypting it. */
+/**
+ * Offers the process's current key to every peer. A key store would spend start-up on encrypting
+ * it. Each key has an alias of its own, so a handshake never mixes one with another's certificate.
+ */
 public final class ClusterKey extends X509ExtendedKeyManager {
-  private static final String ALIAS = "cluster";
-
-  private final Credentials credentials;
+  private final Supplier<KeyMaterial> current;
+  private final Map<String, KeyMaterial> byAlias = new ConcurrentHashMap<>();
 
   public ClusterKey(Credentials credentials) {
-    this.credentials = credentials;
+    this(credentials::current);
+  }
+
+  ClusterKey(Supplier<KeyMaterial> current) {
+    this.current = current;
   }
 
   @Override
   public PrivateKey getPrivateKey(String alias) {
-    return credentials.key();
+    return byAlias.getOrDefault(alias, current.get()).key();
   }
 
   @Override
   public X509Certificate[] getCertificateChain(String alias) {
-    return new X509Certificate[] {credentials.certificate()};
+    return new X509Certificate[] {byAlias.getOrDefault(alias, current.get()).certificate()};
   }
 
   @Override
   public String[] getClientAliases(String type, Principal[] issuers) {
-    return new String[] {ALIAS};
+    return new String[] {currentAlias()};
   }
 
   @Override
   public String[] getServerAliases(String type, Principal[] issuers) {
-    return new String[] {ALIAS};
+    return new String[] {currentAlias()};
   }
 
   @Override
@@ -61,10 +71,17 @@ public final class ClusterKey extends X509ExtendedKeyManager {
     return aliasFor(type);
   }
 
-  private static @Nullable String aliasFor(String... types) {
+  private String currentAlias() {
+    KeyMaterial material = current.get();
+    String alias = material.identity().serialText();
+    byAlias.put(alias, material);
+    return alias;
+  }
+
+  private @Nullable String aliasFor(String... types) {
     for (String type : types) {
       if (type.equals("EC") || type.startsWith("EC_")) {
-        return ALIAS;
+        return currentAlias();
       }
     }
     return null;

@@ -3,26 +3,59 @@ package tessera.node.net;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.Arrays;
+import java.time.Instant;
+import java.util.function.BiConsumer;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
+import tessera.engine.wire.Identity;
 import tessera.node.cluster.Credentials;
 
 /**
- * Trusts exactly the cluster's own certificate; TLS itself proves that the peer holds its key. That
- * is a comparison of bytes, where building a chain would check a second signature in cold Java.
+ * Trusts certificates that the cluster's authority signed. A server must be a node, and so must a
+ * client unless this is for a controller's own port. Certificates name no host.
  */
 public final class ClusterTrust extends X509ExtendedTrustManager {
-  private final X509Certificate pinned;
+  private final Credentials credentials;
+  private final boolean admitsClients;
+  private final BiConsumer<Socket, Identity> admitted;
 
-  public ClusterTrust(Credentials credentials) {
-    pinned = credentials.certificate();
+  private ClusterTrust(
+      Credentials credentials, boolean admitsClients, BiConsumer<Socket, Identity> admitted) {
+    this.credentials = credentials;
+    this.admitsClients = admitsClients;
+    this.admitted = admitted;
   }
 
-  private void check(X509Certificate[] chain) throws CertificateException {
-    if (chain.length == 0 || !Arrays.equals(chain[0].getEncoded(), pinned.getEncoded())) {
-      throw new CertificateException("the peer has the credentials of another cluster");
+  public static ClusterTrust ofNodes(Credentials credentials) {
+    return ofNodes(credentials, (_, _) -> {});
+  }
+
+  /** Also tells of each blocking socket that it admits, so that it can be closed later. */
+  public static ClusterTrust ofNodes(
+      Credentials credentials, BiConsumer<Socket, Identity> admitted) {
+    return new ClusterTrust(credentials, false, admitted);
+  }
+
+  /** Lets a revoked certificate finish the handshake, so that its holder can be told why not. */
+  static ClusterTrust ofNodesAndClients(Credentials credentials) {
+    return new ClusterTrust(credentials, true, (_, _) -> {});
+  }
+
+  private Identity check(X509Certificate[] chain, boolean mustBeNode) throws CertificateException {
+    if (chain.length == 0) {
+      throw new CertificateException("the peer has no certificate");
     }
+    Identity peer = credentials.verify(chain[0]);
+    if (peer.hasExpired(Instant.now())) {
+      throw new CertificateException("the peer's credentials expired at " + peer.expiry());
+    }
+    if (mustBeNode && !peer.isNode()) {
+      throw new CertificateException("the peer has a client's credentials, not a node's");
+    }
+    if (mustBeNode && credentials.revoked().contains(peer.serial())) {
+      throw new CertificateException("the peer's credentials were revoked");
+    }
+    return peer;
   }
 
   @Override
@@ -32,35 +65,35 @@ public final class ClusterTrust extends X509ExtendedTrustManager {
 
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String type) throws CertificateException {
-    check(chain);
+    check(chain, !admitsClients);
   }
 
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String type, Socket socket)
       throws CertificateException {
-    check(chain);
+    admitted.accept(socket, check(chain, !admitsClients));
   }
 
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String type, SSLEngine engine)
       throws CertificateException {
-    check(chain);
+    check(chain, !admitsClients);
   }
 
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
-    check(chain);
+    check(chain, true);
   }
 
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String type, Socket socket)
       throws CertificateException {
-    check(chain);
+    admitted.accept(socket, check(chain, true));
   }
 
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String type, SSLEngine engine)
       throws CertificateException {
-    check(chain);
+    check(chain, true);
   }
 }

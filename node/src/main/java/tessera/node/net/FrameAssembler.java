@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.engine.port.Network;
 
@@ -13,13 +12,35 @@ import tessera.engine.port.Network;
  * copied once, into a pooled buffer of its announced size.
  */
 final class FrameAssembler {
-  private final Consumer<ByteBuffer> frames;
+  /** Set in the length of a frame that lists revoked certificates, and is not for the engine. */
+  static final int REVOCATIONS = 1 << 31;
+
+  /** Each frame is valid only during the call. */
+  interface Listener {
+    void frame(ByteBuffer frame);
+
+    void revocations(ByteBuffer frame) throws ProtocolException;
+  }
+
+  private final Listener listener;
+  private int maxLength = Network.MAX_FRAME_BYTES;
+  private int header;
   private int length;
   private int lengthBytes;
   private @Nullable ByteBuf partial;
+  private volatile int heldBytes;
 
-  FrameAssembler(Consumer<ByteBuffer> frames) {
-    this.frames = frames;
+  FrameAssembler(Listener listener) {
+    this.listener = listener;
+  }
+
+  void limit(int maxFrameBytes) {
+    maxLength = maxFrameBytes;
+  }
+
+  /** The memory that an unfinished frame takes. Callable from anywhere. */
+  long heldBytes() {
+    return heldBytes;
   }
 
   void accept(ByteBuf input) throws ProtocolException {
@@ -32,6 +53,7 @@ final class FrameAssembler {
       }
       if (partial == null) {
         partial = Transport.BUFFERS.directBuffer(length, length);
+        heldBytes = length;
       }
       partial.writeBytes(input, Math.min(input.readableBytes(), partial.writableBytes()));
       if (partial.isWritable()) {
@@ -46,6 +68,7 @@ final class FrameAssembler {
     if (partial != null) {
       partial.release();
       partial = null;
+      heldBytes = 0;
     }
   }
 
@@ -54,18 +77,23 @@ final class FrameAssembler {
       if (!input.isReadable()) {
         return false;
       }
-      length = length << Byte.SIZE | input.readUnsignedByte();
+      header = header << Byte.SIZE | input.readUnsignedByte();
     }
-    if (length < 0 || length > Network.MAX_FRAME_BYTES) {
-      throw new ProtocolException(
-          "announced a frame of " + Integer.toUnsignedString(length) + " bytes");
+    length = header & ~REVOCATIONS;
+    if (length > maxLength) {
+      throw new ProtocolException("announced a frame of " + length + " bytes");
     }
     return true;
   }
 
-  private void deliver(ByteBuf source, int start) {
+  private void deliver(ByteBuf source, int start) throws ProtocolException {
     lengthBytes = 0;
     // The view is reused, so it must forget the byte order that the last receiver gave it.
-    frames.accept(source.internalNioBuffer(start, length).order(ByteOrder.BIG_ENDIAN));
+    ByteBuffer frame = source.internalNioBuffer(start, length).order(ByteOrder.BIG_ENDIAN);
+    if ((header & REVOCATIONS) == 0) {
+      listener.frame(frame);
+    } else {
+      listener.revocations(frame);
+    }
   }
 }

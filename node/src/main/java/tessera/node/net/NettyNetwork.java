@@ -6,31 +6,30 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
 import tessera.engine.port.Network;
+import tessera.engine.wire.Identity;
 import tessera.node.cluster.Address;
 
 /** Frames over TCP and mutual TLS. */
 public final class NettyNetwork implements Network, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
-  private static final long REFUSAL_REPORT_NANOS = TimeUnit.SECONDS.toNanos(10);
-
   private final LoopScheduler scheduler;
   private final Tls tls;
   private final EventLoopGroup loops;
-  private final AtomicLong nextRefusalReport = new AtomicLong(System.nanoTime());
+  private final OpenConnections connections;
+  private volatile boolean admitsClients;
   private volatile @Nullable Channel listener;
   private volatile @Nullable Receiver acceptor;
   private volatile String address = "";
@@ -45,13 +44,38 @@ public final class NettyNetwork implements Network, AutoCloseable {
     this.tls = tls;
     loops = threads == 0 ? scheduler.loop() : Transport.threads("network", threads);
     loops.forEach(scheduler::watch);
+    connections = new OpenConnections(scheduler, tls.credentials());
+  }
+
+  /** Called before {@link #listen}. Without this, only nodes can connect. */
+  public void admitClients() {
+    admitsClients = true;
+    long period = ConnectionLimiter.PERIOD_MILLIS;
+    var _ =
+        loops.scheduleWithFixedDelay(
+            connections.clients::enforce, period, period, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public Identity identity() {
+    return tls.credentials().identity();
+  }
+
+  @Override
+  public Optional<String> refusal() {
+    return connections.refusal();
+  }
+
+  @Override
+  public void revoke(List<Long> serials) {
+    tls.credentials().revoked().addAll(serials);
   }
 
   /** Binds the port, any free one if it is 0. Others are told to reach it at the given host. */
   public void listen(Address local, String advertisedHost) throws IOException {
     ChannelFuture bound =
         Transport.listener(loops)
-            .childHandler(pipeline(false, this::accepted))
+            .childHandler(pipeline(tls.newServer(admitsClients), this::accepted))
             .bind(new InetSocketAddress(local.host(), local.port()))
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -77,7 +101,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   @Override
   public Connection connect(String peer, Receiver receiver) {
     EventLoop loop = loops.next();
-    FramedConnection connection = new FramedConnection(loop, peer, true, receiver, this::refused);
+    FramedConnection connection = new FramedConnection(loop, peer, true, receiver, connections);
     try {
       Address remote = Address.parse(peer);
       InetAddress literal = NetUtil.createInetAddressFromIpAddressString(remote.host());
@@ -87,7 +111,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         scheduler.start("resolve", () -> resolveAndDial(loop, connection, remote));
       }
     } catch (BadInputException e) {
-      refused(peer + ": not an address");
+      connections.refused(peer + ": not an address");
       connection.close();
     }
     return connection;
@@ -98,7 +122,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
       InetAddress host = InetAddress.getByName(remote.host());
       dial(loop, connection, new InetSocketAddress(host, remote.port()));
     } catch (UnknownHostException e) {
-      refused(remote + ": unknown host");
+      connections.refused(remote + ": unknown host");
       connection.close();
     }
   }
@@ -108,7 +132,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         () -> {
           var _ =
               Transport.dialler(loop)
-                  .handler(pipeline(true, _ -> connection))
+                  .handler(pipeline(tls.client(), _ -> connection))
                   .connect(remote)
                   .addListener(
                       attempt -> {
@@ -122,34 +146,26 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private FramedConnection accepted(SocketChannel channel) {
     String peer = String.valueOf(channel.remoteAddress());
     return new FramedConnection(
-        channel.eventLoop(), peer, false, Objects.requireNonNull(acceptor), this::refused);
+        channel.eventLoop(), peer, false, Objects.requireNonNull(acceptor), connections);
   }
 
-  private ChannelInitializer<SocketChannel> pipeline(
-      boolean dialled, Function<SocketChannel, FramedConnection> connection) {
+  private static ChannelInitializer<SocketChannel> pipeline(
+      SslContext context, Function<SocketChannel, FramedConnection> connection) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(SocketChannel channel) {
         Transport.configure(channel);
         channel
             .pipeline()
-            .addLast(tls.handler(dialled, channel.alloc()), connection.apply(channel));
+            .addLast(Tls.handler(context, channel.alloc()), connection.apply(channel));
       }
     };
-  }
-
-  /** Peers dial again several times a second, so most refusals go unreported. */
-  private void refused(String reason) {
-    long due = nextRefusalReport.get();
-    long now = System.nanoTime();
-    if (now - due >= 0 && nextRefusalReport.compareAndSet(due, now + REFUSAL_REPORT_NANOS)) {
-      LOG.warn("no connection with {}", reason);
-    }
   }
 
   /** Stops listening. Connections on the scheduler's loop end when the scheduler is closed. */
   @Override
   public void close() {
+    connections.close();
     Channel bound = listener;
     if (bound != null) {
       var _ = bound.close();

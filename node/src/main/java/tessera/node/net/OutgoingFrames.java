@@ -16,14 +16,15 @@ final class OutgoingFrames {
   private final ArrayDeque<ByteBuf> segments = new ArrayDeque<>(4);
   private boolean drainPending = true;
   private boolean closed;
+  private long bytes;
 
   /** Returns whether the caller must have the frames drained. The first drain needs no asking. */
-  synchronized boolean add(ByteBuffer head, ByteBuffer body) {
+  synchronized boolean add(int flag, ByteBuffer head, ByteBuffer body) {
     if (closed) {
       return false;
     }
     int length = head.remaining() + body.remaining();
-    room(Integer.BYTES, Integer.BYTES + length).writeInt(length);
+    room(Integer.BYTES, Integer.BYTES + length).writeInt(flag | length);
     append(head, length);
     append(body, body.remaining());
     boolean first = !drainPending;
@@ -34,11 +35,23 @@ final class OutgoingFrames {
   /** The next segment, which the caller then owns; null ends the drain. */
   synchronized @Nullable ByteBuf poll() {
     drainPending = !segments.isEmpty();
-    return segments.poll();
+    ByteBuf next = segments.poll();
+    bytes -= next == null ? 0 : next.capacity();
+    return next;
+  }
+
+  /** The memory that the segments take. */
+  synchronized long bytes() {
+    return bytes;
   }
 
   synchronized void close() {
     closed = true;
+    clear();
+  }
+
+  synchronized void clear() {
+    bytes = 0;
     for (ByteBuf segment = segments.poll(); segment != null; segment = segments.poll()) {
       segment.release();
     }
@@ -49,11 +62,11 @@ final class OutgoingFrames {
     int copied = 0;
     while (copied < source.remaining()) {
       ByteBuf segment = room(1, restOfFrame - copied);
-      int bytes = Math.min(segment.writableBytes(), source.remaining() - copied);
-      ByteBuffer target = segment.internalNioBuffer(segment.writerIndex(), bytes);
-      target.put(target.position(), source, source.position() + copied, bytes);
-      segment.writerIndex(segment.writerIndex() + bytes);
-      copied += bytes;
+      int length = Math.min(segment.writableBytes(), source.remaining() - copied);
+      ByteBuffer target = segment.internalNioBuffer(segment.writerIndex(), length);
+      target.put(target.position(), source, source.position() + copied, length);
+      segment.writerIndex(segment.writerIndex() + length);
+      copied += length;
     }
   }
 
@@ -62,8 +75,9 @@ final class OutgoingFrames {
     if (last != null && last.writableBytes() >= neededBytes) {
       return last;
     }
-    int bytes = Math.clamp(wantedBytes, SMALLEST_SEGMENT_BYTES, LARGEST_SEGMENT_BYTES);
-    ByteBuf segment = Transport.BUFFERS.directBuffer(bytes, bytes);
+    int size = Math.clamp(wantedBytes, SMALLEST_SEGMENT_BYTES, LARGEST_SEGMENT_BYTES);
+    ByteBuf segment = Transport.BUFFERS.directBuffer(size, size);
+    bytes += size;
     segments.add(segment);
     return segment;
   }

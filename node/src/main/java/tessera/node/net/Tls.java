@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.security.cert.CertificateException;
 import javax.net.ssl.SSLException;
 import tessera.node.cluster.Credentials;
 
@@ -24,14 +25,32 @@ public final class Tls {
     NettySettings.apply();
   }
 
+  private final Credentials credentials;
   private final SslContext client;
-  private final SslContext server;
 
   public Tls(Credentials credentials) throws IOException {
-    ClusterKey key = new ClusterKey(credentials);
-    ClusterTrust trust = new ClusterTrust(credentials);
-    client = build(SslContextBuilder.forClient().keyManager(key), trust);
-    server = build(SslContextBuilder.forServer(key).clientAuth(ClientAuth.REQUIRE), trust);
+    this.credentials = credentials;
+    client =
+        build(
+            SslContextBuilder.forClient().keyManager(new ClusterKey(credentials)),
+            ClusterTrust.ofNodes(credentials));
+  }
+
+  Credentials credentials() {
+    return credentials;
+  }
+
+  SslContext client() {
+    return client;
+  }
+
+  /** Each listener has its own, so that a session with one cannot be resumed with another. */
+  SslContext newServer(boolean admitsClients) throws IOException {
+    return build(
+        SslContextBuilder.forServer(new ClusterKey(credentials)).clientAuth(ClientAuth.REQUIRE),
+        admitsClients
+            ? ClusterTrust.ofNodesAndClients(credentials)
+            : ClusterTrust.ofNodes(credentials));
   }
 
   /** The first call unpacks and loads the native library. */
@@ -56,8 +75,15 @@ public final class Tls {
         && !(cause instanceof SslClosedEngineException);
   }
 
-  SslHandler handler(boolean dialled, ByteBufAllocator allocator) {
-    SslHandler handler = (dialled ? client : server).newHandler(allocator);
+  /** What was wrong with the peer's certificate, which BoringSSL's own message does not say. */
+  static String reason(Throwable refusal) {
+    return refusal.getCause() instanceof CertificateException cause
+        ? String.valueOf(cause.getMessage())
+        : String.valueOf(refusal.getMessage());
+  }
+
+  static SslHandler handler(SslContext context, ByteBufAllocator allocator) {
+    SslHandler handler = context.newHandler(allocator);
     handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
     // OutgoingFrames has gathered frames into segments; gathering them again would copy them.
     handler.setWrapDataSize(0);

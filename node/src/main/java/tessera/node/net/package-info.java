@@ -4,5 +4,6 @@
  * <p>{@link tessera.node.net.LoopScheduler} is time and threads, with what only a real JVM needs:
  * {@code HeapReserve}, {@code SpareHeap} and {@code Gauge}. {@link tessera.node.net.NettyNetwork}
  * makes a {@code FramedConnection} for each peer, always over mutual {@link tessera.node.net.Tls}.
+ * {@code OpenConnections} spreads revocations, and holds the limits on clients.
  */
 package tessera.node.net;

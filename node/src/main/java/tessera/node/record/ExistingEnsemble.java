@@ -23,8 +23,8 @@ import tessera.node.cluster.ClusterDirectory;
 
 /**
  * An ensemble that the user runs. The seat is an ephemeral node, so a takeover waits for the
- * shortest session that the ensemble allows. Only holders of the cluster's key can touch its nodes.
- * {@link ClusterDirectory#zooKeeperSettings} set up the client, TLS included.
+ * shortest session that the ensemble allows. Only holders of the nodes' secret can touch its
+ * znodes. {@link ClusterDirectory#zooKeeperSettings} set up the client, TLS included.
  */
 public final class ExistingEnsemble implements Ensemble {
   private static final Logger LOG = LoggerFactory.getLogger(ExistingEnsemble.class);
@@ -44,8 +44,7 @@ public final class ExistingEnsemble implements Ensemble {
   private ExistingEnsemble(ClusterDirectory cluster) throws IOException {
     this.cluster = cluster;
     seat = cluster.ports().size() == 1 ? Seat.MINE : Seat.UNKNOWN;
-    password =
-        ("tessera:" + fingerprint(cluster.credentials().key().getEncoded())).getBytes(US_ASCII);
+    password = ("tessera:" + fingerprint(cluster.credentials().secret())).getBytes(US_ASCII);
     cluster
         .zooKeeperSettings()
         .forEach((name, value) -> config.setProperty((String) name, (String) value));

@@ -24,9 +24,11 @@ class ClusterDirectoryTest {
     List<String> controllers = List.of("a:7000", "[::1]:7000", "10.0.0.3:7000");
     ClusterDirectory made = ClusterDirectory.create(directory, controllers, "");
     ClusterDirectory read = ClusterDirectory.open(directory);
-    assertThat(read).isEqualTo(made);
+    assertThat(read.id()).isEqualTo(made.id());
+    assertThat(read.ports()).isEqualTo(made.ports());
     assertThat(read.controllers()).isEqualTo(controllers);
-    read.credentials().certificate().verify(read.credentials().certificate().getPublicKey());
+    KeyMaterial own = read.credentials().current();
+    own.certificate().verify(own.authority().orElseThrow().getPublicKey());
     try (Stream<Path> files = Files.walk(directory)) {
       for (Path file : files.skip(1).toList()) {
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
@@ -87,7 +89,7 @@ class ClusterDirectoryTest {
     Path file = directory.resolve("cluster.properties");
     Files.writeString(file, Files.readString(file) + "local=true\n");
 
-    assertThat(ClusterDirectory.open(directory)).isEqualTo(made);
+    assertThat(ClusterDirectory.open(directory).id()).isEqualTo(made.id());
   }
 
   @Test
@@ -105,7 +107,7 @@ class ClusterDirectoryTest {
     Credentials first = ClusterDirectory.createLocal(directory, 1, "").credentials();
     assertThatThrownBy(() -> ClusterDirectory.createLocal(directory, 1, ""))
         .hasMessageContaining("already holds a cluster");
-    assertThat(ClusterDirectory.open(directory).credentials()).isEqualTo(first);
+    assertThat(ClusterDirectory.open(directory).credentials().current()).isEqualTo(first.current());
   }
 
   private static List<String> split(String controllers) {

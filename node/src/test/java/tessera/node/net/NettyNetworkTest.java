@@ -2,18 +2,21 @@ package tessera.node.net;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -25,10 +28,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.engine.port.Network;
+import tessera.engine.wire.Role;
 import tessera.node.cluster.Address;
 import tessera.node.cluster.ClusterDirectory;
 import tessera.node.cluster.Credentials;
 import tessera.node.cluster.FreePorts;
+import tessera.node.cluster.KeyMaterial;
 
 @Timeout(120)
 class NettyNetworkTest {
@@ -37,11 +42,13 @@ class NettyNetworkTest {
   @TempDir Path directory;
   private final List<AutoCloseable> opened = new ArrayList<>();
   private final List<Throwable> broken = new ArrayList<>();
+  private ClusterDirectory cluster;
   private Credentials credentials;
 
   @BeforeEach
   void makeCredentials() throws IOException {
-    credentials = ClusterDirectory.createLocal(directory.resolve("ours"), 1, "").credentials();
+    cluster = ClusterDirectory.createLocal(directory.resolve("ours"), 1, "");
+    credentials = cluster.credentials();
   }
 
   @AfterEach
@@ -121,8 +128,12 @@ class NettyNetworkTest {
     sendUntilClosed(new Socket(address.host(), address.port()), frame);
     sendUntilClosed(dial(address), frame);
     sendUntilClosed(dial(address, new ClusterKey(strangers())), frame);
-    Credentials forged = new Credentials(strangers().key(), credentials.certificate());
-    sendUntilClosed(dial(address, new ClusterKey(forged)), frame);
+    KeyMaterial own = credentials.current();
+    KeyMaterial forged =
+        new KeyMaterial(
+            strangers().current().key(), own.certificate(), own.authority(), own.identity());
+    sendUntilClosed(dial(address, new ClusterKey(() -> forged)), frame);
+    sendUntilClosed(dial(address, new ClusterKey(grant("client", Role.SUBMIT))), frame);
     assertThat(server.frames).isEmpty();
 
     try (Socket member = dial(address, new ClusterKey(credentials))) {
@@ -142,6 +153,135 @@ class NettyNetworkTest {
     assertThat(server.frames).isEmpty();
   }
 
+  @Test
+  void clientCannotPoseAsAServer() throws Exception {
+    Inbox impostor = new Inbox();
+    String address = admittingClients(grant("impostor", Role.SUBMIT), impostor).address();
+    for (Credentials caller : List.of(credentials, grant("client", Role.READ))) {
+      Inbox inbox = new Inbox();
+      network(caller, 0).connect(address, inbox).send(ByteBuffer.allocate(1), NOTHING);
+      inbox.closed.get();
+    }
+    assertThat(impostor.frames).isEmpty();
+  }
+
+  @Test
+  void revocationReachesNodesByAnyPathAndEndsConnectionsThere() throws Exception {
+    NettyNetwork far = admittingClients(grant("far", Role.NODE), new Echo());
+    NettyNetwork middle = listening(grant("middle", Role.NODE), 0, new Echo());
+    NettyNetwork origin = network(credentials, 0);
+    NettyNetwork client = network(grant("client", Role.READ), 0);
+    NettyNetwork node = network(grant("node", Role.NODE), 0);
+    Inbox ofClient = echoed(client, far);
+    Inbox ofNode = echoed(node, far);
+    echoed(origin, middle);
+    origin.revoke(List.of(client.identity().serial(), node.identity().serial()));
+    // The path is completed only after the revocation.
+    echoed(middle, far);
+
+    ofClient.closed.get();
+    ofNode.closed.get();
+    // Another process with the same files is refused, and is told why.
+    NettyNetwork again =
+        network(ClusterDirectory.open(directory.resolve("client")).credentials(), 0);
+    await()
+        .until(
+            () -> {
+              Inbox inbox = new Inbox();
+              again.connect(far.address(), inbox).send(ByteBuffer.allocate(1), NOTHING);
+              inbox.closed.get();
+              assertThat(inbox.frames).isEmpty();
+              return again.refusal().orElse("").contains("were revoked");
+            });
+  }
+
+  @Test
+  void clientCannotRevoke() throws Exception {
+    Address address = Address.parse(admittingClients(credentials, new Echo()).address());
+    long serial = credentials.identity().serial();
+    ByteBuffer list =
+        ByteBuffer.allocate(12).putInt(FrameAssembler.REVOCATIONS | 8).putLong(serial);
+    sendUntilClosed(dial(address, new ClusterKey(grant("client", Role.SUBMIT))), list.array());
+    assertThat(credentials.revoked().all()).isEmpty();
+  }
+
+  @Test
+  void expiryEndsAnOpenConnectionAndNewFilesAreUsedForTheNext() throws Exception {
+    NettyNetwork server = admittingClients(credentials, new Echo());
+    echoed(network(grant("first", Role.READ), 0), server);
+    Path folder = directory.resolve("client");
+    cluster.grant("client", Role.READ, Duration.ofSeconds(3), folder);
+    Credentials expiring = ClusterDirectory.open(folder).credentials();
+    NettyNetwork client = network(expiring, 0);
+    echoed(client, server).closed.get();
+    await().until(() -> client.refusal().orElse("").contains("expired"));
+    sendUntilClosed(
+        dial(Address.parse(server.address()), new ClusterKey(expiring)),
+        new byte[] {0, 0, 0, 1, 7});
+
+    cluster.grant("client", Role.READ, Duration.ofDays(1), folder);
+    await().until(() -> client.refusal().isEmpty());
+    echoed(client, server);
+  }
+
+  @Test
+  void clientThatDoesNotReadIsDisconnectedWhileAnotherIsServed() throws Exception {
+    ByteBuffer answer = ByteBuffer.allocate(1 << 20);
+    AtomicInteger answered = new AtomicInteger();
+    Inbox server =
+        new Inbox() {
+          @Override
+          public void received(Network.Connection connection, ByteBuffer frame) {
+            answered.incrementAndGet();
+            connection.send(answer, NOTHING);
+          }
+        };
+    NettyNetwork network = admittingClients(credentials, server);
+    NettyNetwork good = network(grant("good", Role.READ), 0);
+    Inbox inbox = echoed(good, network);
+    try (Socket hostile =
+        dial(Address.parse(network.address()), new ClusterKey(grant("hostile", Role.READ)))) {
+      hostile.getOutputStream().write(new byte[4 * 2000]);
+      server.closed.get();
+    }
+    assertThat(answered.get()).as("megabytes of answers").isLessThan(1000);
+    assertThat(inbox.closed).isNotDone();
+    echoed(good, network);
+  }
+
+  @Test
+  void unfinishedFramesOfClientsAreBoundedTogether() throws Exception {
+    Inbox server = new Inbox();
+    Address address = Address.parse(admittingClients(credentials, server).address());
+    ClusterKey key = new ClusterKey(grant("hostile", Role.SUBMIT));
+    for (int connections = 0; connections < 5; connections++) {
+      Socket socket = dial(address, key);
+      opened.add(socket);
+      socket.getOutputStream().write(ByteBuffer.allocate(5).putInt(60 << 20).array());
+    }
+    server.closed.get();
+  }
+
+  private Credentials grant(String name, Role role) throws IOException {
+    cluster.grant(name, role, Duration.ofDays(100), directory.resolve(name));
+    return ClusterDirectory.open(directory.resolve(name)).credentials();
+  }
+
+  /** The inbox of a new connection on which one frame has been answered. */
+  private static Inbox echoed(NettyNetwork from, NettyNetwork to) throws InterruptedException {
+    Inbox inbox = new Inbox();
+    from.connect(to.address(), inbox).send(ByteBuffer.allocate(1), NOTHING);
+    inbox.frames.take();
+    return inbox;
+  }
+
+  private NettyNetwork admittingClients(Credentials own, Network.Receiver receiver)
+      throws IOException {
+    NettyNetwork network = network(own, 2);
+    network.admitClients();
+    return listening(network, receiver);
+  }
+
   private Credentials strangers() throws IOException {
     return ClusterDirectory.createLocal(directory.resolve("other-" + System.nanoTime()), 1, "")
         .credentials();
@@ -149,7 +289,7 @@ class NettyNetworkTest {
 
   private Socket dial(Address address, KeyManager... keys) throws Exception {
     SSLContext context = SSLContext.getInstance(Tls.PROTOCOL);
-    context.init(keys, new TrustManager[] {new ClusterTrust(credentials)}, null);
+    context.init(keys, new TrustManager[] {ClusterTrust.ofNodes(credentials)}, null);
     return context.getSocketFactory().createSocket(address.host(), address.port());
   }
 
@@ -171,7 +311,11 @@ class NettyNetworkTest {
 
   private NettyNetwork listening(Credentials own, int threads, Network.Receiver receiver)
       throws IOException {
-    NettyNetwork network = network(own, threads);
+    return listening(network(own, threads), receiver);
+  }
+
+  private static NettyNetwork listening(NettyNetwork network, Network.Receiver receiver)
+      throws IOException {
     network.listen(new Address(Address.LOOPBACK, 0), Address.LOOPBACK);
     network.accept(receiver);
     return network;
@@ -188,7 +332,7 @@ class NettyNetworkTest {
     public void closed(Network.Connection connection) {}
   }
 
-  private static final class Inbox implements Network.Receiver {
+  private static class Inbox implements Network.Receiver {
     final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
     final CompletableFuture<Network.Connection> closed = new CompletableFuture<>();
 

@@ -4,8 +4,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.engine.port.Network;
+import tessera.engine.wire.Identity;
 
 /**
  * One end of a connection, with the frames on their way to the other. As in TCP, a cut path holds
@@ -41,6 +43,11 @@ public final class Socket implements Network.Connection {
     caller.peer = called;
     called.peer = caller;
     caller.carry();
+  }
+
+  @Override
+  public Optional<Identity> peer() {
+    return Optional.of(Identity.ANY_NODE);
   }
 
   @Override

@@ -20,9 +20,11 @@ import tessera.engine.recovery.Cluster;
 import tessera.engine.recovery.Leftovers;
 import tessera.engine.task.Ticks;
 import tessera.engine.transport.Peers;
+import tessera.engine.wire.Identity;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Payload;
+import tessera.engine.wire.Permissions;
 import tessera.engine.wire.Reply;
 import tessera.engine.wire.Request;
 import tessera.engine.wire.Status;
@@ -43,6 +45,7 @@ public final class ControllerNode {
   private final Roster roster = new Roster();
   private final Controllers controllers;
   private @Nullable Leader leader;
+  private OpenRequests open = new OpenRequests();
   private long termsLed;
 
   /**
@@ -90,6 +93,8 @@ public final class ControllerNode {
       LOG.info("standing by");
       leader.close();
       leader = null;
+      // Some of that term's requests will never be answered.
+      open = new OpenRequests();
     }
   }
 
@@ -137,14 +142,20 @@ public final class ControllerNode {
     }
   }
 
-  private void asked(Connection from, Message.Ask ask) {
-    Consumer<Reply> client = reply -> Peers.reply(from, new Message.Answer(ask.id(), reply));
-    if (ask.request() instanceof Request.Log request && request.node().equals(settings.name())) {
-      log.answer(request, client);
+  private void asked(Connection from, Identity asker, Message.Ask ask) {
+    Request request = ask.request();
+    long id = ask.id();
+    Consumer<Reply> client = reply -> Peers.reply(from, new Message.Answer(id, reply));
+    Optional<Reply> refusal = Permissions.refusal(asker.role(), request);
+    if (refusal.isPresent()) {
+      client.accept(refusal.get());
+    } else if (request instanceof Request.Log own && own.node().equals(settings.name())) {
+      open.admit(from, asker, request, client, admitted -> log.answer(own, admitted));
     } else if (leader == null) {
       client.accept(new Reply.NotLeader(controllers.problem()));
     } else {
-      leader.asked(ask.request(), client);
+      Leader leading = leader;
+      open.admit(from, asker, request, client, admitted -> leading.asked(request, admitted));
     }
   }
 
@@ -154,7 +165,7 @@ public final class ControllerNode {
       switch (message) {
         case Message.Heartbeat heartbeat -> heard(from, heartbeat);
         case Message.Heartbeats bundle -> heard(from, bundle);
-        case Message.Ask ask -> asked(from, ask);
+        case Message.Ask ask -> from.peer().ifPresent(asker -> asked(from, asker, ask));
         case Message.Answer answer -> forwarder.answered(answer);
         case Message.Presence(Status.Controller other) -> controllers.heard(other);
         case Message.Envelope envelope -> {

@@ -79,6 +79,7 @@ final class Controllers {
         new Status.Controller(
             settings.name(),
             network.address(),
+            network.identity(),
             settings.pid(),
             settings.stateDirectory(),
             settings.dashboard(),

@@ -26,6 +26,7 @@ final class Requests {
   private final Forwarder forwarder;
   private final Watchers watchers;
   private final Confirmations confirmations;
+  private final Revocations revocations;
 
   Requests(
       Cluster cluster,
@@ -44,6 +45,7 @@ final class Requests {
     this.forwarder = forwarder;
     watchers = new Watchers(cluster.ports().scheduler());
     confirmations = new Confirmations(cluster.term());
+    revocations = new Revocations(cluster.term(), cluster.ports().network());
   }
 
   void answer(Request request, Consumer<Reply> asker) {
@@ -67,6 +69,8 @@ final class Requests {
       case Request.ListJobs _ ->
           client.accept(new Reply.Listed(jobs.all().stream().map(JobRun::summary).toList()));
       case Request.Log log -> fetch(log, client);
+      case Request.Revoke revoke -> revocations.revoke(revoke, status(), client);
+      case Request.ListRevoked _ -> client.accept(new Reply.Revoked(revocations.serials()));
     }
   }
 
@@ -155,6 +159,7 @@ final class Requests {
         vetting.halt().map(Vetting.Halt::reason).or(() -> exclusionOf(worker));
     return new Status.Worker(
         worker,
+        heartbeat.identity(),
         heartbeat.pid(),
         heartbeat.stateDirectory(),
         jobs.all().stream().mapToInt(job -> job.partitionsOf(worker)).sum(),

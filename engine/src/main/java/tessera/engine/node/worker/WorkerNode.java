@@ -78,6 +78,7 @@ public final class WorkerNode {
     uplink.send(
         new Message.Heartbeat(
             settings.member(),
+            ports.network().identity(),
             ++beats,
             settings.pid(),
             settings.stateDirectory(),

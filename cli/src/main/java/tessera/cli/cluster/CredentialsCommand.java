@@ -1,0 +1,83 @@
+package tessera.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tessera.cli.command.Action;
+import tessera.cli.operate.StatusJson;
+import tessera.cli.operate.StatusText;
+import tessera.client.Client;
+import tessera.client.RequestException;
+import tessera.engine.wire.Identity;
+import tessera.engine.wire.Json;
+import tessera.node.cluster.Authority.Grant;
+import tessera.node.cluster.ClusterDirectory;
+
+/** {@code tessera cluster credentials}. */
+@Command(
+    name = "credentials",
+    description = "Lists the credentials that were issued from DIR, and whether each is valid.",
+    footer = {"%nExample:", "  tessera cluster credentials prod"})
+final class CredentialsCommand implements Action {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  @Parameters(paramLabel = "DIR", description = GrantCommand.WITH_AUTHORITY)
+  Path directory;
+
+  @Option(names = "--json", description = "Prints one JSON object.")
+  boolean json;
+
+  @Override
+  public void perform() throws IOException {
+    ClusterDirectory cluster = ClusterDirectory.open(directory);
+    List<Grant> grants = cluster.requireAuthority().issued();
+    Optional<List<Long>> revoked = revoked(cluster);
+    if (json) {
+      List<Json> listed =
+          grants.stream()
+              .map(
+                  grant ->
+                      StatusJson.credentials(grant.identity())
+                          .put("name", grant.name())
+                          .put("state", state(grant.identity(), revoked)))
+              .toList();
+      System.out.println(new Json().put("credentials", listed));
+    } else {
+      System.out.println(
+          StatusText.table(
+              List.of("SERIAL", "NAME", "ROLE", "EXPIRES", "STATE"),
+              grants,
+              grant ->
+                  List.of(
+                      grant.identity().serialText(),
+                      grant.name(),
+                      grant.identity().role().label(),
+                      grant.identity().expiry(),
+                      state(grant.identity(), revoked))));
+    }
+  }
+
+  private static Optional<List<Long>> revoked(ClusterDirectory cluster) throws IOException {
+    try (Client client = Client.connect(cluster)) {
+      return Optional.of(client.withTimeout(TIMEOUT).revoked());
+    } catch (RequestException e) {
+      System.err.println("Cannot tell which are revoked: " + e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  private static String state(Identity identity, Optional<List<Long>> revoked) {
+    if (identity.hasExpired(Instant.now())) {
+      return "expired";
+    }
+    return revoked
+        .map(serials -> serials.contains(identity.serial()) ? "revoked" : "valid")
+        .orElse("unknown");
+  }
+}

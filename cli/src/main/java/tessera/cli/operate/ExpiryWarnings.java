@@ -1,0 +1,75 @@
+package tessera.cli.operate;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tessera.client.Client;
+import tessera.client.RequestException;
+import tessera.engine.wire.Identity;
+import tessera.engine.wire.Status;
+import tessera.node.cluster.Authority;
+import tessera.node.cluster.ClusterDirectory;
+
+/** What {@code status} says of credentials that will expire within a month. */
+final class ExpiryWarnings {
+  private static final int MOST_NAMED = 3;
+
+  private ExpiryWarnings() {}
+
+  /** Of the nodes', of the asker's own, and of the clients' if the asker has the authority. */
+  static List<String> of(Status status, ClusterDirectory directory, Client client, Instant now)
+      throws IOException {
+    Map<Identity, List<String>> users = new LinkedHashMap<>();
+    status
+        .identities()
+        .forEach((node, used) -> users.computeIfAbsent(used, _ -> new ArrayList<>()).add(node));
+    users.putIfAbsent(directory.credentials().identity(), List.of(directory.path().toString()));
+    for (Authority.Grant grant : expiringClients(directory, client, now)) {
+      users.putIfAbsent(grant.identity(), List.of(grant.name()));
+    }
+    return users.entrySet().stream()
+        .filter(each -> each.getKey().expiresSoon(now))
+        .map(each -> warning(each.getKey(), each.getValue()))
+        .toList();
+  }
+
+  /** Those that are still valid, and that no later ones of their name have replaced. */
+  private static List<Authority.Grant> expiringClients(
+      ClusterDirectory directory, Client client, Instant now) throws IOException {
+    Optional<Authority> authority = directory.authority();
+    if (authority.isEmpty()) {
+      return List.of();
+    }
+    Map<String, Authority.Grant> latest = new LinkedHashMap<>();
+    authority.get().issued().forEach(grant -> latest.put(grant.name(), grant));
+    List<Authority.Grant> expiring = new ArrayList<>(latest.values());
+    expiring.removeIf(
+        grant ->
+            grant.identity().isNode()
+                || !grant.identity().expiresSoon(now)
+                || grant.identity().hasExpired(now));
+    if (!expiring.isEmpty()) {
+      try {
+        List<Long> revoked = client.revoked();
+        expiring.removeIf(grant -> revoked.contains(grant.identity().serial()));
+      } catch (RequestException _) {
+        // A needless warning is better than no status.
+      }
+    }
+    return expiring;
+  }
+
+  private static String warning(Identity identity, List<String> users) {
+    String named = String.join(", ", users.stream().limit(MOST_NAMED).toList());
+    return "the credentials of %s%s expire at %s; replace them with \"tessera cluster %s\""
+        .formatted(
+            named,
+            users.size() > MOST_NAMED ? " and " + (users.size() - MOST_NAMED) + " more" : "",
+            identity.expiry(),
+            identity.isNode() ? "renew" : "grant");
+  }
+}

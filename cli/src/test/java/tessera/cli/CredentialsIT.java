@@ -1,0 +1,130 @@
+package tessera.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tessera.cli.Command.eventually;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.client.Client;
+import tessera.client.RequestException;
+import tessera.client.TableClient;
+import tessera.engine.wire.Identity;
+import tessera.engine.wire.Status;
+import tessera.node.cluster.ClusterDirectory;
+
+/** Roles, revocation and renewal, on one cluster of real processes that serves throughout. */
+class CredentialsIT {
+  @TempDir Path work;
+
+  @Test
+  void rolesHoldAndCredentialsAreReplacedAndRevokedWhileAJobRuns() throws Exception {
+    try (TestCluster cluster = new TestCluster(work, 3, 3)) {
+      Stream.of(grant("read"), grant("update"), grant("submit", "--valid-for", "20d"))
+          .toList()
+          .forEach(Command::succeeds);
+      as("submit", "run", "counters", "--detach").succeeds();
+      eachRoleDoesOnlyWhatItMay();
+      assertThat(cluster.start("status").succeeds().out())
+          .containsOnlyOnce("Warning")
+          .contains("the credentials of submit expire at");
+
+      AtomicBoolean stop = new AtomicBoolean();
+      try (Client updater = Client.connect(work.resolve("update"));
+          Client reader = Client.connect(work.resolve("read"))) {
+        var updates = CompletableFuture.supplyAsync(() -> countUntil(stop, updater));
+        reader.status();
+        revoke("read").succeeds();
+        eventually().untilAsserted(() -> assertLockedOut(reader));
+        replaceEveryKeyInUse(cluster, updater);
+        stop.set(true);
+        long acknowledged = updates.get();
+        assertThat(Client.await(updater.table("counters", "counts").get(0)))
+            .isEqualTo(OptionalLong.of(acknowledged));
+      }
+
+      // With the nodes' own lists gone, only the record can say what was revoked.
+      Status nodes = cluster.client().status();
+      // This one has a node's credentials, and would tell the restarted nodes.
+      cluster.client().close();
+      Command.start(work, "cluster", "down", "cluster").succeeds();
+      for (String state :
+          Stream.concat(
+                  nodes.controllers().stream().map(Status.Controller::stateDirectory),
+                  nodes.workers().stream().map(Status.Worker::stateDirectory))
+              .toList()) {
+        Files.delete(Path.of(state, "revoked"));
+      }
+      cluster.up();
+      assertThat(as("read", "status").exitsWith(1).err()).contains("were revoked");
+      assertThat(Command.start(work, "cluster", "credentials", "cluster").succeeds().out())
+          .containsPattern("read +read .* revoked")
+          .containsPattern("submit +submit .* valid");
+    }
+  }
+
+  private void eachRoleDoesOnlyWhatItMay() {
+    as("update", "table", "update", "counters", "counts", 7, 5).succeeds();
+    List<Command> denied =
+        List.of(
+            as("read", "table", "update", "counters", "counts", 7, 1),
+            as("update", "run", "counters", "--name", "another", "--detach"),
+            as("update", "cancel", "counters"),
+            as("submit", "drain", "worker-0"));
+    denied.forEach(command -> assertThat(command.exitsWith(1).err()).contains("permission denied"));
+    assertThat(as("submit", "worker", "--state", "impostor").exitsWith(2).err())
+        .contains("it takes the role node");
+    assertThat(as("read", "table", "get", "counters", "counts", 7).succeeds().out().strip())
+        .isEqualTo("5");
+  }
+
+  private void replaceEveryKeyInUse(TestCluster cluster, Client updater) throws Exception {
+    Identity nodes = cluster.leader().identity();
+    String client =
+        ClusterDirectory.open(work.resolve("update")).credentials().identity().serialText();
+    grant("update").succeeds();
+    Command.start(work, "cluster", "renew", "cluster").succeeds();
+    eventually().until(() -> !updater.status().identities().containsValue(nodes));
+    revoke(client).succeeds();
+    revoke(nodes.serialText()).succeeds();
+    eventually().until(() -> updater.status().identities().size() == 6);
+    Client.await(updater.table("counters", "counts").update(1, 1, "after"));
+  }
+
+  /** Adds 1 to key 0 again and again, and returns how often. */
+  private static long countUntil(AtomicBoolean stop, Client client) {
+    TableClient counts = client.table("counters", "counts");
+    long count = 0;
+    for (; !stop.get(); count++) {
+      Client.await(counts.update(0, 1, "update-" + count));
+    }
+    return count;
+  }
+
+  private static void assertLockedOut(Client client) {
+    assertThatThrownBy(client::status)
+        .isInstanceOfSatisfying(
+            RequestException.class, e -> assertThat(e.reason().refused()).isTrue())
+        .hasMessageContaining("were revoked");
+  }
+
+  private Command grant(String role, String... options) {
+    return Command.start(
+        work, "cluster", "grant", "cluster", "--role", role, "--output", role, List.of(options));
+  }
+
+  private Command revoke(String which) {
+    return Command.start(work, "cluster", "revoke", "cluster", which);
+  }
+
+  private Command as(String role, Object... words) {
+    return Command.start(work, List.of(words), "--cluster", role);
+  }
+}

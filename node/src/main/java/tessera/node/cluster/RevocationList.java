@@ -1,0 +1,71 @@
+package tessera.node.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The serials of the certificates that this process knows to be revoked. The set only grows, so
+ * nodes can pass theirs to each other in any order and all end with the same. Safe for any thread.
+ */
+public final class RevocationList {
+  private final Set<Long> serials = ConcurrentHashMap.newKeySet();
+  private final List<Consumer<List<Long>>> listeners = new CopyOnWriteArrayList<>();
+
+  public boolean contains(long serial) {
+    return serials.contains(serial);
+  }
+
+  public List<Long> all() {
+    return List.copyOf(serials);
+  }
+
+  /** Tells the listeners, on this thread, of those that were not known. */
+  public void addAll(Collection<Long> revoked) {
+    List<Long> added = revoked.stream().filter(serials::add).toList();
+    if (!added.isEmpty()) {
+      listeners.forEach(listener -> listener.accept(added));
+    }
+  }
+
+  public void addListener(Consumer<List<Long>> listener) {
+    listeners.add(listener);
+  }
+
+  public void removeListener(Consumer<List<Long>> listener) {
+    listeners.remove(listener);
+  }
+
+  /**
+   * Reads what an earlier process left in the file, and keeps it up to date. A restarted node then
+   * refuses a revoked one even before it has heard from any other.
+   */
+  public void keepIn(Path file) throws IOException {
+    DurableFiles.readSealed(file)
+        .map(line -> Stream.of(line.split(" ")).map(HexFormat::fromHexDigitsToLong).toList())
+        .ifPresent(this::addAll);
+    addListener(_ -> Thread.ofPlatform().name("save-revoked").daemon().start(() -> save(file)));
+  }
+
+  private synchronized void save(Path file) {
+    try {
+      DurableFiles.writeSealed(
+          file, serials.stream().map(HexFormat.of()::toHexDigits).collect(Collectors.joining(" ")));
+    } catch (IOException e) {
+      LoggerFactory.getLogger(RevocationList.class)
+          .warn(
+              "cannot save {}; after a restart, other nodes will supply it: {}",
+              file,
+              e.toString());
+    }
+  }
+}
