@@ -6,6 +6,7 @@ are those of the day it was written, often from a busy machine.
 ## The model
 
 - [api](api.md): code does not travel, handles are values, and a recovered program is replayed.
+- [input-tables](input-tables.md): the three interfaces on which graphs are a library, and how the engine finds them.
 - [first-use](first-use.md): what got in the way of someone who had only the guides, and what was changed.
 - [table-stores](table-stores.md): how tables are laid out, so that a checkpoint costs what changed and stops no round.
 - [plain-updates](plain-updates.md): combining updates that have no prepared route, in blocks before a hash map.
