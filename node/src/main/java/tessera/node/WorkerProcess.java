@@ -18,7 +18,6 @@ import tessera.engine.wire.Member;
 import tessera.node.cluster.Address;
 import tessera.node.cluster.ClusterDirectory;
 import tessera.node.cluster.ControllerPorts;
-import tessera.node.net.Gauge;
 
 /** A worker on real threads, sockets and disks. */
 public final class WorkerProcess extends NodeProcess {
@@ -84,7 +83,6 @@ public final class WorkerProcess extends NodeProcess {
             Restart.happened(),
             cluster.controllers());
     process.scheduler().post(() -> new WorkerNode(ports, settings).start());
-    Thread.ofPlatform().daemon().name("warm-gauge").start(Gauge::warm);
     LOG.info("{} listens at {} with {} threads", name, process.address(), options.threads());
     return process;
   }

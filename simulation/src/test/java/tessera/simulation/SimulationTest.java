@@ -22,7 +22,6 @@ class SimulationTest {
           "a failed job was left until the faults were over",
           "a failed job was resumed",
           "a go-between reported a refusal",
-          "a machine's speed was measured",
           "a piece was saved as stripes",
           "a quiet round ended by a poll",
           "a quiet round had parcels after all",

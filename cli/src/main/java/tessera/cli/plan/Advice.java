@@ -5,7 +5,6 @@ import java.math.MathContext;
 import java.util.StringJoiner;
 import tessera.cli.command.Numbers;
 import tessera.engine.wire.Json;
-import tessera.graph.forecast.Forecast;
 
 /** What {@code plan} prints about so many workers, each with a heap of this size. */
 record Advice(Sizing sizing, int workers, long heapBytes) {

@@ -16,7 +16,6 @@ import tessera.cli.command.Numbers;
 import tessera.engine.job.Arguments;
 import tessera.engine.job.Declarations;
 import tessera.engine.port.FileStore;
-import tessera.graph.forecast.Forecast;
 import tessera.storage.Storage;
 
 /** {@code tessera plan}. */
@@ -65,7 +64,7 @@ public final class PlanCommand implements Action {
   public void perform() throws IOException {
     long heapBytes = heapBytes();
     FileStore files = Storage.files();
-    Forecast forecast = new Forecast(declare(), files, Storage.links(files));
+    Forecast forecast = new Forecast(declare(), files);
     if (forecast.counts().isEmpty()) {
       throw new BadInputException(job.code() + " has no input to sample");
     }

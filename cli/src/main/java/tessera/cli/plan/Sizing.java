@@ -2,7 +2,7 @@ package tessera.cli.plan;
 
 import tessera.api.BadInputException;
 import tessera.cli.command.Numbers;
-import tessera.graph.forecast.Forecast;
+import tessera.engine.assignment.Assignment;
 
 /** What a forecast means for workers and their heaps. */
 record Sizing(Forecast forecast) {
@@ -12,7 +12,7 @@ record Sizing(Forecast forecast) {
   /** Shares are never quite even, and the collector needs room to work. */
   private static final double ROOM = 1.12;
 
-  /** Links load into arrays of 32 MiB, and the last few are mostly empty. */
+  /** Edges load into arrays of 32 MiB, and the last few are mostly empty. */
   private static final long FRAGMENT_BYTES = 64 << 20;
 
   private static final int MOST_WORKERS = 10_000;
@@ -54,9 +54,14 @@ record Sizing(Forecast forecast) {
     return enough;
   }
 
-  /** A survivor takes lost partitions whole, and loads them while it holds its own. */
+  /**
+   * A survivor takes lost partitions whole, and loads them while it holds its own. On a large
+   * cluster none takes more than one, so it needs room for one more than it has.
+   */
   int advisedWorkers(long heapBytes) {
     int fewest = fewestWorkers(heapBytes);
-    return Math.max(3, fewest + Math.max(2, Math.ceilDiv(fewest, 3)));
+    int forOneMore = Math.ceilDiv(fewest, Assignment.partitionsPerWorker(fewest));
+    return Math.max(
+        3, fewest + Math.max(2, fewest < 32 ? Math.ceilDiv(fewest, 3) : forOneMore + 2));
   }
 }

@@ -22,6 +22,13 @@ public final class Assignment {
   private Assignment() {}
 
   /**
+   * The fewest partitions that each of so many workers starts with, unless the job says otherwise.
+   */
+  public static int partitionsPerWorker(int workers) {
+    return PARTITIONS_PER_WORKER / (workers > LARGE_CLUSTER ? 2 : 1);
+  }
+
+  /**
    * The owners for a job's next epoch.
    *
    * @param members in the order of their seats
@@ -47,8 +54,7 @@ public final class Assignment {
   /** Consecutive partitions for each worker, in equal numbers. */
   static Owners first(List<Member> members, int requestedPartitions) {
     int lanes = members.stream().mapToInt(Member::lanes).max().orElse(1);
-    int each =
-        Math.max(PARTITIONS_PER_WORKER / (members.size() > LARGE_CLUSTER ? 2 : 1), 2 * lanes);
+    int each = Math.max(partitionsPerWorker(members.size()), 2 * lanes);
     int[] owners = new int[requestedPartitions > 0 ? requestedPartitions : each * members.size()];
     Arrays.setAll(owners, partition -> (int) ((long) partition * members.size() / owners.length));
     return new Owners(members, owners, members.size());

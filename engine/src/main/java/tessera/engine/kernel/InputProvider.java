@@ -1,10 +1,12 @@
 package tessera.engine.kernel;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
 import tessera.api.Input;
 import tessera.engine.job.Declarations;
+import tessera.engine.port.FileStore;
 import tessera.engine.port.Ports;
 
 /** Implements some kinds of {@link Input}. A library lists its provider as a service. */
@@ -12,14 +14,23 @@ public interface InputProvider {
   /** An empty table for the handle, if it is of a kind that this provider implements. */
   Optional<KernelInput> open(Input<?> handle, Ports ports);
 
+  /**
+   * Samples the handle's files, if it is of a kind that this provider implements and workers hold.
+   */
+  Optional<InputEstimate> estimate(Input<?> handle, FileStore files) throws IOException;
+
+  /** Those of all installed libraries. */
+  static Iterable<InputProvider> installed() {
+    return ServiceLoader.load(InputProvider.class, InputProvider.class.getClassLoader());
+  }
+
   /** A job's input tables, as yet empty, in the order declared. */
   static List<KernelInput> openAll(Declarations job, Ports ports) {
     return job.allInputs().stream().map(handle -> find(handle, ports)).toList();
   }
 
   private static KernelInput find(Input<?> handle, Ports ports) {
-    for (InputProvider provider :
-        ServiceLoader.load(InputProvider.class, InputProvider.class.getClassLoader())) {
+    for (InputProvider provider : installed()) {
       Optional<KernelInput> table = provider.open(handle, ports);
       if (table.isPresent()) {
         return table.get();

@@ -34,14 +34,6 @@ public interface Scheduler {
   /** Says that much memory has just become garbage. Returns at once. */
   default void releaseMemory() {}
 
-  /**
-   * From a task that is about to get so many links to work on: how fast its thread is just now, in
-   * a unit that all machines share. It takes a moment; 0 means that it was not worth measuring.
-   */
-  default double gauge(long links) {
-    return 0;
-  }
-
   /** A task that was started. */
   interface Task {
     /** Breaks the task out of blocking I/O. Does nothing once the task has ended. */

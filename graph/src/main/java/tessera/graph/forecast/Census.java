@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import tessera.api.BadInputException;
 import tessera.graph.GraphInput;
@@ -19,12 +20,12 @@ import tessera.storage.records.Split;
  */
 public final class Census {
   private static final long SPLIT_BYTES = 2 << 20;
+  private static final int REACHES = 1 << 16;
 
   private final long links;
   private final double scale;
   private final double pages;
   private final double sources;
-  private final double packedBytes;
   private final int idBits;
 
   /** Whether links come source by source. */
@@ -41,6 +42,9 @@ public final class Census {
   /** For each sampled target in its own neighbourhood, how many links point at it. */
   private final int[] inDegreesNearby;
 
+  /** How far each of some sampled edges goes, as a fraction of all ids. */
+  private final double[] reaches;
+
   private Census(List<Stretch> stretches, long links) {
     this.links = links;
     long[] allSources =
@@ -50,7 +54,7 @@ public final class Census {
     long[] allIds =
         LongStream.concat(Arrays.stream(allSources), Arrays.stream(allTargets)).toArray();
     scale = (double) links / allSources.length;
-    packedBytes = scale * stretches.stream().mapToDouble(Stretch::packedBytes).sum();
+    reaches = reaches(allSources, allTargets);
     idBits = Stretch.spanBits(allIds, 0, allIds.length);
     outDegrees = Arrays.stream(Counts.of(allSources).times()).sorted().toArray();
     LongSummaryStatistics extremes = Arrays.stream(allIds).summaryStatistics();
@@ -118,43 +122,60 @@ public final class Census {
     return sources;
   }
 
-  /** The links as workers hold them while loading. */
-  double packedBytes() {
-    return packedBytes;
-  }
-
   /** How many bits the ids span. */
   int idBits() {
     return idBits;
   }
 
-  /** Links that neither stay near their source's id nor come from one of the busiest sources. */
-  double farLinks(long busiest) {
-    // A source's first sighting says little of it: a sample holds many by chance.
-    int from = (int) Math.max(0, outDegrees.length - busiest);
-    double near =
-        scale * Arrays.stream(outDegrees, from, outDegrees.length).map(degree -> degree - 1).sum();
-    return sorted ? linksElsewhere() : grouped ? links : links - near;
+  /** The fraction of the edges that leave their source's partition, among so many. */
+  double externalFraction(int partitions) {
+    double leaving = Arrays.stream(reaches).map(reach -> Math.min(1, reach * partitions)).sum();
+    return Math.min(leaving / reaches.length, 1 - 1.0 / partitions);
   }
 
-  /** The distinct targets of each worker's links, added up over the workers. */
-  double keys(int workers) {
+  /** The fraction of the edges that come from so many sources, those with the most. */
+  double fractionFrom(long busiest) {
+    // A grouped sample holds some of the sources with all their edges. Any other holds all the busy
+    // ones, and many others by chance, so there a first sighting says little.
+    int sampled = (int) Math.min(outDegrees.length, grouped ? busiest / scale : busiest);
+    int chance = grouped ? 0 : 1;
+    long edges =
+        Arrays.stream(outDegrees, outDegrees.length - sampled, outDegrees.length)
+            .mapToLong(degree -> degree - chance)
+            .sum();
+    return busiest >= sources ? 1 : Math.min(1, scale * edges / links);
+  }
+
+  /** The distinct targets of so many external edges, counted on each worker and added up. */
+  double keys(double externalEdges, int workers) {
+    if (sorted || !grouped) {
+      return workers * Math.min(pages, elsewhere.among(externalEdges / workers));
+    }
     double missed = 1 - 1.0 / workers;
     double nearby =
-        sorted
-            ? inDegreesNearby.length
-            : Arrays.stream(inDegreesNearby)
-                .mapToDouble(degree -> workers * (1 - Math.pow(missed, degree)))
-                .sum();
-    return Math.min(
-        workers * pages, scale * nearby + workers * elsewhere.among(linksElsewhere() / workers));
+        Arrays.stream(inDegreesNearby)
+            .mapToDouble(degree -> workers * (1 - Math.pow(missed, degree)))
+            .sum();
+    double all = scale * nearby + workers * elsewhere.among(linksElsewhere() / workers);
+    return Math.min(workers * pages, Math.min(all, externalEdges));
   }
 
-  /** Those of the {@link #keys} that other workers own. */
-  double remoteKeys(int workers) {
-    return sorted
-        ? Math.min(keys(workers), workers * elsewhere.among(linksElsewhere() / workers))
-        : keys(workers);
+  /** The ids' span is taken from the middle of the sources, which a few outliers do not widen. */
+  private static double[] reaches(long[] sources, long[] targets) {
+    int[] chosen =
+        IntStream.iterate(0, i -> i < sources.length, i -> i + 1 + sources.length / REACHES)
+            .toArray();
+    double[] starts =
+        Arrays.stream(chosen).mapToDouble(i -> position(sources[i])).sorted().toArray();
+    int tenth = starts.length / 10;
+    double span = 1 + (starts[starts.length - 1 - tenth] - starts[tenth]) / 0.8;
+    return Arrays.stream(chosen)
+        .mapToDouble(i -> Math.abs(position(targets[i]) - position(sources[i])) / span)
+        .toArray();
+  }
+
+  private static double position(long id) {
+    return id < 0 ? id + 0x1p64 : id;
   }
 
   private double linksElsewhere() {

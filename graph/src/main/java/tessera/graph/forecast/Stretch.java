@@ -15,9 +15,6 @@ record Stretch(long[] sources, long[] targets) {
   private static final int STRETCHES = 64;
   private static final int MOST_LINKS = 1 << 22;
 
-  /** Workers pack about this many links together, in as many bytes as their ids differ by. */
-  private static final int LINKS_A_RUN = 256;
-
   private static final class Enough extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
@@ -77,17 +74,6 @@ record Stretch(long[] sources, long[] targets) {
     return IntStream.range(1, size())
         .filter(i -> Long.compareUnsigned(sources[i], sources[i - 1]) < 0)
         .count();
-  }
-
-  double packedBytes() {
-    double bytes = 0;
-    for (int from = 0; from < size(); from += LINKS_A_RUN) {
-      int to = Math.min(size(), from + LINKS_A_RUN);
-      for (long[] ids : List.of(sources, targets)) {
-        bytes += (to - from) * Math.ceilDiv(spanBits(ids, from, to), Byte.SIZE);
-      }
-    }
-    return bytes;
   }
 
   static int spanBits(long[] ids, int from, int to) {

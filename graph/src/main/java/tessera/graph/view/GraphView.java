@@ -11,46 +11,52 @@ import tessera.engine.table.primitive.Fold;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.VertexIds;
-import tessera.graph.links.bundle.LinkPartition;
-import tessera.graph.links.bundle.Pages;
+import tessera.graph.exchange.Scatter;
+import tessera.graph.layout.EdgePartition;
+import tessera.graph.layout.Vertices;
 
-/** One partition's pages and links, as one run of a kernel sees them. */
+/** One partition's vertices and edges, as one run of a kernel sees them. */
 final class GraphView implements Graph.View {
-  /** Pages between checks for the end of the epoch. */
-  private static final int STRETCH = 2048;
+  /**
+   * Vertices are visited so many at a time. Short calls let the compiler replace the loop early in
+   * the first round, and an epoch can end between them.
+   */
+  private static final int BATCH = 2048;
 
-  /** Visits some pages. Short calls let the compiler replace the loop early in the first round. */
-  private interface Visit {
-    void pages(int from, int to);
+  /** Computes what some vertices send. */
+  @FunctionalInterface
+  private interface Evaluation {
+    /**
+     * Visits the first {@code count} vertices; those up to {@code sources} get consecutive slots.
+     */
+    void evaluate(int[] order, int count, int sources, long[] values, int firstSlot);
   }
 
-  private final LoadedLinks loaded;
-  private final Graph links;
-  private final LinkPartition member;
-  private final Pages pages;
+  private final GraphViews views;
+  private final Graph graph;
+  private final EdgePartition partition;
+  private final Vertices vertices;
   private final KernelRun run;
   private final int[] sendsByTable;
   private final VertexIds ids;
 
-  GraphView(LoadedLinks loaded, Graph links, LinkPartition member, KernelRun run) {
-    this.loaded = loaded;
-    this.links = links;
-    this.member = member;
+  GraphView(GraphViews views, Graph graph, EdgePartition partition, KernelRun run, VertexIds ids) {
+    this.ids = ids;
+    this.views = views;
+    this.graph = graph;
+    this.partition = partition;
     this.run = run;
-    pages = member.pages();
-    ids = new NumericIds(loaded.idType());
+    vertices = partition.vertices();
     sendsByTable = new int[run.tables().all().size()];
   }
 
   @Override
   public void forEachVertex(Consumer<Graph.Vertex> visitor) {
-    try (PageCursor cursor = cursor()) {
-      visitAll(
-          (from, to) -> {
-            for (int page = from; page < to; page++) {
-              visitor.accept(cursor.at(page));
-            }
-          });
+    try (VertexCursor cursor = cursor()) {
+      for (int from = 0; from < vertices.count(); from += BATCH) {
+        run.lane().checkAborted();
+        visit(cursor, visitor, from, Math.min(vertices.count(), from + BATCH));
+      }
     }
   }
 
@@ -61,137 +67,146 @@ final class GraphView implements Graph.View {
 
   @Override
   public int size() {
-    return pages.count();
+    return vertices.count();
   }
 
   @Override
   public int indexOf(long id) {
-    return pages.indexOf(id);
+    return vertices.indexOf(id);
   }
 
   @Override
-  public long idAt(int place) {
-    return pages.id(place);
+  public long idAt(int index) {
+    return vertices.id(index);
   }
 
   @Override
   public void forEachEdge(long id, Graph.EdgeVisitor visitor) {
-    int page = pages.indexOf(id);
-    if (page < 0) {
+    int vertex = vertices.indexOf(id);
+    if (vertex < 0) {
       throw new IllegalArgumentException(
-          Long.toUnsignedString(id) + " is not a page of partition " + run.partition());
+          Long.toUnsignedString(id) + " is not a vertex of partition " + run.partition());
     }
-    member.forEachEdge(page, visitor);
+    partition.forEachEdge(vertex, visitor);
   }
 
   @Override
   public void sendAlong(LongTable table, ToLongFunction<Graph.Vertex> value) {
-    try (PageCursor cursor = cursor()) {
+    try (VertexCursor cursor = cursor()) {
       cursor.values(table, table.keys());
-      long[] values = waveValues(table);
-      int[] slots = member.slots();
-      fillAll(
-          (from, to) -> {
-            for (int page = from; page < to; page++) {
-              values[member.firstSlot() + slots[page]] = value.applyAsLong(cursor.at(page));
+      long[] sent = new long[batchLength()];
+      send(
+          table,
+          (order, count, sources, values, firstSlot) -> {
+            for (int i = 0; i < count; i++) {
+              sent[i] = value.applyAsLong(cursor.at(order[i]));
             }
+            System.arraycopy(sent, 0, values, firstSlot, sources);
           });
     }
   }
 
   @Override
   public void sendAlong(DoubleTable table, ToDoubleFunction<Graph.Vertex> value) {
-    try (PageCursor cursor = cursor()) {
-      PageValues target = cursor.values(table, table.keys());
-      Fold fold = target.fold();
-      long[] values = waveValues(table);
-      fillAll(
-          links.input().weighted()
-              ? (from, to) ->
-                  target.addMagnitude(fillWeighed(cursor, value, fold, values, from, to))
-              : (from, to) -> target.addMagnitude(fill(cursor, value, fold, values, from, to)));
+    try (VertexCursor cursor = cursor()) {
+      VertexColumn target = cursor.values(table, table.keys());
+      double[] sent = new double[batchLength()];
+      send(
+          table,
+          (order, count, sources, values, firstSlot) -> {
+            evaluate(cursor, value, order, count, sent);
+            target.addMagnitude(
+                graph.input().weighted()
+                    ? keepForWeighing(target.fold(), sent, order, sources, values, firstSlot)
+                    : convert(target.fold(), sent, order, sources, values, firstSlot));
+          });
     }
   }
 
-  /** Returns the summed magnitudes of what the pages' links will carry, for an exact sum. */
-  private long fill(
-      PageCursor cursor,
-      ToDoubleFunction<Graph.Vertex> value,
-      Fold fold,
-      long[] values,
-      int from,
-      int to) {
-    int[] slots = member.slots();
-    int firstSlot = member.firstSlot();
-    long magnitude = 0;
-    for (int page = from; page < to; page++) {
-      double sent = value.applyAsDouble(cursor.at(page));
-      long degree = pages.outDegree(page);
-      if (degree > 0) {
-        long bits = fold.toBits(sent);
-        values[firstSlot + slots[page]] = bits;
-        magnitude = Fold.addMagnitudes(magnitude, times(Math.abs(bits), degree));
-      }
-    }
-    return magnitude;
-  }
-
-  /**
-   * As {@link #fill}, but values stay doubles until they have met their weights. It is a loop of
-   * its own because {@link #fill} is most of a PageRank kernel, and a branch there seemed to cost
-   * time.
-   */
-  private long fillWeighed(
-      PageCursor cursor,
-      ToDoubleFunction<Graph.Vertex> value,
-      Fold fold,
-      long[] values,
-      int from,
-      int to) {
-    int[] slots = member.slots();
-    int firstSlot = member.firstSlot();
-    long magnitude = 0;
-    for (int page = from; page < to; page++) {
-      double sent = value.applyAsDouble(cursor.at(page));
-      if (pages.outDegree(page) > 0) {
-        values[firstSlot + slots[page]] = Double.doubleToLongBits(sent);
-        long bits = fold.toBits(sent * pages.outWeight(page));
-        magnitude = Fold.addMagnitudes(magnitude, Math.abs(bits));
-      }
-    }
-    return magnitude;
-  }
-
-  /** Sticks at the greatest long, as sums of magnitudes do. */
-  private static long times(long magnitude, long degree) {
-    long product = magnitude * degree;
-    return Math.multiplyHigh(magnitude, degree) != 0 || product < 0 ? Long.MAX_VALUE : product;
-  }
-
-  private long[] waveValues(Table table) {
-    if (links.input().use() == GraphInput.Use.FOLLOW) {
+  private void send(Table table, Evaluation evaluation) {
+    if (graph.input().use() == GraphInput.Use.FOLLOW) {
       throw new IllegalStateException(
-          "sending along links needs GraphInput.Use.SEND_ALONG or BOTH");
+          "sending along edges needs GraphInput.Use.SEND_ALONG or BOTH");
     }
-    return loaded.wave(table, sendsByTable[table.index()]++).fill(member);
-  }
-
-  private PageCursor cursor() {
-    run.checkRunning();
-    return new PageCursor(links, member, run);
-  }
-
-  /** A wave is used again every round, so a slot that is not reached holds a stale value. */
-  private void fillAll(Visit fill) {
+    Scatter scatter = views.scatter(table, sendsByTable[table.index()]++, partition);
+    long[] values = scatter.values(run.lane());
+    int[] order = new int[batchLength()];
     run.beginHandover();
-    visitAll(fill);
+    int next = 0;
+    for (EdgePartition.Block block : partition.blocks()) {
+      evaluate(next, block.endVertex(), evaluation, order, values);
+      scatter.scatter(run.partition(), block, run.lane());
+      next = block.endVertex();
+    }
+    // The vertices after the last source.
+    evaluate(next, vertices.count(), evaluation, order, values);
     run.endHandover();
   }
 
-  private void visitAll(Visit visit) {
-    for (int from = 0; from < pages.count(); from += STRETCH) {
+  /**
+   * Within a batch sources go first, so a kernel's test for vertices without edges is predictable.
+   */
+  private void evaluate(int first, int end, Evaluation evaluation, int[] order, long[] values) {
+    for (int from = first, slot = 1; from < end; from += BATCH) {
       run.lane().checkAborted();
-      visit.pages(from, Math.min(pages.count(), from + STRETCH));
+      int to = Math.min(end, from + BATCH);
+      int sources = vertices.sourcesFirst(from, to, order);
+      evaluation.evaluate(order, to - from, sources, values, slot);
+      slot += sources;
     }
+  }
+
+  private static void evaluate(
+      VertexCursor cursor,
+      ToDoubleFunction<Graph.Vertex> value,
+      int[] order,
+      int count,
+      double[] sent) {
+    for (int i = 0; i < count; i++) {
+      sent[i] = value.applyAsDouble(cursor.at(order[i]));
+    }
+  }
+
+  /** Returns the summed magnitudes of what the sources' edges will carry, for an exact sum. */
+  private long convert(
+      Fold fold, double[] sent, int[] order, int sources, long[] values, int first) {
+    long magnitude = 0;
+    long overflow = 0;
+    for (int i = 0; i < sources; i++) {
+      long bits = fold.toBits(sent[i]);
+      values[first + i] = bits;
+      long size = Math.abs(bits);
+      long degree = vertices.outDegree(order[i]);
+      magnitude += size * degree;
+      overflow |= Math.multiplyHigh(size, degree) | ((size * degree) | magnitude) >>> 63;
+    }
+    return overflow == 0 ? magnitude : Long.MAX_VALUE;
+  }
+
+  /** As {@link #convert}, but values stay doubles until they have met their weights. */
+  private long keepForWeighing(
+      Fold fold, double[] sent, int[] order, int sources, long[] values, int first) {
+    long magnitude = 0;
+    for (int i = 0; i < sources; i++) {
+      values[first + i] = Double.doubleToLongBits(sent[i]);
+      long bits = fold.toBits(sent[i] * vertices.outWeight(order[i]));
+      magnitude = Fold.addMagnitudes(magnitude, Math.abs(bits));
+    }
+    return magnitude;
+  }
+
+  private static void visit(VertexCursor cursor, Consumer<Graph.Vertex> visitor, int from, int to) {
+    for (int vertex = from; vertex < to; vertex++) {
+      visitor.accept(cursor.at(vertex));
+    }
+  }
+
+  private int batchLength() {
+    return Math.min(BATCH, vertices.count());
+  }
+
+  private VertexCursor cursor() {
+    run.checkRunning();
+    return new VertexCursor(graph, partition, run);
   }
 }

@@ -1,5 +1,5 @@
 /**
- * Links as a kernel sees them: visits of its pages, tables read and updated by page number, and
- * values sent along the links.
+ * A graph as the engine and its kernels see it: an input table, visits of its vertices, tables read
+ * and updated by vertex index, and values sent along the edges.
  */
 package tessera.graph.view;

@@ -127,11 +127,6 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
-  public double gauge(long links) {
-    return Gauge.measure(links);
-  }
-
-  @Override
   public void close() {
     tasks.shutdown();
     var _ = loop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);

@@ -135,13 +135,6 @@ public final class Life implements Scheduler {
     return new SimulatedTask(world, this, name, body);
   }
 
-  /** Anything from a third to the whole of its real speed, so that shares are mostly uneven. */
-  @Override
-  public double gauge(long links) {
-    world.reach("a machine's speed was measured");
-    return (double) world.chance().between(100, 300) / machine.slowed(1);
-  }
-
   @Override
   public <T> T await(CompletableFuture<T> future) {
     world.running().await(future);

@@ -18,7 +18,7 @@ import tessera.engine.table.KeyRanges;
 import tessera.engine.table.partition.TablePartition;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
-import tessera.graph.links.bundle.Pages;
+import tessera.graph.layout.Vertices;
 
 /** A table of each kind that is saved in a way of its own, each with the one partition 0. */
 public final class EveryTable {
@@ -50,8 +50,8 @@ public final class EveryTable {
           }
 
           @Override
-          public Pages keysOf(int partition) {
-            return new Pages(LongStream.range(0, pages).toArray(), new int[pages], null);
+          public Vertices keysOf(int partition) {
+            return new Vertices(LongStream.range(0, pages).toArray(), new int[pages], pages, null);
           }
         };
     return new HeldTables(JOB.allTables(), PLACEMENT, 0, _ -> ranges).all();

@@ -41,7 +41,7 @@ class StoredFormatsTest {
           "engine.recovery.Leftovers$Listed",
           "engine.node.controller.Drains$Listed",
           "engine.program.History$Entries",
-          "graph.links.load.Layout",
+          "graph.load.Layout",
           "engine.vectors.PointTable$Layout",
           "engine.membership.HighWaterMark$Stored");
 

@@ -48,8 +48,8 @@ class PlantedBugsTest {
               "MergedExactlyOnce"),
           new PlantedBug(
               "a relay that keeps its totals for the next round",
-              "graph/links/Weir",
-              "Arrays.fill(totals, silence); arrived.clear();",
+              "graph/exchange/RelayCombiner",
+              "Arrays.fill(totals, identity); arrived.clear();",
               "arrived.clear();",
               "CrashesLeaveResultsIdentical"),
           new PlantedBug(

@@ -1,0 +1,207 @@
+package tessera.graph.assign;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import tessera.engine.step.Placement;
+
+/**
+ * Decides who reads which split. A split is read on a machine that holds it: sending its text would
+ * cost that machine more than parsing it, and would open a new path. Within that, each worker gets
+ * its share of the bytes, in long intervals, so that an input in the order of its sources is mostly
+ * read by those who will own it.
+ */
+public final class SplitAssignment {
+  /** A worker with no more than this, in its shares, keeps what it has. */
+  private static final double NEAR_ENOUGH = 1.05;
+
+  /** A worker reads up to this many shares from its own disk before others read from it. */
+  private static final int MOST_SHARES_READ = 2;
+
+  private static final int MOST_PASSES = 200;
+  private static final int NOBODY = SplitRuns.NONE;
+
+  private final List<SplitLocation> splits;
+  private final int[][] holders;
+  private final double[] fairBytes;
+  private final double[] mostBytes;
+  private final int[] readerOf;
+  private final long[] bytes;
+  private final List<NavigableSet<Integer>> assigned = new ArrayList<>();
+
+  /**
+   * Deals the splits out.
+   *
+   * @param shares each worker's part of the work; they add up to 1
+   * @param mostBytes the most that each is to read, even if others must then read from afar
+   */
+  SplitAssignment(
+      List<SplitLocation> splits, Placement placement, double[] shares, double[] mostBytes) {
+    this.splits = splits;
+    this.mostBytes = mostBytes;
+    holders = holders(splits, placement);
+    double all = splits.stream().mapToDouble(SplitLocation::cost).sum();
+    fairBytes = Arrays.stream(shares).map(share -> share * all).toArray();
+    readerOf = new int[splits.size()];
+    Arrays.fill(readerOf, NOBODY);
+    bytes = new long[shares.length];
+    Arrays.stream(shares).forEach(_ -> assigned.add(new TreeSet<>()));
+
+    assignRuns(new SplitRuns(splits, holders, shares.length));
+    for (int pass = 0; pass < MOST_PASSES && evenOut(); pass++) {}
+    shedExcess();
+    assignInIntervals();
+  }
+
+  /** Shares some splits, of an input that costs so much in all, by the workers' threads. */
+  public static SplitAssignment byThreads(
+      List<SplitLocation> splits, long inputCost, Placement placement) {
+    double[] threads =
+        placement.machines().stream().mapToDouble(Placement.Machine::lanes).toArray();
+    double allThreads = Arrays.stream(threads).sum();
+    double[] shares = Arrays.stream(threads).map(each -> each / allThreads).toArray();
+    double[] mostBytes =
+        Arrays.stream(shares)
+            .map(share -> MOST_SHARES_READ * Math.max(share, 1.0 / shares.length) * inputCost)
+            .toArray();
+    return new SplitAssignment(splits, placement, shares, mostBytes);
+  }
+
+  /** A worker's splits, in the order of the input. */
+  public List<SplitLocation> of(int worker) {
+    return assigned.get(worker).stream().map(splits::get).toList();
+  }
+
+  /** For each split, ascending. Where all workers hold it, that says nothing, and none is named. */
+  private static int[][] holders(List<SplitLocation> splits, Placement placement) {
+    Map<String, List<Integer>> onHost = new HashMap<>();
+    for (int worker = 0; worker < placement.workers(); worker++) {
+      String host = placement.machines().get(worker).host();
+      onHost.computeIfAbsent(host, _ -> new ArrayList<>()).add(worker);
+    }
+    return splits.stream()
+        .map(
+            location ->
+                location.hosts().stream()
+                    .flatMap(host -> onHost.getOrDefault(host, List.of()).stream())
+                    .mapToInt(Integer::intValue)
+                    .sorted()
+                    .toArray())
+        .map(workers -> workers.length == placement.workers() ? new int[0] : workers)
+        .toArray(int[][]::new);
+  }
+
+  /** Paired runs first. The others stay whole if a holder has room, and are scattered if not. */
+  private void assignRuns(SplitRuns runs) {
+    int[] workers = runs.workers();
+    for (int i = 0; i < workers.length; i++) {
+      SplitRuns.Run run = runs.all().get(i);
+      for (int split = run.from(); split < run.to(); split++) {
+        assign(split, workers[i]);
+      }
+    }
+    for (int i = 0; i < workers.length; i++) {
+      SplitRuns.Run run = runs.all().get(i);
+      int whole = soonestDone(run.holders(), run.bytes());
+      boolean fits = whole != NOBODY && bytes[whole] + run.bytes() <= mostBytes[whole];
+      for (int split = run.from(); workers[i] == NOBODY && split < run.to(); split++) {
+        assign(split, fits ? whole : soonestDone(holders[split], cost(split)));
+      }
+    }
+  }
+
+  /** Each worker that has too much hands over a split, if it can. Says whether any did. */
+  private boolean evenOut() {
+    boolean moved = false;
+    for (int giver = 0; giver < bytes.length; giver++) {
+      moved |= time(giver, 0) > NEAR_ENOUGH && handOver(giver);
+    }
+    return moved;
+  }
+
+  /** From the end of an interval, to whichever of its other holders would be done soonest. */
+  private boolean handOver(int giver) {
+    int best = NOBODY;
+    double soonest = time(giver, 0);
+    for (int split : assigned.get(giver)) {
+      if (!isReadBy(giver, split - 1) || !isReadBy(giver, split + 1)) {
+        double time = time(soonestDone(holders[split], cost(split)), cost(split));
+        if (time < soonest) {
+          best = split;
+          soonest = time;
+        }
+      }
+    }
+    if (best != NOBODY) {
+      assign(best, soonestDone(holders[best], cost(best)));
+    }
+    return best != NOBODY;
+  }
+
+  private void shedExcess() {
+    for (int worker = 0; worker < bytes.length; worker++) {
+      NavigableSet<Integer> own = assigned.get(worker);
+      while (!own.isEmpty() && bytes[worker] - cost(own.last()) > mostBytes[worker]) {
+        assign(own.last(), NOBODY);
+      }
+    }
+  }
+
+  /** Deals out the rest. What one worker takes too much or too little is passed on to the next. */
+  private void assignInIntervals() {
+    int worker = 0;
+    double room = fairBytes[0] - bytes[0];
+    for (int split : IntStream.range(0, readerOf.length).filter(this::isUnread).toArray()) {
+      while (worker + 1 < bytes.length && room < cost(split) / 2.0) {
+        worker++;
+        room += fairBytes[worker] - bytes[worker];
+      }
+      assign(split, worker);
+      room -= cost(split);
+    }
+  }
+
+  private int soonestDone(int[] workers, long moreBytes) {
+    int best = NOBODY;
+    for (int worker : workers) {
+      best = best == NOBODY || time(worker, moreBytes) < time(best, moreBytes) ? worker : best;
+    }
+    return best;
+  }
+
+  /**
+   * How long a worker would read for, where 1 is what all would if the splits were shared fairly.
+   */
+  private double time(int worker, long moreBytes) {
+    return (bytes[worker] + moreBytes) / fairBytes[worker];
+  }
+
+  private void assign(int split, int worker) {
+    if (!isUnread(split)) {
+      assigned.get(readerOf[split]).remove(split);
+      bytes[readerOf[split]] -= cost(split);
+    }
+    readerOf[split] = worker;
+    if (worker != NOBODY) {
+      assigned.get(worker).add(split);
+      bytes[worker] += cost(split);
+    }
+  }
+
+  private boolean isUnread(int split) {
+    return readerOf[split] == NOBODY;
+  }
+
+  private boolean isReadBy(int worker, int split) {
+    return split >= 0 && split < readerOf.length && readerOf[split] == worker;
+  }
+
+  private long cost(int split) {
+    return splits.get(split).cost();
+  }
+}

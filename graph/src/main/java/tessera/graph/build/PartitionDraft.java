@@ -1,0 +1,61 @@
+package tessera.graph.build;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tessera.graph.ids.PackedIds;
+import tessera.graph.layout.Adjacency;
+import tessera.graph.layout.SlicedRows;
+import tessera.graph.layout.SourceBlock;
+
+/** A partition whose edges are in place, but whose vertices have no indexes yet. */
+public final class PartitionDraft {
+  /**
+   * A source block, with what it takes to index its sources and the targets of its internal edges.
+   *
+   * @param rowIds the targets of each of the {@code internal}, which is empty if values are not
+   *     sent
+   */
+  record Block(
+      SourceBlock sources,
+      PackedIds sourceIds,
+      int[] outDegrees,
+      double @Nullable [] outWeights,
+      List<SlicedRows> internal,
+      List<PackedIds> rowIds) {}
+
+  final int partition;
+  final long edges;
+  final List<PackedIds> listed;
+
+  /** In the order of their ids. */
+  final List<Block> blocks = new ArrayList<>();
+
+  /** No vertex is lower. */
+  final long least;
+
+  /** No vertex is higher. */
+  final long most;
+
+  private Adjacency.@Nullable Targets targets;
+
+  PartitionDraft(int partition, long edges, List<PackedIds> listed, long least, long most) {
+    this.partition = partition;
+    this.edges = edges;
+    this.listed = listed;
+    this.least = least;
+    this.most = most;
+  }
+
+  public int partition() {
+    return partition;
+  }
+
+  /** The edges by source. Allocated on first use, when earlier partitions have freed theirs. */
+  synchronized Adjacency.Targets targets(boolean wideIds, boolean weighted) {
+    if (targets == null) {
+      targets = Adjacency.Targets.allocate(Math.toIntExact(edges), wideIds, weighted);
+    }
+    return targets;
+  }
+}

@@ -1,0 +1,383 @@
+package tessera.graph.build;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import tessera.engine.step.Lane;
+import tessera.graph.GraphInput;
+import tessera.graph.buffer.Distributor;
+import tessera.graph.buffer.EdgeBatch;
+import tessera.graph.buffer.EdgeBuffer;
+import tessera.graph.buffer.PackedEdges;
+import tessera.graph.ids.Bits;
+import tessera.graph.ids.Boundaries;
+import tessera.graph.ids.IdCounts;
+import tessera.graph.ids.PackedIds;
+import tessera.graph.layout.Adjacency;
+import tessera.graph.layout.BlockSizes;
+import tessera.graph.layout.KeyBlock;
+import tessera.graph.layout.Mirror;
+import tessera.graph.layout.SlicedRows;
+import tessera.graph.layout.SourceBlock;
+import tessera.graph.layout.TargetBlock;
+
+/**
+ * One thread's means of making source blocks. It reads a bucket twice: first to count the sources
+ * and the internal targets, and then to put each edge in its place, as a counting sort does.
+ */
+final class SourceBlockBuilder {
+  private static final int BATCH = EdgeBatch.CAPACITY;
+
+  /** Hubs are chosen from a histogram, in which all degrees from this one up count alike. */
+  private static final int GREATEST_DEGREE = 4095;
+
+  /** A mirror's targets are sorted so many at a time. */
+  private static final int MIRROR_TARGETS_SORTED = 1 << 18;
+
+  /** What the threads that build one group share. */
+  static final class Shared {
+    private final BuildContext context;
+    private final TargetBuckets external;
+    private final long edges;
+    private final AtomicInteger lastTile = new AtomicInteger(TargetBlock.POPULAR_TILE);
+    private final AtomicInteger hubs = new AtomicInteger();
+    private final Map<Long, Mirror> mirrors = new ConcurrentSkipListMap<>();
+
+    /** A bit for each popular target that some block sums for. */
+    private final AtomicLong popularUsed = new AtomicLong();
+
+    Shared(BuildContext context, TargetBuckets external, long edges) {
+      this.context = context;
+      this.external = external;
+      this.edges = edges;
+    }
+
+    int hubs() {
+      return hubs.get();
+    }
+
+    List<Mirror> mirrors() {
+      return List.copyOf(mirrors.values());
+    }
+  }
+
+  private final Shared shared;
+  private final BuildContext context;
+  private final BlockSizes sizes;
+  private final IdCounts sources = new IdCounts();
+  private final IdCounts targets = new IdCounts();
+  private final SlicedRows.Builder slicer = new SlicedRows.Builder();
+  private final Distributor distributor;
+  private final Distributor.Output toBuckets;
+
+  private final EdgeBatch batch = new EdgeBatch();
+  private final EdgeBatch leaving = new EdgeBatch();
+  private final int[] slots = new int[BATCH];
+  private final int[] cells = new int[BATCH];
+  private final long[] internalTargets = new long[BATCH];
+
+  /** Positions in the batch: the internal edges, and the external ones. */
+  private final int[] internal = new int[BATCH];
+
+  private final int[] external = new int[BATCH];
+
+  // The block that is being built.
+  private final RowSorter internalRows;
+  private final RowSorter popularRows;
+  private final List<LongStream.Builder> mirrorTargets = new ArrayList<>();
+
+  /** By slot; for a mirrored source, the complement of its position among the block's mirrors. */
+  private int[] handles = new int[0];
+
+  /** By slot, where the source's next edge goes in its partition's adjacency. */
+  private int[] adjacencyCursors = new int[0];
+
+  SourceBlockBuilder(Shared shared) {
+    this.shared = shared;
+    context = shared.context;
+    sizes = context.sizes();
+    distributor =
+        new Distributor(shared.external.index, context.weighs(), shared.external.expectedEdges);
+    toBuckets = shared.external::add;
+    internalRows = new RowSorter(context.weighs());
+    popularRows = new RowSorter(context.weighs());
+  }
+
+  /** Drains a bucket into one block, or into several if it has too many sources. */
+  void build(
+      PartitionDraft partition,
+      EdgeBuffer bucket,
+      long firstEdge,
+      List<PartitionDraft.Block> built,
+      Lane lane) {
+    sources.reset(bucket.leastSource(), bucket.mostSource(), bucket.edges());
+    targets.reset(partition.least, partition.most, bucket.edges());
+    bucket.read(lane, packed -> count(packed, partition));
+    int count = sources.sort();
+    if (count <= sizes.blockVertices()) {
+      built.add(buildBlock(partition, bucket, Math.toIntExact(firstEdge), count, lane));
+      return;
+    }
+    long[] starts = new long[Math.ceilDiv(count, sizes.blockVertices())];
+    Arrays.setAll(starts, part -> sources.ids()[(int) ((long) part * count / starts.length)]);
+    boolean weighted = context.input().weighted();
+    List<EdgeBuffer> parts =
+        Arrays.stream(starts).mapToObj(_ -> new EdgeBuffer(context.pool(), weighted)).toList();
+    Inbox.distribute(bucket, new Boundaries(starts), parts, weighted, lane);
+    long next = firstEdge;
+    for (EdgeBuffer part : parts) {
+      build(partition, part, next, built, lane);
+      next += part.edges();
+    }
+  }
+
+  /** Once all blocks are built: adds an edge from each popular total to its target. */
+  void addPopularTotals() {
+    leaving.count = 0;
+    for (int number = 1; number < shared.external.popularIds.length; number++) {
+      if ((shared.popularUsed.get() >>> number & 1) != 0) {
+        leaving.sources[leaving.count] = handleOf(TargetBlock.POPULAR_TILE, number);
+        leaving.targets[leaving.count++] = shared.external.popularIds[number];
+      }
+    }
+    distributor.add(leaving, leaving.targets, toBuckets);
+  }
+
+  /** Passes on the external edges that are still held. */
+  void flush() {
+    distributor.flush(toBuckets);
+  }
+
+  private void count(PackedEdges packed, PartitionDraft partition) {
+    packed.unpack(batch);
+    sources.add(batch.sources, batch.count, cells);
+    targets.add(internalTargets, classify(partition), cells);
+  }
+
+  /**
+   * Lists the batch's internal and external edges without a branch. Returns how many are internal.
+   */
+  private int classify(PartitionDraft partition) {
+    long least = partition.least;
+    long span = partition.most - least;
+    int inside = 0;
+    for (int i = 0; i < batch.count; i++) {
+      long target = batch.targets[i];
+      internalTargets[inside] = target;
+      internal[inside] = i;
+      external[i - inside] = i;
+      inside += 1 - Bits.isBelow(span, target - least);
+    }
+    return inside;
+  }
+
+  private PartitionDraft.Block buildBlock(
+      PartitionDraft partition, EdgeBuffer bucket, int firstEdge, int count, Lane lane) {
+    int[] degrees = numberSources(count, firstEdge);
+    double[] outWeights =
+        context.input().weighted() ? OutWeights.of(bucket, sources, count, lane) : null;
+    int tile = shared.lastTile.incrementAndGet();
+    char[] hubSlots = chooseHubs(degrees, bucket.edges());
+    int firstHub = shared.hubs.getAndAdd(hubSlots.length);
+    int[] mirrorSlots = assignHandles(tile, degrees, hubSlots, firstHub);
+    int rows = targets.sort();
+    if (context.sendsAlong()) {
+      internalRows.expect(targets, rows);
+    }
+
+    bucket.drain(lane, packed -> place(packed, partition));
+
+    List<SlicedRows> sliced = new ArrayList<>();
+    List<PackedIds> rowIds = new ArrayList<>();
+    for (int from = 0; from < rows; from += SlicedRows.MAX_ROWS) {
+      int to = Math.min(rows, from + SlicedRows.MAX_ROWS);
+      rowIds.add(PackedIds.of(targets.ids(), from, to));
+      if (context.sendsAlong()) {
+        sliced.add(internalRows.slice(from, to, slicer));
+      }
+    }
+    for (int i = 0; i < mirrorSlots.length; i++) {
+      addMirror(tile, mirrorSlots[i], mirrorTargets.get(i), lane);
+    }
+    mirrorTargets.clear();
+    return new PartitionDraft.Block(
+        new SourceBlock(tile, count, hubSlots, firstHub, slicePopular()),
+        PackedIds.of(sources.ids(), 0, count),
+        degrees,
+        outWeights,
+        sliced,
+        rowIds);
+  }
+
+  /** Leaves each source's slot in its cell, and returns the degrees. */
+  private int[] numberSources(int count, int firstEdge) {
+    if (handles.length <= count) {
+      handles = new int[2 * count];
+      adjacencyCursors = new int[handles.length];
+    }
+    int[] degrees = new int[count];
+    int[] values = sources.values();
+    for (int i = 0, edge = firstEdge; i < count; edge += degrees[i++]) {
+      degrees[i] = values[sources.cells()[i]];
+      values[sources.cells()[i]] = i + 1;
+      adjacencyCursors[i + 1] = edge;
+    }
+    return degrees;
+  }
+
+  /** The slots of the sources with most edges, up to the block's share of the group's hubs. */
+  private char[] chooseHubs(int[] degrees, long edges) {
+    long quota = (long) sizes.hubBlocks() * sizes.blockVertices() * edges / shared.edges;
+    if (!context.sendsAlong()) {
+      return new char[0];
+    }
+    int[] histogram = new int[(int) Math.min(edges, GREATEST_DEGREE) + 1];
+    for (int degree : degrees) {
+      histogram[Math.min(degree, GREATEST_DEGREE)]++;
+    }
+    int least = histogram.length;
+    int chosen = 0;
+    while (least > 1 && chosen + histogram[least - 1] <= quota) {
+      chosen += histogram[--least];
+    }
+    char[] hubSlots = new char[chosen];
+    for (int i = 0, next = 0; next < chosen; i++) {
+      if (degrees[i] >= least) {
+        hubSlots[next++] = (char) (i + 1);
+      }
+    }
+    return hubSlots;
+  }
+
+  /** Returns the slots of the sources that are mirrored. */
+  private int[] assignHandles(int tile, int[] degrees, char[] hubSlots, int firstHub) {
+    int first = handleOf(tile, 0);
+    for (int slot = 1; slot <= degrees.length; slot++) {
+      handles[slot] = context.sendsAlong() ? first + slot : 0;
+    }
+    for (int i = 0; i < hubSlots.length; i++) {
+      int hub = firstHub + i;
+      handles[hubSlots[i]] =
+          TargetBuckets.handle(hub / sizes.blockVertices(), 1 + hub % sizes.blockVertices());
+    }
+    IntStream.Builder mirrored = IntStream.builder();
+    for (int i = 0; i < degrees.length; i++) {
+      if (degrees[i] >= sizes.mirrorDegree() && context.sendsAlong() && !context.weighs()) {
+        handles[i + 1] = ~mirrorTargets.size();
+        mirrorTargets.add(LongStream.builder());
+        mirrored.add(i + 1);
+      }
+    }
+    return mirrored.build().toArray();
+  }
+
+  private int handleOf(int tile, int slot) {
+    return TargetBuckets.handle(sizes.hubBlocks() + tile, slot);
+  }
+
+  private void place(PackedEdges packed, PartitionDraft partition) {
+    packed.unpack(batch);
+    sources.lookUp(batch.sources, batch.count, slots);
+    if (context.input().use() != GraphInput.Use.SEND_ALONG) {
+      placeBySource(partition);
+    }
+    int inside = classify(partition);
+    if (context.sendsAlong()) {
+      targets.find(internalTargets, inside, cells);
+      internalRows.place(targets.values(), cells, internal, inside, slots, batch.weights);
+    }
+    int outside = batch.count - inside;
+    if (!mirrorTargets.isEmpty()) {
+      outside = takeMirrored(outside);
+    }
+    if (shared.external.popularIds.length > 1) {
+      outside = takePopular(outside);
+    }
+    for (int i = 0; i < outside; i++) {
+      int edge = external[i];
+      leaving.sources[i] = handles[slots[edge]];
+      leaving.targets[i] = batch.targets[edge];
+      leaving.weights[i] = batch.weights[edge];
+    }
+    leaving.count = outside;
+    distributor.add(leaving, leaving.targets, toBuckets);
+  }
+
+  private void placeBySource(PartitionDraft partition) {
+    Adjacency.Targets adjacency =
+        partition.targets(
+            Bits.toHold(context.partitioning().most()) > Integer.SIZE, context.input().weighted());
+    for (int i = 0; i < batch.count; i++) {
+      adjacency.set(adjacencyCursors[slots[i]]++, batch.targets[i], batch.weights[i]);
+    }
+  }
+
+  /**
+   * Takes the edges of mirrored sources out of the external ones, and returns how many are left.
+   */
+  private int takeMirrored(int count) {
+    int left = 0;
+    for (int i = 0; i < count; i++) {
+      int edge = external[i];
+      if (handles[slots[edge]] < 0) {
+        mirrorTargets.get(~handles[slots[edge]]).add(batch.targets[edge]);
+      } else {
+        external[left++] = edge;
+      }
+    }
+    return left;
+  }
+
+  /** Takes the edges to popular targets out of the external ones, and returns how many are left. */
+  private int takePopular(int count) {
+    int left = 0;
+    for (int i = 0; i < count; i++) {
+      int edge = external[i];
+      int number = shared.external.popularNumber(batch.targets[edge]);
+      external[left] = edge;
+      internal[i - left] = edge;
+      cells[i - left] = number;
+      left += (number - 1) >>> 31;
+    }
+    popularRows.append(cells, internal, count - left, slots, batch.weights);
+    return left;
+  }
+
+  private @Nullable SlicedRows slicePopular() {
+    if (popularRows.appended() == 0) {
+      return null;
+    }
+    int rows = shared.external.popularIds.length;
+    popularRows.sortAppended(rows);
+    for (int number = 1; number < rows; number++) {
+      if (popularRows.length(number) > 0) {
+        shared.popularUsed.accumulateAndGet(1L << number, (one, other) -> one | other);
+      }
+    }
+    return popularRows.slice(0, rows, slicer);
+  }
+
+  private void addMirror(int tile, int slot, LongStream.Builder collected, Lane lane) {
+    List<KeyBlock> keys = new ArrayList<>();
+    long[] some = new long[Math.min(sizes.mirrorDegree(), MIRROR_TARGETS_SORTED)];
+    for (var rest = collected.build().iterator(); rest.hasNext(); ) {
+      lane.checkAborted();
+      int count = 0;
+      while (count < some.length && rest.hasNext()) {
+        some[count++] = rest.nextLong();
+      }
+      Bits.sortUnsigned(some, count);
+      keys.addAll(KeyBlock.cut(some, 0, count, context.ranges()));
+    }
+    long id = sources.ids()[slot - 1];
+    shared.mirrors.put(id, new Mirror(id, tile, slot, KeyBlock.numbered(keys, new HashMap<>())));
+  }
+}

@@ -1,0 +1,301 @@
+package tessera.graph.exchange;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tessera.engine.step.Lane;
+import tessera.engine.step.Lanes;
+import tessera.engine.step.Placement;
+import tessera.graph.ids.Bits;
+import tessera.graph.layout.BlockSizes;
+import tessera.graph.layout.Combiner;
+import tessera.graph.layout.EdgePartition;
+import tessera.graph.layout.ExternalEdges;
+import tessera.graph.layout.KeyBlock;
+import tessera.graph.layout.PartitionGroup;
+import tessera.graph.layout.SlicedRows;
+import tessera.graph.layout.SourceBlock;
+import tessera.graph.layout.TargetBlock;
+
+/**
+ * Sends one value from each source of a group along its edges, to one table. It is used again in
+ * every round of one epoch.
+ *
+ * <ol>
+ *   <li>A kernel puts a block's values in its thread's {@link #values}, and calls {@link #scatter}.
+ *       While they are in the cache, they are merged along the block's internal edges, and copied
+ *       to the bins of its external ones.
+ *   <li>Once all kernels have returned, {@link #send} sums each target block's bin, and sends the
+ *       totals to their owners.
+ * </ol>
+ *
+ * <p>Bins take 8 bytes an edge. Where that is too much, as in a graph without locality, the target
+ * blocks take turns at a smaller set of bins, in several <em>passes</em>, and the sources' values
+ * are kept for the passes after the first.
+ */
+public final class Scatter {
+  /** One pass is made if it takes at most so many bin entries for each source. */
+  private static final double ONE_PASS_ENTRIES_PER_SOURCE = 3.5;
+
+  /** Otherwise each takes so many. Every pass reads all values, so shorter ones cost time. */
+  private static final int PASS_ENTRIES_PER_SOURCE = 2;
+
+  /** Bins are cut from arrays of just under a whole number of the collector's regions. */
+  private static final int MAX_ARRAY_ENTRIES = (4 << 20) - 8;
+
+  /**
+   * What all of a table's messages share on one worker in one epoch.
+   *
+   * @param prefix what each message begins with
+   * @param local takes what is for this worker, which needs no message
+   */
+  public record Destination(Placement placement, int worker, byte[] prefix, Inbound local) {}
+
+  /** A target block, and where its bin is. */
+  private record Bin(TargetBlock block, int array, int start) {}
+
+  private final ExternalEdges edges;
+  private final long[] identity;
+  private final BlockSizes sizes;
+  private final Combiner combiner;
+  private final Destination destination;
+
+  private final List<List<Bin>> passes = new ArrayList<>();
+  private final long[][] binArrays;
+  private final long[][] hubValues;
+  private final long[] popularTotals = new long[ExternalEdges.MAX_POPULAR + 1];
+  private final long[] mirrorValues;
+
+  // By tile.
+  private final boolean[] scattered;
+  private final long[][] keptValues;
+
+  // By thread.
+  private final long[][] values;
+  private final long[][] totals;
+
+  public Scatter(
+      PartitionGroup group, BlockSizes sizes, Combiner combiner, Destination destination) {
+    this.sizes = sizes;
+    this.combiner = combiner;
+    this.destination = destination;
+    edges = group.external();
+    identity = new long[] {group.identity()};
+    binArrays = planPasses();
+    hubValues = new long[Math.ceilDiv(edges.hubs(), sizes.blockVertices())][];
+    Arrays.setAll(hubValues, _ -> neutralSlots(Math.min(edges.hubs(), sizes.blockVertices())));
+    Arrays.fill(popularTotals, combiner.fold().identity());
+    mirrorValues = new long[edges.mirrors().size()];
+
+    scattered = new boolean[edges.sourceBlocks().size() + 1];
+    keptValues = new long[passes.size() > 1 ? scattered.length : 0][0];
+    int threads = destination.placement().machines().get(destination.worker()).lanes();
+    int mostSources = edges.sourceBlocks().stream().mapToInt(SourceBlock::sources).max().orElse(0);
+    int mostKeys = edges.targetBlocks().stream().mapToInt(TargetBlock::keyCount).max().orElse(0);
+    values = Stream.generate(() -> neutralSlots(mostSources)).limit(threads).toArray(long[][]::new);
+    totals = Stream.generate(() -> neutralSlots(mostKeys)).limit(threads).toArray(long[][]::new);
+  }
+
+  /** About how many values a group with so many binned edges and sources holds in a round. */
+  public static double heldValues(double entries, double sources, BlockSizes sizes) {
+    double passEntries = passEntries(entries, sources, sizes);
+    return entries <= passEntries ? entries : passEntries + sources;
+  }
+
+  private static double passEntries(double entries, double sources, BlockSizes sizes) {
+    boolean onePass = entries <= ONE_PASS_ENTRIES_PER_SOURCE * sources;
+    return Math.max(sizes.leastBinEntries(), onePass ? entries : PASS_ENTRIES_PER_SOURCE * sources);
+  }
+
+  /** Where a thread puts the values of a block's sources, from slot 1. */
+  public long[] values(Lane lane) {
+    return values[lane.index()];
+  }
+
+  /** Takes the values of all sources of one of a partition's blocks. */
+  public void scatter(int partition, EdgePartition.Block block, Lane lane) {
+    destination.local().mergeInternal(partition, block.internal(), values(lane), combiner);
+    scatterExternal(block.sources(), values(lane));
+  }
+
+  /** Sends what was scattered since the last call, if anything was. */
+  public void send(Lanes lanes) throws IOException {
+    List<SourceBlock> blocks = edges.sourceBlocks();
+    List<SourceBlock> idle = blocks.stream().filter(block -> !scattered[block.tile()]).toList();
+    if (idle.size() == blocks.size()) {
+      return;
+    }
+    // Their entries in the bins still hold the values of an earlier round or pass.
+    lanes.forEach(
+        idle.size(),
+        (lane, item) -> {
+          Arrays.fill(values(lane), combiner.neutral());
+          scatterExternal(idle.get(item), values(lane));
+        });
+    lanes.forEach(mirrorValues.length, (lane, mirror) -> sendToMirrors(mirror, lane));
+    for (int number = 0; number < passes.size(); number++) {
+      List<Bin> pass = passes.get(number);
+      if (number > 0) {
+        lanes.forEach(blocks.size(), (lane, item) -> binKept(blocks.get(item), pass, lane));
+      }
+      lanes.forEach(pass.size(), (lane, item) -> sendTotals(pass.get(item), lane));
+    }
+    Arrays.fill(scattered, false);
+    Arrays.fill(popularTotals, combiner.fold().identity());
+  }
+
+  /** What it holds once it has been used. */
+  public long bytes() {
+    long kept = keptValues.length == 0 ? 0 : sources();
+    return Long.BYTES
+        * (kept
+            + Stream.of(binArrays, hubValues, values, totals)
+                .flatMap(Arrays::stream)
+                .mapToLong(array -> array.length)
+                .sum());
+  }
+
+  private void scatterExternal(SourceBlock block, long[] bySlot) {
+    scattered[block.tile()] = true;
+    bin(block, passes.getFirst(), bySlot);
+    if (keptValues.length > 0) {
+      if (keptValues[block.tile()].length == 0) {
+        keptValues[block.tile()] = new long[block.sources()];
+      }
+      System.arraycopy(bySlot, 1, keptValues[block.tile()], 0, block.sources());
+    }
+    for (int i = 0; i < block.hubSlots().length; i++) {
+      int hub = block.firstHub() + i;
+      hubValues[hub / sizes.blockVertices()][1 + hub % sizes.blockVertices()] =
+          bySlot[block.hubSlots()[i]];
+    }
+    for (int mirror = 0; mirror < mirrorValues.length; mirror++) {
+      if (edges.mirrors().get(mirror).tile() == block.tile()) {
+        mirrorValues[mirror] = bySlot[edges.mirrors().get(mirror).slot()];
+      }
+    }
+    if (block.popularRows() != null) {
+      sumPopular(block.popularRows(), bySlot);
+    }
+  }
+
+  private void sumPopular(SlicedRows rows, long[] bySlot) {
+    long[] sums = new long[popularTotals.length];
+    Arrays.fill(sums, combiner.fold().identity());
+    rows.mergeInto(sums, bySlot, combiner);
+    synchronized (popularTotals) {
+      Arrays.setAll(popularTotals, i -> combiner.fold().apply(popularTotals[i], sums[i]));
+    }
+  }
+
+  /** Copying brings the values into the cache far faster than scattered reads would. */
+  private void binKept(SourceBlock block, List<Bin> pass, Lane lane) {
+    System.arraycopy(keptValues[block.tile()], 0, values(lane), 1, block.sources());
+    bin(block, pass, values(lane));
+  }
+
+  private void bin(SourceBlock block, List<Bin> pass, long[] bySlot) {
+    for (Bin bin : pass) {
+      bin.block.bin(block.tile(), bySlot, combiner, binArrays[bin.array], bin.start);
+    }
+  }
+
+  private void sendTotals(Bin bin, Lane lane) {
+    TargetBlock block = bin.block;
+    long[] array = binArrays[bin.array];
+    long[] sums = totals[lane.index()];
+    Arrays.fill(sums, 0, block.keyCount(), combiner.fold().identity());
+    block.bin(TargetBlock.POPULAR_TILE, popularTotals, combiner.unweighted(), array, bin.start);
+    block.accumulate(array, bin.start, combiner, sums);
+    for (int hubs = 0; hubs < hubValues.length; hubs++) {
+      for (SlicedRows rows : block.hubRows().get(hubs)) {
+        rows.mergeInto(sums, hubValues[hubs], combiner);
+      }
+    }
+    int from = 0;
+    for (KeyBlock keys : block.keys()) {
+      deliver(
+          new ValueHeader(
+              keys.partition(), identity, ExternalEdges.TOTALS, keys.firstKey(), keys.count()),
+          sums,
+          from,
+          lane);
+      from += keys.count();
+    }
+  }
+
+  private void sendToMirrors(int mirror, Lane lane) {
+    for (KeyBlock keys : edges.mirrors().get(mirror).targets()) {
+      if (keys.firstKey() == 0) {
+        ValueHeader header = new ValueHeader(keys.partition(), identity, mirror + 1, 0, 1);
+        deliver(header, mirrorValues, mirror, lane);
+      }
+    }
+  }
+
+  private void deliver(ValueHeader header, long[] sums, int from, Lane lane) {
+    int owner = destination.placement().ownerOf(header.partition());
+    if (owner == destination.worker()) {
+      destination.local().merge(header, sums, from);
+    } else {
+      header.send(destination.prefix(), sums, from, owner, lane);
+    }
+  }
+
+  /** Gives each target block a pass and a bin, and returns the arrays that hold the bins. */
+  private long[][] planPasses() {
+    long entries = edges.targetBlocks().stream().mapToLong(TargetBlock::binEntries).sum();
+    double passEntries = passEntries((double) entries, (double) sources(), sizes);
+    List<Integer> lengths = new ArrayList<>(List.of(0));
+    passes.add(new ArrayList<>());
+    long inPass = 0;
+    int array = 0;
+    int start = 0;
+    for (TargetBlock block : inSendingOrder()) {
+      if (inPass > 0 && inPass + block.binEntries() > passEntries) {
+        passes.add(new ArrayList<>());
+        inPass = 0;
+        array = 0;
+        start = 0;
+      } else if (start > 0 && start + block.binEntries() > MAX_ARRAY_ENTRIES) {
+        array++;
+        start = 0;
+      }
+      passes.getLast().add(new Bin(block, array, start));
+      inPass += block.binEntries();
+      start += block.binEntries();
+      if (array == lengths.size()) {
+        lengths.add(0);
+      }
+      lengths.set(array, Math.max(lengths.get(array), start));
+    }
+    return lengths.stream().map(long[]::new).toArray(long[][]::new);
+  }
+
+  /**
+   * Out of the order of their keys, and otherwise on each worker, so that a round keeps all
+   * connections evenly busy and threads seldom merge into one partition at once.
+   */
+  private List<TargetBlock> inSendingOrder() {
+    return IntStream.range(0, edges.targetBlocks().size())
+        .boxed()
+        .sorted(Comparator.comparingLong(block -> block * Bits.GOLDEN + identity[0]))
+        .map(edges.targetBlocks()::get)
+        .toList();
+  }
+
+  private long sources() {
+    return edges.sourceBlocks().stream().mapToLong(SourceBlock::sources).sum();
+  }
+
+  /** An array with slots from 0 to this one at least, whose length is a power of two. */
+  private long[] neutralSlots(int lastSlot) {
+    long[] slots = new long[1 << Bits.toHold(lastSlot)];
+    Arrays.fill(slots, combiner.neutral());
+    return slots;
+  }
+}

@@ -1,0 +1,85 @@
+package tessera.graph.ids;
+
+import java.util.Arrays;
+
+/** Arithmetic on widths and on unsigned ids. */
+public final class Bits {
+  /** 2^64 over the golden ratio: its multiples spread any run of ids evenly. */
+  public static final long GOLDEN = 0x9e3779b97f4a7c15L;
+
+  private Bits() {}
+
+  /** How many bits the unsigned number takes: none for 0. */
+  public static int toHold(long value) {
+    return Long.SIZE - Long.numberOfLeadingZeros(value);
+  }
+
+  /** The number whose lowest bits, from none to all 64, are set. */
+  public static long mask(int bits) {
+    return bits == Long.SIZE ? -1 : (1L << bits) - 1;
+  }
+
+  public static long minUnsigned(long one, long other) {
+    return Long.compareUnsigned(one, other) <= 0 ? one : other;
+  }
+
+  public static long maxUnsigned(long one, long other) {
+    return Long.compareUnsigned(one, other) >= 0 ? one : other;
+  }
+
+  /** The lowest of some ids. */
+  public static long minUnsigned(long[] ids, int from, int to) {
+    long least = Long.MAX_VALUE;
+    for (int i = from; i < to; i++) {
+      least = Math.min(least, ids[i] ^ Long.MIN_VALUE);
+    }
+    return least ^ Long.MIN_VALUE;
+  }
+
+  /** The highest of some ids. */
+  public static long maxUnsigned(long[] ids, int from, int to) {
+    long most = Long.MIN_VALUE;
+    for (int i = from; i < to; i++) {
+      most = Math.max(most, ids[i] ^ Long.MIN_VALUE);
+    }
+    return most ^ Long.MIN_VALUE;
+  }
+
+  /** 1 if one id is below the other and otherwise 0, without a branch: the subtraction's borrow. */
+  public static int isBelow(long one, long other) {
+    return (int) (((~one & other) | (~(one ^ other) & (one - other))) >>> 63);
+  }
+
+  /** Sorts the array in place, and returns it. */
+  public static long[] sortUnsigned(long[] ids) {
+    sortUnsigned(ids, ids.length);
+    return ids;
+  }
+
+  /** Sorts the first ids of the array. */
+  public static void sortUnsigned(long[] ids, int count) {
+    flipSigns(ids, count);
+    Arrays.sort(ids, 0, count);
+    flipSigns(ids, count);
+  }
+
+  private static void flipSigns(long[] ids, int count) {
+    for (int i = 0; i < count; i++) {
+      ids[i] ^= Long.MIN_VALUE;
+    }
+  }
+
+  public static long[] concatenate(long[] head, long[] tail) {
+    long[] both = Arrays.copyOf(head, head.length + tail.length);
+    System.arraycopy(tail, 0, both, head.length, tail.length);
+    return both;
+  }
+
+  /** Folds a value into a fingerprint, in an order that matters. */
+  public static long fold(long fingerprint, long value) {
+    long bits = (fingerprint + GOLDEN) ^ value;
+    bits = (bits ^ (bits >>> 30)) * 0xbf58476d1ce4e5b9L;
+    bits = (bits ^ (bits >>> 27)) * 0x94d049bb133111ebL;
+    return bits ^ (bits >>> 31);
+  }
+}

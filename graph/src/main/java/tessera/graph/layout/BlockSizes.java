@@ -1,0 +1,17 @@
+package tessera.graph.layout;
+
+/**
+ * The sizes that shape the layout. Users never set them; tests do, so that small graphs take the
+ * paths that large ones would.
+ *
+ * @param blockVertices the most sources in a source block, and keys in a target block
+ * @param bucketEdges how many edges are sorted at once while loading
+ * @param hubBlocks how many blocks of sources a group treats as hubs
+ * @param mirrorDegree the least out-degree of a source that is mirrored
+ * @param leastBinEntries so many external edges are always binned in one pass
+ */
+public record BlockSizes(
+    int blockVertices, int bucketEdges, int hubBlocks, int mirrorDegree, int leastBinEntries) {
+  /** Slots have 16 bits, and slot 0 stands for no source. */
+  public static final BlockSizes DEFAULT = new BlockSizes(65_535, 768 << 10, 2, 1 << 18, 1 << 22);
+}

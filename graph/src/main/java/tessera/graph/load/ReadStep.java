@@ -1,0 +1,163 @@
+package tessera.graph.load;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import tessera.engine.step.Lane;
+import tessera.engine.step.Lanes;
+import tessera.engine.step.Step;
+import tessera.engine.wire.Wire;
+import tessera.graph.assign.Sample;
+import tessera.graph.buffer.EdgeBuffer;
+import tessera.graph.buffer.PackedEdges;
+import tessera.graph.ids.Bits;
+import tessera.graph.source.EdgeSource;
+import tessera.storage.links.ReadSummary;
+
+/**
+ * Reads a worker's splits, packs their edges and samples them. Ranges are chosen only afterwards,
+ * from all that was read, so no order of the input can mislead them.
+ */
+final class ReadStep implements Step {
+  /** Once packed edges take this part of the heap, further splits are sampled and dropped. */
+  private static final double KEPT_HEAP = 0.6;
+
+  /**
+   * What was in a split.
+   *
+   * @param count its edges or listed vertices; if none, the bounds mean nothing
+   * @param least its lowest source or listed vertex
+   * @param most its highest
+   * @param kept whether its reader holds them for the shuffle
+   */
+  record Extent(int split, long count, long least, long most, boolean kept, int checksum) {}
+
+  /** What was read, with the lowest and highest of all ids. */
+  record Report(
+      List<Extent> extents,
+      long least,
+      long most,
+      long packedBytes,
+      Sample sample,
+      ReadSummary summary) {
+    /** One for each split. */
+    List<Extent> extentsInOrder() {
+      return extents.stream().sorted(Comparator.comparingInt(Extent::split)).toList();
+    }
+
+    Report with(Report other) {
+      return new Report(
+          Stream.concat(extents.stream(), other.extents.stream()).toList(),
+          Bits.minUnsigned(least, other.least),
+          Bits.maxUnsigned(most, other.most),
+          packedBytes + other.packedBytes,
+          sample.with(other.sample),
+          summary.with(other.summary));
+    }
+  }
+
+  private final SplitReader reader;
+  private final Command.Read command;
+  private final KeptSplits kept;
+  private final double mostKeptBytes;
+  private final List<Packer> packers = new ArrayList<>();
+
+  ReadStep(SplitReader reader, Command.Read command, KeptSplits kept, long heapBytes) {
+    this.reader = reader;
+    this.command = command;
+    this.kept = kept;
+    mostKeptBytes = KEPT_HEAP * heapBytes;
+  }
+
+  @Override
+  public void send(Lanes lanes) throws IOException {
+    for (int lane = 0; lane < lanes.count(); lane++) {
+      packers.add(new Packer());
+    }
+    List<EdgeSource.Split> splits = reader.splits();
+    List<EdgeBuffer> buffers =
+        splits.stream().map(_ -> new EdgeBuffer(kept.pool(), reader.input().weighted())).toList();
+    for (int i = 0; i < splits.size(); i++) {
+      kept.of(splits.get(i).verticesOnly()).add(buffers.get(i));
+    }
+    lanes.forEach(
+        splits.size(),
+        (lane, item) -> packers.get(lane.index()).read(splits.get(item), buffers.get(item), lane));
+  }
+
+  @Override
+  public byte[] finish(Lanes lanes) {
+    return Wire.encode(
+        Report.class, packers.stream().map(Packer::report).reduce(Report::with).orElseThrow());
+  }
+
+  @Override
+  public byte[] combine(byte[] report, byte[] other) {
+    return Wire.encode(
+        Report.class, Wire.decode(Report.class, report).with(Wire.decode(Report.class, other)));
+  }
+
+  /** One thread's part. */
+  private final class Packer {
+    private final PackedEdges packed = PackedEdges.blank(reader.input().weighted());
+    private final Sample.Sampler sampler = new Sample.Sampler(command.edgesPerSample());
+    private final List<Extent> extents = new ArrayList<>();
+    private long least = -1;
+    private long most;
+    private long packedBytes;
+    private ReadSummary summary = ReadSummary.EMPTY;
+
+    // Of the split that is being read.
+    private long count;
+    private long leastSource;
+    private long mostSource;
+    private boolean keeping;
+
+    void read(EdgeSource.Split split, EdgeBuffer buffer, Lane lane) throws IOException {
+      count = 0;
+      leastSource = -1;
+      mostSource = 0;
+      keeping = true;
+      ReadSummary found =
+          reader.read(
+              split,
+              lane,
+              (sources, targets, weights, from, length) -> {
+                packed.pack(sources, targets, weights, from, length);
+                least = Bits.minUnsigned(least, Bits.minUnsigned(targets, from, from + length));
+                most = Bits.maxUnsigned(most, Bits.maxUnsigned(targets, from, from + length));
+                sampler.addVertices(sources, from, from + length);
+                if (!split.verticesOnly()) {
+                  sampler.addVertices(targets, from, from + length);
+                  sampler.addSources(sources, from, from + length);
+                }
+                keep(buffer);
+              });
+      least = Bits.minUnsigned(least, leastSource);
+      most = Bits.maxUnsigned(most, mostSource);
+      extents.add(
+          new Extent(split.index(), count, leastSource, mostSource, keeping, found.checksum()));
+      summary = summary.with(found);
+    }
+
+    private void keep(EdgeBuffer buffer) {
+      count += packed.count();
+      packedBytes += packed.length();
+      leastSource = Bits.minUnsigned(leastSource, packed.leastSource());
+      mostSource = Bits.maxUnsigned(mostSource, packed.mostSource());
+      if (keeping && kept.pool().usedBytes() > mostKeptBytes) {
+        keeping = false;
+        buffer.discard();
+      }
+      if (keeping) {
+        buffer.add(packed);
+      }
+    }
+
+    Report report() {
+      return new Report(extents, least, most, packedBytes, sampler.sample(), summary);
+    }
+  }
+}

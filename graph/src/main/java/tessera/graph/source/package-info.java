@@ -1,0 +1,2 @@
+/** Where the loader gets its edges from. */
+package tessera.graph.source;

@@ -1,0 +1,106 @@
+package tessera.graph.view;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import tessera.engine.kernel.KernelInput;
+import tessera.engine.kernel.view.KernelRun;
+import tessera.engine.step.HotKey;
+import tessera.engine.step.Placement;
+import tessera.engine.step.Step;
+import tessera.engine.step.Steps;
+import tessera.engine.table.HeldTables;
+import tessera.engine.table.KeyRanges;
+import tessera.graph.Graph;
+import tessera.graph.VertexIds;
+import tessera.graph.ids.Ranges;
+import tessera.graph.layout.BlockSizes;
+import tessera.graph.layout.LocalGraph;
+import tessera.graph.layout.Vertices;
+import tessera.graph.load.Loader;
+import tessera.graph.load.WorkerLoader;
+import tessera.graph.source.EdgeSource;
+
+/** A job's graph on one node. The instance that directs the load holds no edges. */
+public final class GraphTable implements KernelInput, KeyRanges {
+  private final Graph graph;
+  private final EdgeSource source;
+  private final BlockSizes sizes;
+  private final WorkerLoader loader;
+
+  /** {@code releaseMemory} is told when much memory has become garbage. */
+  public GraphTable(Graph graph, EdgeSource source, BlockSizes sizes, Runnable releaseMemory) {
+    this.graph = graph;
+    this.source = source;
+    this.sizes = sizes;
+    loader = new WorkerLoader(graph.input(), sizes, source, releaseMemory);
+  }
+
+  /** The ranges of ids that a load gave the partitions. */
+  public static Ranges rangesOf(Loaded loaded) {
+    return Loader.rangesOf(loaded);
+  }
+
+  @Override
+  public Optional<KeyRanges> keys() {
+    return Optional.of(this);
+  }
+
+  @Override
+  public Views attach(HeldTables tables, Placement placement, int worker) {
+    return attach(tables, placement, worker, _ -> new NumericIds(loader.idType()));
+  }
+
+  /** As the other {@code attach}, for a graph whose ids are spelt otherwise in its files. */
+  public Views attach(
+      HeldTables tables, Placement placement, int worker, Function<KernelRun, VertexIds> ids) {
+    return new GraphViews(graph, local(), sizes, ids, tables, placement, worker);
+  }
+
+  @Override
+  public Vertices keysOf(int partition) {
+    return local().partition(partition).vertices();
+  }
+
+  @Override
+  public int partitionOf(long id) {
+    return local().ranges().partitionOf(id);
+  }
+
+  @Override
+  public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
+    Loader director = new Loader(graph.input(), sizes, source, steps);
+    if (recorded.isEmpty()) {
+      return director.load();
+    }
+    director.reload(recorded.get());
+    return recorded.get();
+  }
+
+  @Override
+  public Step step(Placement placement, int worker, byte[] common, byte[] own) {
+    return loader.step(placement, worker, common, own);
+  }
+
+  @Override
+  public String name() {
+    return graph.name();
+  }
+
+  @Override
+  public List<HotKey> hotKeys() {
+    return loader.popular().stream()
+        .map(each -> new HotKey(name(), Long.toUnsignedString(each.id()), each.edges()))
+        .toList();
+  }
+
+  @Override
+  public long bytes() {
+    return loader.bytes();
+  }
+
+  LocalGraph local() {
+    return loader.graph();
+  }
+}

@@ -1,0 +1,156 @@
+package tessera.graph.view;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import tessera.api.DoubleTable;
+import tessera.api.Table;
+import tessera.engine.kernel.KernelInput;
+import tessera.engine.kernel.PreparedExchange;
+import tessera.engine.kernel.view.KernelRun;
+import tessera.engine.step.Lanes;
+import tessera.engine.step.Placement;
+import tessera.engine.table.HeldTables;
+import tessera.engine.table.NumberTable;
+import tessera.engine.table.Parcels;
+import tessera.graph.Graph;
+import tessera.graph.VertexIds;
+import tessera.graph.exchange.Inbound;
+import tessera.graph.exchange.RelayCombiner;
+import tessera.graph.exchange.Scatter;
+import tessera.graph.layout.BlockSizes;
+import tessera.graph.layout.Combiner;
+import tessera.graph.layout.EdgePartition;
+import tessera.graph.layout.LocalGraph;
+import tessera.graph.layout.PartitionGroup;
+
+/** A loaded graph, joined to the tables on its vertices for one epoch. */
+final class GraphViews implements KernelInput.Views, PreparedExchange {
+  /** One of the times that a group's kernels send to a table in a round. */
+  private record Sending(int table, int ordinal, long group) {}
+
+  private final Graph graph;
+  private final LocalGraph local;
+  private final BlockSizes sizes;
+  private final Function<KernelRun, VertexIds> ids;
+  private final HeldTables tables;
+  private final Placement placement;
+  private final int worker;
+
+  private final Map<Sending, Scatter> scatters =
+      new TreeMap<>(
+          Comparator.comparingInt(Sending::table)
+              .thenComparingInt(Sending::ordinal)
+              .thenComparingLong(Sending::group));
+
+  private final AtomicLong bytesInScatters = new AtomicLong();
+
+  // By table.
+  private final Map<Integer, Inbound> inbounds = new ConcurrentSkipListMap<>();
+  private final Map<Integer, RelayCombiner> relays = new ConcurrentSkipListMap<>();
+
+  GraphViews(
+      Graph graph,
+      LocalGraph local,
+      BlockSizes sizes,
+      Function<KernelRun, VertexIds> ids,
+      HeldTables tables,
+      Placement placement,
+      int worker) {
+    this.graph = graph;
+    this.local = local;
+    this.sizes = sizes;
+    this.ids = ids;
+    this.tables = tables;
+    this.placement = placement;
+    this.worker = worker;
+  }
+
+  @Override
+  public Graph.View view(KernelRun run) {
+    return new GraphView(this, graph, local.partition(run.partition()), run, ids.apply(run));
+  }
+
+  @Override
+  public Optional<PreparedExchange> exchange() {
+    return Optional.of(this);
+  }
+
+  @Override
+  public long bytes() {
+    return bytesInScatters.get() + relays.values().stream().mapToLong(RelayCombiner::bytes).sum();
+  }
+
+  /** The scatter for a kernel that has sent to the table so many times before in this round. */
+  synchronized Scatter scatter(Table table, int earlier, EdgePartition partition) {
+    return scatters.computeIfAbsent(
+        new Sending(table.index(), earlier, partition.group()),
+        _ -> {
+          PartitionGroup group =
+              local.groups().stream()
+                  .filter(each -> each.members().contains(partition))
+                  .findFirst()
+                  .orElseThrow();
+          boolean weighted = graph.input().weighted() && table instanceof DoubleTable;
+          int index = table.index();
+          Scatter scatter =
+              new Scatter(
+                  group,
+                  sizes,
+                  new Combiner(numbers(index).fold(), weighted),
+                  new Scatter.Destination(placement, worker, prefix(index), inbound(index)));
+          bytesInScatters.addAndGet(scatter.bytes());
+          return scatter;
+        });
+  }
+
+  @Override
+  public void send(Lanes lanes) throws IOException {
+    for (Scatter scatter : scatters.values()) {
+      scatter.send(lanes);
+    }
+  }
+
+  @Override
+  public void receive(ByteBuffer message) {
+    inbound(Parcels.readBelow(message, tables.all().size())).receive(message);
+  }
+
+  @Override
+  public boolean hold(ByteBuffer message, int slot) {
+    return relays
+        .computeIfAbsent(
+            Parcels.readBelow(message, tables.all().size()),
+            table ->
+                new RelayCombiner(local, placement, worker, numbers(table).fold(), prefix(table)))
+        .hold(message, slot);
+  }
+
+  @Override
+  public void release(Lanes lanes) throws IOException {
+    for (RelayCombiner relay : relays.values()) {
+      relay.release(lanes);
+    }
+  }
+
+  private Inbound inbound(int table) {
+    return inbounds.computeIfAbsent(table, _ -> new Inbound(local, numbers(table)));
+  }
+
+  private byte[] prefix(int table) {
+    ByteBuffer prefix =
+        ByteBuffer.allocate(Parcels.HEADER_BYTES + Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    return Parcels.Kind.PREPARED.begin(prefix, graph.index()).putInt(table).array();
+  }
+
+  private NumberTable numbers(int table) {
+    return (NumberTable) tables.all().get(table);
+  }
+}

@@ -1,0 +1,79 @@
+package tessera.graph.view;
+
+import tessera.engine.kernel.view.KernelRun;
+import tessera.engine.table.NumberTable;
+import tessera.engine.table.dense.DensePartition;
+import tessera.engine.table.primitive.Fold;
+
+/** One partition of a table on vertices, as a kernel reads and updates it by vertex index. */
+final class VertexColumn {
+  private static final int BATCH = 256;
+
+  private final KernelRun run;
+  private final NumberTable table;
+  private final DensePartition dense;
+  private final Fold fold;
+  private final long[] frozen;
+  private int[] vertices = new int[0];
+  private long[] updates = new long[0];
+  private int batched;
+  private boolean closed;
+
+  VertexColumn(NumberTable table, KernelRun run) {
+    this.run = run;
+    this.table = table;
+    dense = table.dense(run.partition());
+    fold = table.fold();
+    frozen = dense.frozen();
+  }
+
+  Fold fold() {
+    return fold;
+  }
+
+  long get(int vertex) {
+    return frozen[vertex];
+  }
+
+  void update(int vertex, long bits) {
+    run.checkRunning();
+    if (closed) {
+      throw VertexCursor.usedLate(run);
+    }
+    if (batched == vertices.length) {
+      flush();
+      if (vertices.length == 0) {
+        vertices = new int[BATCH];
+        updates = new long[BATCH];
+      }
+    }
+    vertices[batched] = vertex;
+    updates[batched++] = bits;
+  }
+
+  void close() {
+    closed = true;
+    flush();
+  }
+
+  private void flush() {
+    long magnitude = 0;
+    run.beginHandover();
+    synchronized (dense) {
+      for (int i = 0; i < batched; i++) {
+        dense.mergeAt(vertices[i], updates[i]);
+        magnitude = Fold.addMagnitudes(magnitude, Math.abs(updates[i]));
+      }
+    }
+    run.endHandover();
+    batched = 0;
+    addMagnitude(magnitude);
+  }
+
+  /** Counts what was sent towards the bound of an exact sum. */
+  void addMagnitude(long magnitude) {
+    if (fold.isExact()) {
+      table.addMagnitude(magnitude);
+    }
+  }
+}

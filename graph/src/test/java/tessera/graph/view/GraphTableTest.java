@@ -1,0 +1,343 @@
+package tessera.graph.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.BadInputException;
+import tessera.engine.step.Aborted;
+import tessera.engine.step.InputTable.Loaded;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
+import tessera.graph.GraphInput.Use;
+import tessera.graph.ids.Bits;
+import tessera.graph.layout.BlockSizes;
+import tessera.graph.layout.PartitionGroup;
+import tessera.graph.layout.RelayTable;
+import tessera.graph.layout.TargetBlock;
+import tessera.graph.source.FileEdges;
+import tessera.graph.view.ListedEdges.Edge;
+
+class GraphTableTest {
+  private static final long[] EDGE_IDS = {0, 1, -1, -2, Long.MIN_VALUE, Long.MAX_VALUE};
+
+  private final ListedEdges source = new ListedEdges();
+  private GraphInput input =
+      new GraphInput("links", Optional.empty(), false, false, Use.SEND_ALONG);
+  private Random random = new Random(1);
+  private BlockSizes sizes = BlockSizes.DEFAULT;
+
+  static IntStream seeds() {
+    return IntStream.range(0, 60);
+  }
+
+  /** Workers die, join, miss epochs and trade partitions, and epochs end anywhere in a load. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anyHistoryOfEpochsLeavesEveryEdgeHeldOnce(int seed) throws IOException {
+    random = new Random(Bits.fold(0, seed));
+    drawGraph(seed);
+    if (random.nextInt(4) > 0) {
+      sizes =
+          new BlockSizes(
+              3 + random.nextInt(300),
+              20 + random.nextInt(3000),
+              random.nextInt(3),
+              4 + random.nextInt(20),
+              1);
+    }
+    Probe probe = new Probe(source, input);
+    List<GraphTable> all = new ArrayList<>(workers(1 + random.nextInt(5)));
+    GraphTable[] owners = new GraphTable[1 + random.nextInt(20)];
+    Arrays.setAll(owners, partition -> all.get(partition * all.size() / owners.length));
+    Optional<Loaded> recorded = Optional.empty();
+    for (int epoch = 0; epoch < 14; epoch++) {
+      FakeSteps steps = disturb(all, owners);
+      steps.rowLength = 2 + seed % 3;
+      steps.itemsLeft =
+          epoch < 13 && random.nextBoolean()
+              ? random.nextInt(1 + random.nextInt(400))
+              : Long.MAX_VALUE;
+      try {
+        Loaded loaded = table().load(steps, recorded);
+        steps.itemsLeft = Long.MAX_VALUE;
+        assertThat(loaded.counts()).containsEntry("vertices", probe.vertices());
+        probe.check(steps);
+        recorded = recorded.isPresent() || random.nextInt(3) > 0 ? Optional.of(loaded) : recorded;
+      } catch (Aborted _) {
+        // The next epoch must cope with whatever this one left.
+      }
+    }
+  }
+
+  @Test
+  void popularTargetsAndMirrorsSurviveADeath() throws IOException {
+    for (int i = 0; i < sizes.mirrorDegree() + 5; i++) {
+      source.add(random.nextInt(30_000), 77);
+      source.add(20_000, random.nextInt(30_000));
+    }
+    Probe probe = new Probe(source, input);
+    List<GraphTable> workers = workers(3);
+    FakeSteps steps = new FakeSteps(workers, evenly(12, 3), random);
+    Loaded loaded = table().load(steps, Optional.empty());
+    assertThat(workers.stream().flatMap(each -> each.local().groups().stream()))
+        .anyMatch(group -> group.external().mirrors().size() == 1)
+        .anyMatch(
+            group ->
+                group.external().sourceBlocks().stream()
+                    .anyMatch(block -> block.popularRows() != null));
+    probe.check(steps);
+
+    steps =
+        new FakeSteps(
+            workers.subList(1, 3), new int[] {0, 0, 1, 1, 0, 0, 0, 0, 1, 1, 1, 1}, random);
+    table().load(steps, Optional.of(loaded));
+    probe.check(steps);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, Bits.GOLDEN})
+  void relaysCombineAndGoOnCombiningAfterADeathWithoutLearningAgain(long stride)
+      throws IOException {
+    for (int i = 0; i < 600_000; i++) {
+      source.add(
+          stride * random.nextInt(90_000),
+          stride * (i % 5 == 0 ? 77 : random.nextInt(1 + random.nextInt(90_000))));
+    }
+    Probe probe = new Probe(source, input);
+    List<GraphTable> workers = new ArrayList<>(workers(16));
+    int[] owners = evenly(16, 16);
+    FakeSteps steps = new FakeSteps(workers, owners, random);
+    steps.rowLength = 4;
+    Loaded loaded = table().load(steps, Optional.empty());
+    probe.check(steps);
+    assertThat(steps.releasedBytes).isPositive().isLessThan(steps.heldBytes * 4 / 5);
+    RelayTable known = workers.getFirst().local().relayTables().get(4);
+
+    // The last worker takes the seat of the dead one, and its partition as well.
+    workers.set(1, workers.removeLast());
+    owners[15] = 1;
+    steps = new FakeSteps(workers, owners, random);
+    steps.rowLength = 4;
+    table().load(steps, Optional.of(loaded));
+    probe.check(steps);
+    assertThat(steps.releasedBytes).isPositive().isLessThan(steps.heldBytes * 9 / 10);
+    assertThat(workers.getFirst().local().relayTables().get(4)).isNotNull().isSameAs(known);
+  }
+
+  @Test
+  void relaysOnlyForwardValuesThatShareNoTargets() throws IOException {
+    IntStream.range(0, 90_000).forEach(i -> source.add(i, i * 7919L % 90_000));
+    FakeSteps steps = new FakeSteps(workers(9), evenly(9, 9), random);
+    table().load(steps, Optional.empty());
+    new Probe(source, input).check(steps);
+    assertThat(steps.heldBytes).isZero();
+  }
+
+  @Test
+  void relaysOnlyForwardWhatTheyHaveNoRoomToCombine() throws IOException {
+    IntStream.range(0, 200_000)
+        .forEach(_ -> source.add(random.nextInt(5000), random.nextInt(5000)));
+    for (long heapBytes : new long[] {1 << 30, 400_000}) {
+      FakeSteps steps = new FakeSteps(workers(9), evenly(9, 9), random);
+      steps.heapBytes = heapBytes;
+      table().load(steps, Optional.empty());
+      new Probe(source, input).check(steps);
+      assertThat(steps.heldBytes > 0).isEqualTo(heapBytes == 1 << 30);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGraphWithoutLocalityIsBinnedInPassesThatShareTheirMemory(boolean weighted)
+      throws IOException {
+    input = weighted ? input.withWeights() : input;
+    sizes = new BlockSizes(4000, 30_000, 1, 1 << 18, 1);
+    for (int i = 0; i < 600_000; i++) {
+      source.add(i % 4 == 0 ? random.nextInt(100) : random.nextInt(20_000), random.nextInt(90_000));
+    }
+    FakeSteps steps = new FakeSteps(workers(1), evenly(8, 1), random);
+    table().load(steps, Optional.empty());
+    new Probe(source, input).check(steps);
+
+    PartitionGroup group = steps.workers.getFirst().local().groups().getFirst();
+    long entries =
+        group.external().targetBlocks().stream().mapToLong(TargetBlock::binEntries).sum();
+    assertThat(entries).isGreaterThan(300_000);
+    assertThat(group.external().hubs()).isPositive();
+  }
+
+  /** One source's internal targets lie further apart than 16 bits can say. */
+  @Test
+  void internalEdgesMayBeFarApart() throws IOException {
+    input =
+        new GraphInput("links", Optional.of(ListedEdges.VERTICES), false, false, Use.SEND_ALONG);
+    IntStream.range(0, 150_000).forEach(id -> source.vertices.add(new Edge(id, 0, 0)));
+    IntStream.range(0, 1500).forEach(i -> source.add(i % 7, 100L * i));
+    FakeSteps steps = new FakeSteps(workers(1), evenly(1, 1), random);
+    table().load(steps, Optional.empty());
+    new Probe(source, input).check(steps);
+  }
+
+  @Test
+  void edgesThatDoNotFitPackedAreLoadedInPassesAndSurviveADeath() throws IOException {
+    for (int i = 0; i < 400_000; i++) {
+      source.add(Bits.fold(0, random.nextInt(5000)), Bits.fold(0, random.nextInt(5000)));
+    }
+    List<GraphTable> workers = workers(2);
+    FakeSteps steps = new FakeSteps(workers, evenly(8, 2), random);
+    steps.heapBytes = 4 << 20;
+    Loaded loaded = table().load(steps, Optional.empty());
+    assertThat(workers).allSatisfy(each -> assertThat(each.local().groups()).hasSize(3));
+    assertThat(source.edgesRead).isGreaterThan(3 * 400_000);
+    new Probe(source, input).check(steps);
+
+    steps = new FakeSteps(workers.subList(0, 1), evenly(8, 1), random);
+    steps.heapBytes = 4 << 20;
+    table().load(steps, Optional.of(loaded));
+    new Probe(source, input).check(steps);
+  }
+
+  @Test
+  void aCrawlTakesUnderFourBytesAnEdge() throws IOException {
+    for (int i = 0; i < 650_000; i++) {
+      long site = 3_000_000_000L + i / 13_000 * 1000L;
+      source.add(
+          3_000_000_000L + i / 13,
+          i % 10 > 0 ? site + random.nextInt(1000) : 3_000_000_000L + random.nextInt(50_000));
+    }
+    FakeSteps steps = new FakeSteps(workers(2), evenly(8, 2), random);
+    table().load(steps, Optional.empty());
+    assertThat(steps.workers.stream().mapToLong(GraphTable::bytes).sum()).isLessThan(4 * 650_000);
+    new Probe(source, input).check(steps);
+  }
+
+  @Test
+  void sortedInputIsHardlyShuffledAndADeathRereadsLittle() throws IOException {
+    for (int i = 0; i < 200_000; i++) {
+      source.add(i / 10, i / 1000 * 100 + random.nextInt(100));
+    }
+    List<GraphTable> workers = workers(4);
+    FakeSteps steps = new FakeSteps(workers, evenly(12, 4), random);
+    Loaded loaded = table().load(steps, Optional.empty());
+    assertThat(steps.remoteBytes).isLessThan(10_000);
+    assertThat(workers)
+        .allSatisfy(
+            each ->
+                assertThat(each.local().groups().getFirst().edges()).isBetween(48_000L, 52_000L));
+
+    source.edgesRead = 0;
+    table().load(steps, Optional.of(loaded));
+    assertThat(source.edgesRead).isZero();
+
+    steps =
+        new FakeSteps(
+            workers.subList(0, 3), new int[] {0, 0, 0, 1, 1, 1, 2, 2, 2, 0, 1, 2}, random);
+    table().load(steps, Optional.of(loaded));
+    assertThat(source.edgesRead).isBetween(48_000L, 60_000L);
+    new Probe(source, input).check(steps);
+  }
+
+  @Test
+  void aChangedInputIsNotMixedWithTheOld() throws IOException {
+    IntStream.range(0, 100).forEach(i -> source.add(i, i + 1));
+    Loaded loaded = table().load(new FakeSteps(workers(2), evenly(4, 2), random), Optional.empty());
+    source.version = "2";
+    FakeSteps fresh = new FakeSteps(workers(2), evenly(4, 2), random);
+    assertThatThrownBy(() -> table().load(fresh, Optional.of(loaded)))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("changed");
+  }
+
+  @Test
+  void edgesThatCannotFitAreRefusedBeforeAnyIsRead() {
+    source.edges.addAll(Collections.nCopies(4_000_000, new Edge(1, 2, 1)));
+    FakeSteps steps = new FakeSteps(workers(2), evenly(4, 2), random);
+    steps.heapBytes = 2 << 20;
+    assertThatThrownBy(() -> table().load(steps, Optional.empty()))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("need at least 8 MiB of memory and the workers have 4 MiB");
+    assertThat(source.edgesRead).isZero();
+  }
+
+  @Test
+  void anInputWithoutEdgesIsRefused() {
+    FakeSteps steps = new FakeSteps(workers(2), evenly(4, 2), random);
+    assertThatThrownBy(() -> table().load(steps, Optional.empty()))
+        .isInstanceOf(BadInputException.class)
+        .hasMessage("links: holds no links");
+  }
+
+  private void drawGraph(int seed) {
+    int vertices = 1 + random.nextInt(seed % 5 == 0 ? 6 : seed % 7 == 0 ? 20_000 : 1000);
+    LongUnaryOperator idOf =
+        switch (seed % 4) {
+          case 0 -> vertex -> vertex;
+          case 1 ->
+              vertex -> vertex < EDGE_IDS.length ? EDGE_IDS[(int) vertex] : Bits.fold(seed, vertex);
+          case 2 -> vertex -> Long.MIN_VALUE - vertices / 2 + vertex;
+          default -> vertex -> vertex == 3 ? -1 : vertex << 32;
+        };
+    for (int edges = 1 + random.nextInt(5 * vertices); edges > 0; edges--) {
+      source.add(
+          idOf.applyAsLong(random.nextInt(1 + random.nextInt(vertices))),
+          idOf.applyAsLong(random.nextInt(vertices)));
+    }
+    boolean listed = random.nextBoolean();
+    for (int i = 0; listed && i < 50; i++) {
+      source.vertices.add(new Edge(idOf.applyAsLong(random.nextInt(2 * vertices)), 0, 0));
+    }
+    input =
+        new GraphInput(
+            "links",
+            listed ? Optional.of(ListedEdges.VERTICES) : Optional.empty(),
+            random.nextBoolean(),
+            random.nextBoolean(),
+            Use.values()[seed % 3]);
+  }
+
+  /** The next epoch: one worker may be new, one may be left out, and a partition may move. */
+  private FakeSteps disturb(List<GraphTable> all, GraphTable[] owners) {
+    if (random.nextInt(3) == 0) {
+      all.add(table());
+    }
+    List<GraphTable> present = new ArrayList<>(all);
+    Collections.shuffle(present, random);
+    if (present.size() > 1 && random.nextBoolean()) {
+      present.removeLast();
+    }
+    int moved = random.nextInt(2 * owners.length);
+    for (int partition = 0; partition < owners.length; partition++) {
+      if (partition == moved || !present.contains(owners[partition])) {
+        owners[partition] = present.get(random.nextInt(present.size()));
+      }
+    }
+    return new FakeSteps(
+        present, Arrays.stream(owners).mapToInt(present::indexOf).toArray(), random);
+  }
+
+  private GraphTable table() {
+    return new GraphTable(
+        new Graph(0, "links", input), new FileEdges(input, source), sizes, () -> {});
+  }
+
+  private List<GraphTable> workers(int count) {
+    return IntStream.range(0, count).mapToObj(_ -> table()).toList();
+  }
+
+  private static int[] evenly(int partitions, int workers) {
+    return IntStream.range(0, partitions).map(each -> each * workers / partitions).toArray();
+  }
+}

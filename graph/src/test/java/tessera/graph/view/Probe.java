@@ -1,0 +1,247 @@
+package tessera.graph.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tessera.api.DoubleTable;
+import tessera.api.Keys;
+import tessera.api.Lifetime;
+import tessera.api.LongTable;
+import tessera.api.Merge;
+import tessera.api.Table;
+import tessera.engine.kernel.KernelInput;
+import tessera.engine.kernel.PreparedExchange;
+import tessera.engine.kernel.view.KernelRun;
+import tessera.engine.kernel.view.Misuse;
+import tessera.engine.step.Lane;
+import tessera.engine.step.Lanes;
+import tessera.engine.step.Placement;
+import tessera.engine.step.Step;
+import tessera.engine.table.HeldTables;
+import tessera.engine.table.Parcels;
+import tessera.engine.table.access.Workbench;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
+import tessera.graph.ids.Bits;
+import tessera.graph.layout.Vertices;
+import tessera.graph.view.ListedEdges.Edge;
+
+/**
+ * Checks all that workers hold against the list of edges, by running rounds on them and comparing
+ * every vertex's results with those of a plain loop.
+ */
+final class Probe {
+  /** Its unit is 2^-20. */
+  private static final double BOUND = 0x1p40;
+
+  private static final double SCALE = 0x1p20;
+
+  private static final class Expected {
+    long degree;
+    double weight;
+    long followed;
+  }
+
+  /** What a vertex is sent, in each table. */
+  private static final class Received {
+    long sum;
+    long exact;
+    double least = Double.POSITIVE_INFINITY;
+  }
+
+  private final Map<Long, Expected> expected = new HashMap<>();
+  private final List<Edge> edges = new ArrayList<>();
+  private final GraphInput input;
+  private final LongTable sums;
+  private final DoubleTable exact;
+  private final DoubleTable least;
+
+  Probe(ListedEdges source, GraphInput input) {
+    this.input = input;
+    for (Edge edge : source.edges) {
+      double weight = input.weighted() ? edge.weight() : 1;
+      edges.add(new Edge(edge.source(), edge.target(), weight));
+      if (input.undirected()) {
+        edges.add(new Edge(edge.target(), edge.source(), weight));
+      }
+    }
+    for (Edge edge : edges) {
+      vertex(edge.target());
+      vertex(edge.source()).degree++;
+      vertex(edge.source()).weight += edge.weight();
+      vertex(edge.source()).followed += mark(edge.target(), edge.weight());
+    }
+    source.vertices.forEach(listed -> vertex(listed.source()));
+    Keys keys = new Graph(0, "links", input).vertices();
+    sums = new LongTable(0, "sums", keys, Merge.sum(), Lifetime.ROUND);
+    exact = new DoubleTable(1, "exact", keys, Merge.exactSum(BOUND), Lifetime.ROUND);
+    least = new DoubleTable(2, "least", keys, Merge.min(), Lifetime.ROUND);
+  }
+
+  long vertices() {
+    return expected.size();
+  }
+
+  /**
+   * In the second round some partitions send nothing, and the values of the first must not stay.
+   */
+  void check(FakeSteps steps) {
+    Placement placement = steps.placement();
+    List<HeldTables> tables = new ArrayList<>();
+    List<KernelInput.Views> views = new ArrayList<>();
+    for (int worker = 0; worker < placement.workers(); worker++) {
+      GraphTable graph = steps.workers.get(worker);
+      tables.add(new HeldTables(List.of(sums, exact, least), placement, worker, _ -> graph));
+      views.add(graph.attach(tables.getLast(), placement, worker));
+    }
+    for (int round = 1; round <= 2; round++) {
+      int number = round;
+      steps.run(
+          worker -> new Round(number, placement, worker, tables.get(worker), views.get(worker)));
+      Map<Long, Received> received = receivedIn(round, steps.workers.getFirst());
+      long seen = 0;
+      for (int partition = 0; partition < placement.partitions(); partition++) {
+        int owner = placement.ownerOf(partition);
+        seen += check(steps.workers.get(owner), partition, tables.get(owner), received);
+      }
+      assertThat(seen).isEqualTo(vertices());
+    }
+  }
+
+  private int check(GraphTable graph, int partition, HeldTables tables, Map<Long, Received> all) {
+    Vertices vertices = graph.keysOf(partition);
+    for (int index = 0; index < vertices.count(); index++) {
+      long id = vertices.id(index);
+      Expected wanted = expected.get(id);
+      assertThat(graph.partitionOf(id)).isEqualTo(partition);
+      assertThat(vertices.indexOf(id)).isEqualTo(vertices.search(id)).isEqualTo(index);
+      assertThat((long) vertices.outDegree(index)).isEqualTo(wanted.degree);
+      assertThat(vertices.outWeight(index)).isCloseTo(wanted.weight, within(1e-9 * wanted.weight));
+      if (input.use() != GraphInput.Use.FOLLOW) {
+        Received received = all.getOrDefault(id, new Received());
+        assertThat(bits(tables, sums, partition, index)).isEqualTo(received.sum);
+        assertThat(bits(tables, exact, partition, index)).isEqualTo(received.exact);
+        assertThat(tables.numbers(least).fold().toDouble(bits(tables, least, partition, index)))
+            .isEqualTo(received.least);
+      }
+      if (input.use() != GraphInput.Use.SEND_ALONG) {
+        long[] followed = {0};
+        graph
+            .local()
+            .partition(partition)
+            .forEachEdge(index, (target, weight) -> followed[0] += mark(target, weight));
+        assertThat(followed[0]).isEqualTo(wanted.followed);
+      }
+    }
+    return vertices.count();
+  }
+
+  private static long bits(HeldTables tables, Table table, int partition, int index) {
+    return tables.numbers(table).dense(partition).frozen()[index];
+  }
+
+  private Map<Long, Received> receivedIn(int round, GraphTable graph) {
+    Map<Long, Received> all = new HashMap<>();
+    for (Edge edge : edges) {
+      if (sends(graph.partitionOf(edge.source()), round)) {
+        Received received = all.computeIfAbsent(edge.target(), _ -> new Received());
+        double weighed = fraction(edge.source(), round) * edge.weight();
+        received.sum += Bits.fold(round, edge.source());
+        received.exact += (long) Math.rint(weighed * SCALE);
+        received.least = Math.min(received.least, weighed);
+      }
+    }
+    return all;
+  }
+
+  private Expected vertex(long id) {
+    return expected.computeIfAbsent(id, _ -> new Expected());
+  }
+
+  private static boolean sends(int partition, int round) {
+    return round == 1 || partition % 3 > 0;
+  }
+
+  private static double fraction(long id, int round) {
+    return Bits.fold(round, id) * 0x1p-63;
+  }
+
+  private static long mark(long value, double weight) {
+    return Bits.fold(value, Double.doubleToLongBits(weight));
+  }
+
+  /** Sends three values from each vertex along its edges. */
+  private final class Round implements Step {
+    private final int number;
+    private final Placement placement;
+    private final int worker;
+    private final HeldTables tables;
+    private final KernelInput.Views views;
+    private final PreparedExchange exchange;
+
+    Round(int number, Placement placement, int worker, HeldTables tables, KernelInput.Views views) {
+      this.number = number;
+      this.placement = placement;
+      this.worker = worker;
+      this.tables = tables;
+      this.views = views;
+      exchange = views.exchange().orElseThrow();
+    }
+
+    @Override
+    public void send(Lanes lanes) throws IOException {
+      int[] partitions = placement.partitionsOf(worker);
+      lanes.forEach(partitions.length, (lane, item) -> runKernel(partitions[item], lane));
+      exchange.send(lanes);
+    }
+
+    private void runKernel(int partition, Lane lane) {
+      if (input.use() != GraphInput.Use.FOLLOW && sends(partition, number)) {
+        Workbench bench = new Workbench(tables, placement, worker, lane.index());
+        Graph.View view =
+            (Graph.View) views.view(new KernelRun(partition, lane, tables, bench, new Misuse()));
+        view.sendAlong(sums, vertex -> Bits.fold(number, vertex.id()));
+        view.sendAlong(exact, vertex -> fraction(vertex.id(), number));
+        view.sendAlong(least, vertex -> fraction(vertex.id(), number));
+      }
+    }
+
+    @Override
+    public void receive(ByteBuffer message) {
+      exchange.receive(afterHeader(message));
+    }
+
+    @Override
+    public boolean hold(ByteBuffer message, int slot) {
+      return exchange.hold(afterHeader(message), slot);
+    }
+
+    @Override
+    public void release(Lanes lanes) throws IOException {
+      exchange.release(lanes);
+    }
+
+    @Override
+    public byte[] finish(Lanes lanes) {
+      for (int partition : placement.partitionsOf(worker)) {
+        tables.all().forEach(table -> table.commit(partition));
+      }
+      return new byte[0];
+    }
+
+    @Override
+    public byte[] combine(byte[] report, byte[] other) {
+      return report;
+    }
+
+    private static ByteBuffer afterHeader(ByteBuffer message) {
+      return message.position(message.position() + Parcels.HEADER_BYTES);
+    }
+  }
+}
