@@ -19,9 +19,12 @@ FAULTS = {
     "death-loading": ("die", "in-loading"),
     "controller": ("die", "in-round-15"),
     "pause": ("pause", "in-round-15"),
-    "slow": ("slow", "starting"),
     "crash-checkpoint": ("crash", "in-checkpoint-15"),
 }
+# A machine stays slow from one of these points to the end of the job. "three" slows three machines.
+SLOW_FROM = {"": "starting", "-mid": "in-round-15", "-output": "in-output"}
+THREE = ("disk", "link", "slow")
+FAULTS |= {kind + suffix: (kind, point) for kind in (*THREE, "delay", "three") for suffix, point in SLOW_FROM.items()}
 
 
 class Strike(NamedTuple):
@@ -77,4 +80,8 @@ class Case:
             return [Strike(order[-1 - i], action, f"in-round-{rounds[i]}") for i, action in enumerate(actions)]
         if self.fault == "controller":
             return [Strike(host, "die", f"leading-{host}") for host in self.machine.controllers]
-        return [Strike(order[self.number % len(order)], *FAULTS[self.fault])] if self.fault in FAULTS else []
+        if self.fault not in FAULTS:
+            return []
+        action, point = FAULTS[self.fault]
+        return [Strike(order[(self.number + i * len(order) // 3) % len(order)], each, point)
+                for i, each in enumerate(THREE if action == "three" else [action])]

@@ -2,13 +2,19 @@
 import contextlib
 import os
 import signal
+import socket
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import progress
 
 RULE_PRIORITIES = ("7500", "7501")
+DISK_BYTES_A_SECOND = 5 << 20
+LINK = ("tbf", "rate", "20mbit", "burst", "128kb", "latency", "200ms")
+DELAY = ("netem", "delay", "200ms", "limit", "100000")
+CGROUPS = Path("/sys/fs/cgroup")
 
 
 def end_silence():
@@ -63,7 +69,69 @@ def slow(_, ended):
         os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
 
 
-ACTIONS = {"die": die, "cut": cut, "crash": crash, "pause": pause, "slow": slow,
+def slow_disk(machine, ended):
+    """Caps reads and writes of the disk under the state directory, through either version of cgroups."""
+    number = os.stat(machine.state).st_dev
+    block = Path(f"/sys/dev/block/{os.major(number)}:{os.minor(number)}").resolve()
+    device = ((block.parent if (block / "partition").exists() else block) / "dev").read_text().strip()
+
+    def cap(rate):
+        if (CGROUPS / "blkio").exists():
+            for direction in ("read", "write"):
+                (CGROUPS / f"blkio/blkio.throttle.{direction}_bps_device").write_text(f"{device} {rate or 0}")
+            return
+        group = CGROUPS / "tessera-rig"
+        (CGROUPS / "cgroup.subtree_control").write_text("+io")
+        group.mkdir(exist_ok=True)
+        for pid in [pid for server in machine.servers() for pid in machine.pids(server)]:
+            (group / "cgroup.procs").write_text(str(pid))
+        (group / "io.max").write_text(f"{device} rbps={rate or 'max'} wbps={rate or 'max'}")
+
+    cap(DISK_BYTES_A_SECOND)
+    try:
+        ended.wait()
+    finally:
+        cap(None)
+
+
+def tc(*arguments):
+    subprocess.run(["tc", *arguments], check=True)
+
+
+@contextlib.contextmanager
+def queueing(device, *discipline):
+    tc("qdisc", "add", "dev", device, *discipline)
+    try:
+        yield
+    finally:
+        tc("qdisc", "del", "dev", device, discipline[0])
+
+
+def interface(machine):
+    route = subprocess.run(["ip", "-o", "route", "get", socket.gethostbyname(machine.head)], capture_output=True, text=True)
+    words = route.stdout.split()
+    return words[words.index("dev") + 1]
+
+
+def slow_link(machine, ended):
+    """Caps both directions. Linux shapes only what leaves a device, so arrivals pass through ifb0."""
+    device = interface(machine)
+    subprocess.run(["ip", "link", "add", "ifb0", "type", "ifb"], capture_output=True)
+    subprocess.run(["ip", "link", "set", "ifb0", "mtu", "65000", "up"], check=True)
+    with queueing(device, "root", *LINK), queueing("ifb0", "root", *LINK), queueing(device, "ingress"):
+        tc("filter", "add", "dev", device, "ingress", "u32", "match", "u32", "0", "0",
+           "action", "mirred", "egress", "redirect", "dev", "ifb0")
+        ended.wait()
+
+
+def delay(machine, ended):
+    """Needs a kernel with netem."""
+    with queueing(interface(machine), "root", *DELAY):
+        ended.wait()
+
+
+ACTIONS = {"die": die, "cut": cut, "crash": crash, "pause": pause,
+           "slow": slow, "disk": slow_disk, "link": slow_link, "delay": delay,
            "short-pause": lambda machine, ended: pause(machine, ended, 8)}
 
 

@@ -93,7 +93,7 @@ class Head:
         words = [name, f"{case.data} workers={workers}", summary.line(events, workers)]
         if victims:
             struck = [host for host in victims if points.reached(f"{name}/struck/{host}")]
-            words.append("struck=" + (",".join(struck) if 0 < len(struck) < 3 else str(len(struck))))
+            words.append("struck=" + (",".join(struck) if 0 < len(struck) <= 3 else str(len(struck))))
         elif not case.fault and summary.values(events, "done"):
             self.clean[case.data] = events
         words += self.received(name)

@@ -34,5 +34,7 @@ def line(events, workers=None):
     changes = [event for event in events if event["event"] in ("recovery", "moved")]
     words += [f"[{event['event']} {event['seconds']:.1f}s from {event['from_round']} on {event['workers']}:"
               f" {event['cause'][:45]}]" for event in changes[:2]]
+    words += [f"[{event['worker']} has a slow {event['resource']} at {event['at']:.1f}s]"
+              for event in events if event["event"] == "slow_machine"][:6]
     words += [f"[failed: {json.dumps(event)[:200]}]" for event in events if event["event"] in ("failed", "violation")]
     return " ".join(words)
