@@ -15,9 +15,12 @@ import tessera.simulation.cluster.Shape;
 import tessera.simulation.fault.Fault;
 import tessera.simulation.fault.Nemesis;
 import tessera.simulation.invariant.DrainedMeansUnneeded;
+import tessera.simulation.invariant.EnoughWorkersStay;
 import tessera.simulation.invariant.Invariant;
 import tessera.simulation.invariant.NobodyIsEvicted;
 import tessera.simulation.invariant.NobodyIsGivenUp;
+import tessera.simulation.invariant.OnlySlowMachinesAreBlamed;
+import tessera.simulation.invariant.SlowWorkerIsLeftOut;
 import tessera.simulation.workload.ComparedWorkload;
 import tessera.simulation.workload.CountersWorkload;
 import tessera.simulation.workload.LedgerWorkload;
@@ -48,6 +51,9 @@ public final class Simulation {
 
   /** Whether, besides, no worker is slow. */
   private final boolean steady;
+
+  /** Whether the only fault is one worker whose processor, disk or link turns slow for long. */
+  private final boolean oneSlowMachine;
 
   private final List<Workload> workloads = new ArrayList<>();
 
@@ -80,7 +86,8 @@ public final class Simulation {
   private Simulation(World world) {
     this.world = world;
     chance = world.chance();
-    int kind = chance.below(12);
+    int kind = chance.below(13);
+    oneSlowMachine = kind == 12;
     harmless = kind < 2;
     steady = kind == 0;
     Shape shape = steady ? Shape.random(chance).withEqualWorkers() : Shape.random(chance);
@@ -119,11 +126,25 @@ public final class Simulation {
       workloads.add(anyWorkload("job" + jobs));
     }
     int strikes = chance.oneIn(5) ? chance.between(9, 30) : chance.between(1, 8);
-    Nemesis nemesis = new Nemesis(cluster, harmless ? Fault.harmless() : someFaults(), strikes);
+    Nemesis nemesis =
+        oneSlowMachine
+            ? new Nemesis(cluster, Fault.slowForLong(), 1)
+            : new Nemesis(cluster, harmless ? Fault.harmless() : someFaults(), strikes);
+    if (oneSlowMachine) {
+      new SlowWorkerIsLeftOut(
+              cluster, workloads.stream().map(each -> each.submission().spec()).toList())
+          .watch();
+      world.addObserver(new EnoughWorkersStay(cluster));
+    }
     Referee referee = new Referee(cluster, workloads, nemesis.damage());
     for (Workload workload : workloads) {
       if (harmless) {
         workload.submission().onEvent(new NobodyIsGivenUp(world)::check);
+      }
+      if (harmless || oneSlowMachine) {
+        workload
+            .submission()
+            .onEvent(new OnlySlowMachinesAreBlamed(cluster, nemesis.damage())::check);
       }
       world.log(workload.getClass().getSimpleName() + " " + workload.submission().spec());
       timeline.after(chance.span(SECOND / 10, 2 * SECOND), workload.submission()::submit);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.engine.port.Company;
 import tessera.engine.port.FileStore;
@@ -17,6 +18,8 @@ final class FilesByScheme implements FileStore {
   private final FileStore local = new LocalFiles();
   private final FileStore generated = new GeneratedVectors();
   private volatile Company company = Company.Workers.NONE;
+  private volatile List<String> slowHosts = List.of();
+  private volatile @Nullable FileStore usedHdfs;
 
   private static String scheme(String location) {
     int colon = location.startsWith("/") ? -1 : location.indexOf(":/");
@@ -39,13 +42,24 @@ final class FilesByScheme implements FileStore {
   /** It hears of the company only when it is used, because its libraries load slowly. */
   private FileStore hdfs() {
     FileStore hdfs = OptionalLibraries.instance(FileStore.class, "tessera.storage.hdfs.HdfsFiles");
+    usedHdfs = hdfs;
     hdfs.keep(company);
+    hdfs.avoid(slowHosts);
     return hdfs;
   }
 
   @Override
   public void keep(Company company) {
     this.company = company;
+  }
+
+  @Override
+  public void avoid(List<String> hosts) {
+    slowHosts = hosts;
+    FileStore hdfs = usedHdfs;
+    if (hdfs != null) {
+      hdfs.avoid(hosts);
+    }
   }
 
   @Override

@@ -54,6 +54,13 @@ final class Metrics {
         "Whether a worker is drained or suspended.",
         labels,
         worker.excluded().isEmpty() ? 0 : 1);
+    if (!worker.slow().isEmpty()) {
+      add(
+          "worker_slow",
+          "1 for a resource of a worker's machine that is slow, or lately was.",
+          labels + "," + label("resource", worker.slow()),
+          1);
+    }
     add(
         "worker_heap_bytes",
         "The most heap that a worker may use.",
@@ -83,7 +90,8 @@ final class Metrics {
         "For how long the open step has run.",
         labels,
         job.waitingFor().stream().mapToLong(Status.Waiting::millis).max().orElse(0) / 1e3);
-    for (String kind : List.of("round", "checkpoint", "fault", "recovery", "moved")) {
+    for (String kind :
+        List.of("round", "checkpoint", "fault", "recovery", "moved", "slow_machine")) {
       Optional<Status.Tally> tally =
           job.events().stream().filter(each -> each.last().kind().equals(kind)).findFirst();
       add(

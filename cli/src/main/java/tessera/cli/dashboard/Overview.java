@@ -87,7 +87,8 @@ final class Overview {
             .put("threads", worker.member().lanes())
             .put("heap", worker.member().heapBytes())
             .put("partitions", worker.partitions())
-            .put("excluded", worker.excluded());
+            .put("excluded", worker.excluded())
+            .put("slow", worker.slow());
     share(worker, job)
         .filter(share -> !share.tableBytes().isEmpty())
         .ifPresent(

@@ -56,6 +56,7 @@ public final class StatusJson {
         .put("threads", worker.member().lanes())
         .put("heap_bytes", worker.member().heapBytes())
         .put("excluded", worker.excluded())
+        .put("slow", worker.slow())
         .put("table_bytes", tableBytes(worker));
   }
 

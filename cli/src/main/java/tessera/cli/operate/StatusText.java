@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tessera.cli.command.Numbers;
 import tessera.engine.step.Activity;
 import tessera.engine.wire.Status;
@@ -47,7 +48,7 @@ public final class StatusText {
                     each.member().lanes(),
                     Numbers.bytes(each.member().heapBytes()),
                     each.partitions(),
-                    each.excluded())));
+                    remarks(each))));
     text.add(
         table(
             List.of("JOB", "STATE", "ROUND", "SAVED", ""),
@@ -60,6 +61,13 @@ public final class StatusText {
                     each.savedRound(),
                     holdUp(each))));
     return text.toString();
+  }
+
+  private static String remarks(Status.Worker worker) {
+    String slow = worker.slow().isEmpty() ? "" : "has a slow " + worker.slow();
+    return Stream.of(worker.excluded(), slow)
+        .filter(remark -> !remark.isEmpty())
+        .collect(Collectors.joining("; "));
   }
 
   /** What holds a job up or stopped it, in one line; empty if nothing does. */

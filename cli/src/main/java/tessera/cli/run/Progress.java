@@ -44,6 +44,11 @@ final class Progress {
           lasting(
               "Recovered in %s, from round %s: %s"
                   .formatted(seconds(event), text(event, "from_round"), text(event, "cause")));
+      case "slow_machine" ->
+          lasting(
+              "%s has a slow %s: %s"
+                  .formatted(
+                      text(event, "worker"), text(event, "resource"), text(event, "message")));
       case "fault" -> lasting("Fault: " + text(event, "cause"));
       case "moved" ->
           lasting("Moved partitions in " + seconds(event) + ": " + text(event, "cause"));
@@ -60,7 +65,7 @@ final class Progress {
     String sent = event.get("bytes_sent").map(Long::parseLong).map(Numbers::bytes).orElse("0 B");
     StringBuilder line = new StringBuilder("Round " + text(event, "round") + ": " + seconds(event));
     for (Event.Field field : event.fields()) {
-      if (!ROUND_FIELDS.matcher(field.name()).matches()) {
+      if (!ROUND_FIELDS.matcher(field.name()).matches() && !field.name().equals("slowest_worker")) {
         line.append(", ").append(field.name()).append(' ').append(shortened(field.value()));
       }
     }

@@ -11,6 +11,7 @@ import tessera.engine.step.Activity;
 import tessera.engine.step.HotKey;
 import tessera.engine.wire.Event;
 import tessera.engine.wire.Event.Field;
+import tessera.engine.wire.Health;
 import tessera.engine.wire.Identity;
 import tessera.engine.wire.JobState;
 import tessera.engine.wire.Member;
@@ -82,7 +83,7 @@ final class ThousandWorkers implements Source {
             1,
             Activity.NONE,
             List.of(new Message.Timing(1, micros, 300_000, 9_000_000)),
-            0,
+            Health.UNKNOWN,
             Map.of("links", 400_000_000L, "a \"table\"", 72_000_000L),
             List.of(new HotKey("links", "7", 9000), new HotKey("links", MARKUP, 3000)),
             List.of(),
@@ -90,6 +91,13 @@ final class ThousandWorkers implements Source {
             Optional.empty());
     Member member = new Member("worker-" + number, 1, "host:" + number, "", 1, 3L << 30);
     return new Status.Worker(
-        member, Identity.ANY_NODE, 1, "/", 4, number == 90 ? "is drained" : "", List.of(progress));
+        member,
+        Identity.ANY_NODE,
+        1,
+        "/",
+        4,
+        number == 90 ? "is drained" : "",
+        number == 617 ? "processor" : "",
+        List.of(progress));
   }
 }

@@ -8,7 +8,7 @@
  *
  * <p>The rest says who talks to whom: parcels follow a {@link tessera.engine.exchange.Grid}, whose
  * width {@link tessera.engine.exchange.Hops} chooses, and orders a {@link
- * tessera.engine.exchange.Tree}. {@link tessera.engine.exchange.Companies} keeps a store to the
- * same paths.
+ * tessera.engine.exchange.Tree}. {@link tessera.engine.exchange.StorageNeighbours} keeps a store to
+ * the same paths.
  */
 package tessera.engine.exchange;

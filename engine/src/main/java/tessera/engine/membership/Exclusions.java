@@ -8,8 +8,8 @@ import tessera.engine.task.Ticks;
 import tessera.engine.wire.Member;
 
 /**
- * Live workers that are given no partitions: for a while if they are slow or hard to reach, longer
- * each time, and until they restart if they are drained. Lives on the loop.
+ * Live workers that are given no partitions: for a while if they are hard to reach, longer each
+ * time, and until they restart if they are drained. Lives on the loop.
  */
 public final class Exclusions {
   private static final int FIRST_SUSPENSION_TICKS = 15 * Ticks.PER_SECOND;

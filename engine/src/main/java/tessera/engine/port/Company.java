@@ -20,12 +20,12 @@ public sealed interface Company {
   /**
    * The machines of a job's epoch.
    *
-   * @param circles one for each block that is written, in turn: this machine, and then others that
-   *     all talk to each other, best first
+   * @param favoured where replicas should go: this machine, and then others that all talk to each
+   *     other, best first
    * @param neighbours all that this machine talks to
    * @param all those that take part, and so are alive
    */
-  record Workers(List<List<String>> circles, Set<String> neighbours, Set<String> all)
+  record Workers(List<String> favoured, Set<String> neighbours, Set<String> all)
       implements Company {
     /** Before any job has begun. */
     public static final Workers NONE = new Workers(List.of(), Set.of(), Set.of());

@@ -49,6 +49,13 @@ public interface FileStore {
   /** Says who else uses the store from now on. It only makes it faster, and returns at once. */
   default void keep(Company company) {}
 
+  /**
+   * Names the machines that are slow, the least slow first, in place of those named before. A store
+   * that has replicas on them uses others where it can, also in transfers that are under way.
+   * Returns at once.
+   */
+  default void avoid(List<String> hosts) {}
+
   /** Makes a directory and its parents, durably. It may exist already. */
   void makeDirectory(String directory) throws IOException;
 

@@ -34,6 +34,15 @@ public interface Scheduler {
   /** Says that much memory has just become garbage. Returns at once. */
   default void releaseMemory() {}
 
+  /**
+   * On the loop: the totals that show how well the machine serves this process.
+   *
+   * @param mostTasks how many tasks at a time are counted as ready to run, at most
+   */
+  default MachineCounters counters(int mostTasks) {
+    return MachineCounters.NONE;
+  }
+
   /** A task that was started. */
   interface Task {
     /** Breaks the task out of blocking I/O. Does nothing once the task has ended. */

@@ -4,6 +4,7 @@ import tessera.engine.assignment.Seating;
 import tessera.engine.exchange.Tuning;
 import tessera.engine.membership.Exclusions;
 import tessera.engine.membership.Roster;
+import tessera.engine.membership.SlowMachines;
 import tessera.engine.port.Ports;
 import tessera.engine.record.Term;
 import tessera.engine.transport.Peers;
@@ -14,6 +15,7 @@ public record Cluster(
     Peers peers,
     Roster roster,
     Exclusions exclusions,
+    SlowMachines slowMachines,
     Seating seating,
     Term term,
     Leftovers leftovers,

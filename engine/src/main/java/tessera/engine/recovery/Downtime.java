@@ -50,14 +50,15 @@ final class Downtime {
   }
 
   /** Rounds can go on. Tells the job's watchers how long they could not. */
-  void ended() {
+  void ended(String slowestWorker) {
     if (interruption != null) {
       record.events.add(
           interruption.fault ? "recovery" : "moved",
           Field.of("from_round", record.checkpoint.get().map(Manifest::round).orElse(0L)),
           Field.seconds("seconds", scheduler.nowNanos() - interruption.sinceNanos),
           Field.of("cause", interruption.cause),
-          Field.of("workers", record.owners.get().orElseThrow().members().size()));
+          Field.of("workers", record.owners.get().orElseThrow().members().size()),
+          EventFields.slowest(slowestWorker));
     }
     interruption = null;
   }

@@ -6,15 +6,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import tessera.engine.assignment.Assignment;
-import tessera.engine.assignment.Burdening;
 import tessera.engine.checkpoint.Manifest;
 import tessera.engine.checkpoint.Renewals;
 import tessera.engine.checkpoint.Restoration;
 import tessera.engine.exchange.Grid;
 import tessera.engine.exchange.Hops;
 import tessera.engine.membership.BrokenPaths;
-import tessera.engine.membership.Paces;
 import tessera.engine.output.Publication;
 import tessera.engine.port.Network.Connection;
 import tessera.engine.program.Calls;
@@ -33,12 +30,12 @@ import tessera.engine.wire.Status;
 /**
  * One epoch of a job, on the leader. It runs the {@link Script}, and watches for a reason to end:
  * at once if a member is dead or out of reach, and at a saved barrier if the members could merely
- * be better chosen ({@link Moves}). Lives on the loop.
+ * be better chosen ({@link Rebalancing}). Lives on the loop.
  */
 final class Epoch {
   /** How an epoch ends, or gets under way. */
   interface Outcome {
-    void restored(Restoration.Result result);
+    void restored(Restoration.Result result, String slowestWorker);
 
     /** A member is dead or out of reach. Whatever was not saved is lost. */
     void broken(String cause);
@@ -58,12 +55,12 @@ final class Epoch {
   private final JobRecord record;
   private final Saving saving;
   private final Calls calls;
-  private final Paces paces;
+
   private final Outcome outcome;
   private final Scope scope;
   private final Barrier barrier;
   private final BrokenPaths paths;
-  private final Moves moves;
+  private final Rebalancing rebalancing;
 
   /** Has every member, also one that owns nothing. */
   private final Map<Member, Integer> partitionCounts = new HashMap<>();
@@ -72,12 +69,17 @@ final class Epoch {
   private long round;
 
   Epoch(
-      Cluster cluster, JobRecord record, Saving saving, Calls calls, Paces paces, Outcome outcome) {
+      Cluster cluster,
+      JobRecord record,
+      Saving saving,
+      Calls calls,
+      WorkerSelection selection,
+      Outcome outcome) {
     this.cluster = cluster;
     this.record = record;
     this.saving = saving;
     this.calls = calls;
-    this.paces = paces;
+
     this.outcome = outcome;
     stamp = cluster.term().nextStamp();
     plan = planOf(cluster, record, stamp);
@@ -89,7 +91,7 @@ final class Epoch {
     Hops hops = new Hops(Grid.of(plan), cluster.tuning().costs());
     barrier = new Barrier(scope, cluster.peers(), plan, hops, stamp, saving::saved);
     paths = new BrokenPaths(cluster.roster(), cluster.exclusions(), plan.members(), stamp);
-    moves = new Moves(cluster, record, saving, paces, this, outcome::outgrown);
+    rebalancing = new Rebalancing(cluster, record, saving, selection, this, outcome);
     begunNanos = scope.nowNanos();
     round = record.checkpoint.get().map(Manifest::round).orElse(0L);
   }
@@ -104,7 +106,7 @@ final class Epoch {
 
   void tick() {
     barrier.tick();
-    deaths().or(this::brokenPaths).ifPresentOrElse(outcome::broken, moves::tick);
+    deaths().or(this::brokenPaths).ifPresentOrElse(outcome::broken, rebalancing::tick);
   }
 
   private Optional<String> deaths() {
@@ -162,7 +164,26 @@ final class Epoch {
 
   /** Makes the move that was waiting for a checkpoint, if it has that now. */
   void moveIfSaved() {
-    moves.moveIfSaved();
+    rebalancing.moveIfSaved();
+  }
+
+  /**
+   * How long each member's latest rounds took it for each of its partitions, where 1 is the median.
+   * Partitions that lose their owner go to the quick ones.
+   */
+  Map<Member, Double> relativeComputeTimes() {
+    Map<Member, Double> times = new HashMap<>();
+    for (Member member : plan.members()) {
+      cluster.roster().progress(member, stamp).stream()
+          .flatMap(progress -> progress.timings().stream())
+          .mapToLong(Message.Timing::computeMicros)
+          .filter(micros -> micros > 0 && partitionsOf(member) > 0)
+          .average()
+          .ifPresent(micros -> times.put(member, micros / partitionsOf(member)));
+    }
+    List<Double> sorted = times.values().stream().sorted().toList();
+    times.replaceAll((_, time) -> time / sorted.get(sorted.size() / 2));
+    return times;
   }
 
   /** Up to three workers by name, for a cause. */
@@ -195,7 +216,11 @@ final class Epoch {
         return;
       }
       if (!inputs.isEmpty()) {
-        record.events.add("loaded", EventFields.ofLoading(scope.nowNanos() - begunNanos, inputs));
+        record.events.add(
+            "loaded",
+            EventFields.withSlowest(
+                EventFields.ofLoading(scope.nowNanos() - begunNanos, inputs),
+                barrier.takeSlowest()));
       }
       Term.Changes changes = new Term.Changes();
       record.inputs.set(new JobRecord.Inputs(stamp, inputs), changes);
@@ -205,10 +230,10 @@ final class Epoch {
     @Override
     public void restored(Restoration.Result result) {
       if (result.isWhole()) {
-        moves.restored(scope.nowNanos() - begunNanos, barrier.step());
+        rebalancing.restored();
         saving.restored(barrier, new Renewals(plan, stamp, record.job().serves()));
       }
-      outcome.restored(result);
+      outcome.restored(result, barrier.takeSlowest());
     }
 
     @Override
@@ -218,19 +243,20 @@ final class Epoch {
 
     @Override
     public void leavingBarrier(CompletableFuture<Boolean> allowed) {
-      moves.leavingBarrier(allowed);
+      rebalancing.leavingBarrier(allowed);
     }
 
     @Override
     public void aboutToPass() {
-      double[] sizes = Assignment.sizes(record.inputs.get().orElseThrow(), plan.owners().length);
-      barrier.tell(Burdening.of(plan, sizes, paces::of));
+      rebalancing.aboutToPass();
     }
 
     @Override
     public void reached(Cut cut, boolean numbered, LiveRounds.Results results) {
       round = cut.round();
-      record.events.add(numbered ? "round" : "pass", results.details());
+      record.events.add(
+          numbered ? "round" : "pass",
+          EventFields.withSlowest(results.details(), barrier.takeSlowest()));
       calls.handled(results.replies());
       saving.reached(cut, numbered);
     }

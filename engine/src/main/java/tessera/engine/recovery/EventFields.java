@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tessera.engine.job.Declarations;
 import tessera.engine.job.RoundReport;
 import tessera.engine.kernel.Outcomes;
@@ -16,7 +17,18 @@ import tessera.engine.wire.Event.Field;
 
 /** What watchers are told of an epoch's steps. */
 final class EventFields {
+  private static final String SLOWEST = "slowest_worker";
+
   private EventFields() {}
+
+  static Field slowest(String worker) {
+    return Field.of(SLOWEST, worker);
+  }
+
+  /** The fields of a phase, and then its slowest worker. */
+  static List<Field> withSlowest(List<Field> fields, String worker) {
+    return Stream.concat(fields.stream(), Stream.of(slowest(worker))).toList();
+  }
 
   /** How long loading took, and then the inputs' sizes. */
   static List<Field> ofLoading(long nanos, List<InputTable.Loaded> inputs) {
@@ -48,7 +60,7 @@ final class EventFields {
             each ->
                 add.accept(
                     Field.of(each.name(), Outcomes.value(each, outcome.doubles()[each.index()]))));
-    fields.keySet().removeAll(List.of("event", "at"));
+    fields.keySet().removeAll(List.of("event", "at", SLOWEST));
     return List.copyOf(fields.values());
   }
 }

@@ -196,7 +196,12 @@ public final class JobRun {
     keep.addAll(rereplication.unfinishedOn(worker));
     return Optional.of(
         new Message.JobDirective(
-            record.id, recovery.endedBefore(), member, checkpoints.settled(), keep));
+            record.id,
+            recovery.endedBefore(),
+            member,
+            checkpoints.settled(),
+            keep,
+            cluster.slowMachines().slowHosts()));
   }
 
   public Status.Job status() {

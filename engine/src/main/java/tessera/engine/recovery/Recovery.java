@@ -1,12 +1,12 @@
 package tessera.engine.recovery;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.engine.assignment.Assignment;
 import tessera.engine.checkpoint.Checkpoints;
 import tessera.engine.checkpoint.Restoration;
-import tessera.engine.membership.Paces;
 import tessera.engine.output.Publication;
 import tessera.engine.program.Calls;
 import tessera.engine.record.JobRecord;
@@ -49,13 +49,21 @@ final class Recovery implements Epoch.Outcome {
   private final JobRecord record;
   private final Calls calls;
   private final Outcome outcome;
-  private final Paces paces = new Paces();
+  private final WorkerSelection selection;
   private final Starvations starvations = new Starvations();
   private final Saving saving;
   private final Downtime downtime;
   private final MissingPieces missingPieces;
   private final StorageFailures storageFailures;
-  private final long firstStamp;
+
+  /** Lack of memory in an epoch up to this one was before this run, or has been dealt with. */
+  private long memoryExcusedStamp;
+
+  private Map<Member, Double> computeTimes = Map.of();
+
+  /** Whether the next epoch evens out the partitions, although it follows a fault. */
+  private boolean evenOut;
+
   private @Nullable Epoch epoch;
   private JobState state = JobState.WAITING;
   private String waitingFor = "";
@@ -71,12 +79,13 @@ final class Recovery implements Epoch.Outcome {
     this.record = record;
     this.calls = calls;
     this.outcome = outcome;
+    selection = new WorkerSelection(cluster, record);
     saving = new Saving(cluster, record, calls, this::checkpointRecorded);
     downtime = new Downtime(cluster.ports().scheduler(), record);
     missingPieces = new MissingPieces(cluster, record, saving.checkpoints(), downtime);
     storageFailures = new StorageFailures(cluster);
     fence();
-    firstStamp = endedBefore;
+    memoryExcusedStamp = endedBefore;
     lastEpochsRound = record.lastRound();
     over = record.ending.get().isPresent();
     if (!over && record.owners.get().isPresent()) {
@@ -85,6 +94,9 @@ final class Recovery implements Epoch.Outcome {
   }
 
   void tick() {
+    if (!over) {
+      selection.announceVerdicts();
+    }
     if (epoch != null) {
       epoch.tick();
       storageFailures.due().ifPresent(this::failed);
@@ -129,21 +141,30 @@ final class Recovery implements Epoch.Outcome {
 
   private void begin(List<Member> eligible) {
     List<Member> members =
-        cluster.seating().seat(eligible, record.owners.get().map(JobRecord.Owners::members));
+        cluster
+            .seating()
+            .seat(selection.choose(eligible), record.owners.get().map(JobRecord.Owners::members));
     Term.Changes changes = new Term.Changes();
-    record.owners.set(Assignment.of(record, members, downtime.isMove(), paces::of), changes);
+    record.owners.set(
+        Assignment.of(
+            record,
+            members,
+            downtime.isMove() || evenOut,
+            worker -> computeTimes.getOrDefault(worker, 1.0)),
+        changes);
+    evenOut = false;
     cluster.term().write(changes);
     state = downtime.isOn() ? JobState.RECOVERING : JobState.RUNNING;
     waitingFor = "";
     hadEpoch = true;
-    epoch = new Epoch(cluster, record, saving, calls, paces, this);
+    epoch = new Epoch(cluster, record, saving, calls, selection, this);
     endedBefore = epoch.stamp;
     saving.checkpoints().beginRestore();
     epoch.start();
   }
 
   @Override
-  public void restored(Restoration.Result result) {
+  public void restored(Restoration.Result result, String slowestWorker) {
     missingPieces.noteBadCopies(result);
     if (!result.isWhole() && saving.checkpoints().isRestoreOutdated()) {
       broken("its checkpoint was re-replicated during the restore");
@@ -156,7 +177,7 @@ final class Recovery implements Epoch.Outcome {
       pause(missingPieces.keepWaiting(why) ? RESTORE_PAUSE_TICKS : 0);
       broken(why);
     } else {
-      downtime.ended();
+      downtime.ended(slowestWorker);
       missingPieces.found();
       state = JobState.RUNNING;
     }
@@ -190,7 +211,7 @@ final class Recovery implements Epoch.Outcome {
     boolean counts =
         (epoch != null && epoch.stamp == failedEpoch)
             || failure.kind() == Failure.Kind.VIOLATION
-            || (failure.kind() == Failure.Kind.MEMORY && failedEpoch > firstStamp);
+            || (failure.kind() == Failure.Kind.MEMORY && failedEpoch > memoryExcusedStamp);
     if (counts && !storageFailures.gather(worker, failure)) {
       failed(failure);
     }
@@ -214,6 +235,11 @@ final class Recovery implements Epoch.Outcome {
         && storageFailures.mayRetry(epoch.round())) {
       pause(storageFailures.pauseTicks());
       broken(failure.message());
+    } else if (failure.kind() == Failure.Kind.MEMORY && selection.takeBackSlowWorkers()) {
+      endEpoch();
+      memoryExcusedStamp = endedBefore;
+      evenOut = true;
+      broken(failure.message() + "; taking the slow workers back");
     } else {
       outcome.failed(failure);
     }
@@ -277,6 +303,7 @@ final class Recovery implements Epoch.Outcome {
   private void endEpoch() {
     if (epoch != null) {
       lastEpochsRound = epoch.round();
+      computeTimes = epoch.relativeComputeTimes();
       storageFailures.leaveOutCulprits(epoch.plan.members().size());
       epoch.close();
       epoch = null;

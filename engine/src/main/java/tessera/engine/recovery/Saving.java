@@ -64,7 +64,7 @@ final class Saving {
     checkpoints
         .recorded()
         .filter(manifest -> !wasAnnounced(manifest))
-        .ifPresent(manifest -> announce(manifest, 0));
+        .ifPresent(manifest -> announce(manifest, 0, Optional.empty()));
   }
 
   Checkpoints checkpoints() {
@@ -117,6 +117,14 @@ final class Saving {
   /** Every piece is durable. The checkpoint is saved once the record points at them. */
   void saved(EpochMessage.Saved saved) {
     Manifest manifest = checkpoints.saved(saved);
+    // Reports are gathered in the order of their arrival.
+    Optional<Field> slowest =
+        record
+            .owners
+            .get()
+            .filter(_ -> !saved.pieces().isEmpty())
+            .map(owners -> owners.members().get(saved.pieces().getLast().piece().writer()).name())
+            .map(EventFields::slowest);
     Runnable answerClients = calls.settle();
     Term.Changes changes = new Term.Changes();
     record.checkpoint.set(manifest, changes);
@@ -125,7 +133,7 @@ final class Saving {
         .write(
             record.job().serves() ? changes : record.events.flush(changes),
             () -> {
-              announce(manifest, checkpoints.written(now()));
+              announce(manifest, checkpoints.written(now()), slowest);
               answerClients.run();
               sweepSharedStorage();
               consider(false);
@@ -172,7 +180,7 @@ final class Saving {
   }
 
   /** Nothing follows a job's last event. If it is resumed, its next run makes up for this one. */
-  private void announce(Manifest manifest, long nanos) {
+  private void announce(Manifest manifest, long nanos, Optional<Field> slowest) {
     if (record.ending.get().isPresent()) {
       return;
     }
@@ -187,6 +195,7 @@ final class Saving {
                 .map(Member::name)
                 .collect(Collectors.toSet()))
         .ifPresent(disks -> fields.add(Field.of("survives_lost_disks", disks)));
+    slowest.ifPresent(fields::add);
     record.events.add("checkpoint", fields);
   }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,6 +38,7 @@ public final class Barrier {
   private final Hops hops;
   private final Streams streams;
   private final Consumer<EpochMessage.Saved> onSaved;
+  private final Map<Integer, Long> slowestMicros = new TreeMap<>();
   private long step = -1;
   private long startedNanos;
   private @Nullable CompletableFuture<Report> open;
@@ -80,14 +82,18 @@ public final class Barrier {
     streams.send(Tree.ROOT, new EpochMessage.Save(checkpoint, renewals));
   }
 
-  /** Tells every worker, ahead of the next step. */
-  public void tell(EpochMessage.Burdens burdens) {
-    streams.send(Tree.ROOT, burdens);
-  }
-
-  /** The latest step to have begun. */
-  public long step() {
-    return step;
+  /**
+   * The worker that was the slowest for longest in the steps since the last call, by name. A phase
+   * such as loading has many steps.
+   */
+  public String takeSlowest() {
+    int worker =
+        slowestMicros.entrySet().stream()
+            .max(Map.Entry.comparingByValue())
+            .map(Map.Entry::getKey)
+            .orElse(Tree.ROOT);
+    slowestMicros.clear();
+    return plan.nameOf(worker);
   }
 
   public void received(Connection from, Message.Envelope envelope) {
@@ -148,6 +154,7 @@ public final class Barrier {
       onSaved.accept(saved);
     } else if (message instanceof Report report && report.step() == step && waiter != null) {
       open = null;
+      slowestMicros.merge(report.slowest(), report.computeMicros(), Long::sum);
       waiter.complete(report);
     } else {
       scope.fail(

@@ -89,6 +89,7 @@ final class Subtree {
         own.step(),
         combiner.apply(own.report(), child.report()),
         own.bytesSent() + child.bytesSent(),
+        slower.slowest(),
         slower.computeMicros(),
         slower.exchangeMicros());
   }

@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import tessera.engine.exchange.Seat;
+import tessera.engine.port.Scheduler;
 import tessera.engine.step.Activity;
 import tessera.engine.step.HotKey;
 import tessera.engine.step.Step;
 import tessera.engine.task.Ticks;
+import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.Message;
 
 /**
@@ -25,13 +27,15 @@ final class Vitals {
   private final long epoch;
   private final WorkerTables tables;
   private final Deque<Message.Timing> timings = new ArrayDeque<>();
-  private final Stalls stalls = new Stalls();
+  private final HealthSampler health;
   private volatile Supplier<Activity> activity = () -> Activity.of("starting");
   private volatile long step;
   private List<HotKey> hotKeys = List.of();
   private long ticks;
+  private long sampledStep;
 
-  Vitals(Seat seat, long epoch, WorkerTables tables) {
+  Vitals(Seat seat, long epoch, WorkerTables tables, Scheduler scheduler) {
+    health = new HealthSampler(seat, scheduler, seat.plan().loadEpoch() == epoch);
     this.seat = seat;
     this.epoch = epoch;
     this.tables = tables;
@@ -56,8 +60,16 @@ final class Vitals {
     seat.scope().post(() -> remember(timing));
   }
 
+  void received(int sender, EpochMessage.Probe probe) {
+    health.received(sender, probe);
+  }
+
   void tick() {
-    stalls.tick(seat.scope().nowNanos());
+    // Only from the first step on is every peer sure to be in this epoch.
+    boolean working = step > sampledStep || (step > 0 && !activity.get().equals(Activity.NONE));
+    if (health.tick(working)) {
+      sampledStep = step;
+    }
     if (++ticks % HOT_KEY_TICKS == 0) {
       hotKeys = HotKey.hottest(tables.hotKeys(), HOT_KEYS_REPORTED);
     }
@@ -70,7 +82,7 @@ final class Vitals {
         step,
         activity.get(),
         List.copyOf(timings),
-        stalls.percent(),
+        health.latest(),
         tables.bytes(),
         hotKeys,
         seat.streams().unreachable(),

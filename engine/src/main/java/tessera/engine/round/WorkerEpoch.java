@@ -7,9 +7,9 @@ import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import tessera.engine.checkpoint.PieceStore;
 import tessera.engine.checkpoint.Saver;
-import tessera.engine.exchange.Companies;
 import tessera.engine.exchange.Exchange;
 import tessera.engine.exchange.Seat;
+import tessera.engine.exchange.StorageNeighbours;
 import tessera.engine.exchange.Transfer;
 import tessera.engine.port.FileStore;
 import tessera.engine.port.Network.Connection;
@@ -65,7 +65,7 @@ public final class WorkerEpoch {
     tables = new WorkerTables(ports, store, seat, inherited);
     exchange = new Exchange(seat, tables::answer);
     saver = new Saver(seat, store, ports.scheduler(), onFailure);
-    vitals = new Vitals(seat, epoch, tables);
+    vitals = new Vitals(seat, epoch, tables, ports.scheduler());
   }
 
   public void received(Connection from, Message.Envelope envelope, Payload payload) {
@@ -111,10 +111,7 @@ public final class WorkerEpoch {
         subtree.passDown(save);
         orders.add(_ -> save(save));
       }
-      case EpochMessage.Burdens burdens -> {
-        subtree.passDown(burdens);
-        orders.add(_ -> files.keep(Companies.of(seat.plan(), seat.self(), burdens)));
-      }
+      case EpochMessage.Probe probe -> vitals.received(sender, probe);
       case EpochMessage.Batch batch -> exchange.received(sender, batch, payload);
       case EpochMessage.Credit credit -> exchange.received(sender, credit);
       case EpochMessage.Question question -> exchange.received(question);
@@ -130,9 +127,9 @@ public final class WorkerEpoch {
   }
 
   private void begin() throws IOException {
-    files.keep(Companies.of(seat.plan(), seat.self()));
+    files.keep(StorageNeighbours.of(seat.plan(), seat.self()));
     tables.takeOver();
-    report(new Report(0, new byte[0], 0, 0, 0), (own, _) -> own);
+    report(new Report(0, new byte[0], 0, seat.self(), 0, 0), (own, _) -> own);
   }
 
   /** One step, such as a round: send, wait for every parcel, finish, and report. */
@@ -160,7 +157,8 @@ public final class WorkerEpoch {
 
     vitals.finished(new Message.Timing(order.step(), computeMicros, exchangeMicros, bytesReceived));
     report(
-        new Report(order.step(), result, bytesSent, computeMicros, exchangeMicros), step::combine);
+        new Report(order.step(), result, bytesSent, seat.self(), computeMicros, exchangeMicros),
+        step::combine);
   }
 
   /** Returns the bytes that came. A round that was expected to be quiet first asks if it was. */

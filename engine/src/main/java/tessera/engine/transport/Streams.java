@@ -46,6 +46,7 @@ public final class Streams {
   private final int self;
   private final Receiver receiver;
   private final NavigableMap<Integer, Stream> streams = new TreeMap<>();
+  private long payloadBytes;
 
   public Streams(Peers peers, Plan plan, long epoch, int self, Receiver receiver) {
     this.peers = peers;
@@ -61,6 +62,7 @@ public final class Streams {
 
   /** Sends a message, and takes over its payload. */
   public void send(int member, EpochMessage message, Payload payload) {
+    payloadBytes += payload.length();
     Stream stream = streamTo(member);
     Sent sent = new Sent(++stream.sent, message, payload);
     stream.unacknowledged.add(sent);
@@ -89,6 +91,7 @@ public final class Streams {
     if (envelope.sequence() == stream.received + 1) {
       stream.acknowledgeOn = from;
       stream.received++;
+      payloadBytes += payload.length();
       receiver.receive(sender, envelope.body().get(), payload);
     } else {
       // After a pause, copies wait on several connections, and any may be the one still open. This
@@ -114,6 +117,16 @@ public final class Streams {
         .filter(stream -> stream.stalledTicks >= UNREACHABLE_TICKS)
         .map(stream -> plan.nameOf(stream.member))
         .toList();
+  }
+
+  /** The other workers that this node has exchanged messages with. */
+  public List<Integer> workers() {
+    return streams.tailMap(0).keySet().stream().filter(member -> member != self).toList();
+  }
+
+  /** Sent and received so far. */
+  public long payloadBytes() {
+    return payloadBytes;
   }
 
   private Stream streamTo(int member) {

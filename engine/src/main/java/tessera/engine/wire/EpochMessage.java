@@ -36,8 +36,17 @@ public sealed interface EpochMessage {
   /** Down the tree: whether anybody did. If so, the round is closed by counts as any other. */
   record Verdict(boolean sent) implements EpochMessage {}
 
-  /** Up the tree: a subtree has finished a step. The times are those of its slowest worker. */
-  record Report(long step, byte[] report, long bytesSent, long computeMicros, long exchangeMicros)
+  /**
+   * Up the tree: a subtree has finished a step. The times are those of the slowest worker, who is
+   * named.
+   */
+  record Report(
+      long step,
+      byte[] report,
+      long bytesSent,
+      int slowest,
+      long computeMicros,
+      long exchangeMicros)
       implements EpochMessage {}
 
   /** Parcels, in the payload. The last batch of a step on a hop says how many there were. */
@@ -62,13 +71,8 @@ public sealed interface EpochMessage {
   /** Down the tree, between steps: save the frozen version, and write some segments again. */
   record Save(long checkpoint, Map<Integer, List<Renewal>> renewals) implements EpochMessage {}
 
-  /**
-   * Down the tree, before a pass that may write output. Each has a percentage for every worker.
-   *
-   * @param shares how much of the tables it holds, against the mean
-   * @param slowness how long it should take to write the same bytes, against the median
-   */
-  record Burdens(int[] shares, int[] slowness) implements EpochMessage {}
+  /** Measures a round trip between two workers. One that is not a reply is answered at once. */
+  record Probe(boolean reply) implements EpochMessage {}
 
   /** A segment for its partition's owner to write again, counted from the chain's oldest. */
   record Renewal(int table, int partition, int position) {}

@@ -137,8 +137,15 @@ public sealed interface Message {
    * @param epoch all before this one have ended
    * @param member whether the worker has, or may yet have, a part in the job
    * @param settled pieces of checkpoints before this one can go, but for those in {@code keep}
+   * @param slowHosts machines whose replicas of input and output files are to be avoided
    */
-  record JobDirective(long job, long epoch, boolean member, long settled, List<PieceName> keep) {}
+  record JobDirective(
+      long job,
+      long epoch,
+      boolean member,
+      long settled,
+      List<PieceName> keep,
+      List<String> slowHosts) {}
 
   /** A piece for a worker to copy or check. It is repeated until its result has been heard. */
   record ReplicaTask(long id, byte[] work) {}
@@ -158,7 +165,7 @@ public sealed interface Message {
   /**
    * How one job stands on one worker.
    *
-   * @param stalledPercent how much of the last few seconds its process stood still
+   * @param health the latest sample of its machine
    * @param hotKeys the few that this worker sends most updates to
    * @param unreachable workers, by name, that have long acknowledged nothing; the controller is ""
    * @param saveProblem why the checkpoint in flight is delayed here, or empty
@@ -169,7 +176,7 @@ public sealed interface Message {
       long step,
       Activity activity,
       List<Timing> timings,
-      int stalledPercent,
+      Health health,
       Map<String, Long> tableBytes,
       List<HotKey> hotKeys,
       List<String> unreachable,

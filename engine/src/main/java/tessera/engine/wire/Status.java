@@ -39,6 +39,7 @@ public record Status(List<Controller> controllers, List<Worker> workers, List<Jo
    * A worker.
    *
    * @param excluded why it is given no partitions for now, or empty
+   * @param slow which resource of its machine is slow or lately was, or empty
    * @param jobs its latest word on each job, by {@link Job#id}
    */
   public record Worker(
@@ -48,6 +49,7 @@ public record Status(List<Controller> controllers, List<Worker> workers, List<Jo
       String stateDirectory,
       int partitions,
       String excluded,
+      String slow,
       List<Message.JobProgress> jobs) {}
 
   /**

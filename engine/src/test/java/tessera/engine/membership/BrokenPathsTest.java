@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.engine.step.Activity;
+import tessera.engine.wire.Health;
 import tessera.engine.wire.Identity;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
@@ -44,7 +45,7 @@ class BrokenPathsTest {
             0,
             Activity.NONE,
             List.of(),
-            0,
+            Health.UNKNOWN,
             Map.of(),
             List.of(),
             List.of(unreachable),

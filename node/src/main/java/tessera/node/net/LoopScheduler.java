@@ -2,9 +2,12 @@ package tessera.node.net;
 
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.EventExecutor;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -13,6 +16,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.engine.port.MachineCounters;
 import tessera.engine.port.Scheduler;
 
 /**
@@ -28,6 +32,11 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("idle").factory());
   private final @Nullable HeapReserve reserve;
   private final Consumer<Throwable> broken;
+  private final Set<Thread> taskThreads = ConcurrentHashMap.newKeySet();
+
+  // Made on the loop when first needed: most kinds of process never ask, and should start quickly.
+  private @Nullable ProcessorDemand processor;
+  private @Nullable DiskStatistics disks;
 
   /**
    * Starts the loop.
@@ -127,6 +136,20 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
+  public MachineCounters counters(int mostTasks) {
+    if (processor == null || disks == null) {
+      processor = new ProcessorDemand(this, taskThreads);
+      disks = new DiskStatistics(Path.of("/"));
+    }
+    DiskStatistics.Totals disk = disks.read();
+    return new MachineCounters(
+        processor.runnableNanos(mostTasks),
+        processor.processorNanos(),
+        disk.waitNanos(),
+        disk.bytes());
+  }
+
+  @Override
   public void close() {
     tasks.shutdown();
     var _ = loop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);
@@ -162,6 +185,7 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
       Thread current = Thread.currentThread();
       current.setName(name);
       thread = current;
+      taskThreads.add(current);
       if (interrupted) {
         current.interrupt();
       }
@@ -170,6 +194,7 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
 
     private synchronized void end() {
       Thread.currentThread().setName("idle");
+      taskThreads.remove(Thread.currentThread());
       thread = null;
       work = null;
     }

@@ -1,6 +1,9 @@
 package tessera.simulation.fault;
 
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import tessera.simulation.world.Machine;
 
@@ -9,6 +12,7 @@ public final class Damage {
   final Set<Machine> goneForGood = new HashSet<>();
   final Set<Machine> drained = new HashSet<>();
   final Set<Machine> stopped = new HashSet<>();
+  final Map<Machine, String> slowForLong = new HashMap<>();
   boolean answersDelayed;
   boolean storeFailed;
   boolean pathBrokenForGood;
@@ -25,6 +29,11 @@ public final class Damage {
   /** Whether some fault may have kept a machine from answering for a time. */
   public boolean mayHaveBeenSilent(Machine machine) {
     return answersDelayed || stopped.contains(machine);
+  }
+
+  /** Which of a machine's resources has turned slow for long, if any. */
+  public Optional<String> slowResourceOf(Machine machine) {
+    return Optional.ofNullable(slowForLong.get(machine));
   }
 
   /** Whether the shared store failed for a time, which may fail a job until it is resumed. */

@@ -13,6 +13,11 @@ public record Fault(String name, Consumer<Strike> effect) {
         .toList();
   }
 
+  /** One of a worker's resources turns slow, though not so slow that the worker seems dead. */
+  public static List<Fault> slowForLong() {
+    return SlowMachineFaults.ALL;
+  }
+
   /** Faults after which every worker must still be in every job. */
   public static List<Fault> harmless() {
     return List.of(ProcessFaults.LEADER_PAUSE, ProcessFaults.PAUSE_OF_ALL);

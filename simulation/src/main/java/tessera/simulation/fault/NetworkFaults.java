@@ -22,7 +22,8 @@ final class NetworkFaults {
           new Fault("partition", NetworkFaults::partition),
           new Fault("broken path for good", NetworkFaults::breakPath),
           new Fault("record out of reach", NetworkFaults::isolateRecord),
-          new Fault("lag", NetworkFaults::lag));
+          new Fault("lag", NetworkFaults::lag),
+          new Fault("slow link", NetworkFaults::throttle));
 
   private NetworkFaults() {}
 
@@ -105,6 +106,12 @@ final class NetworkFaults {
     Machine leader = strike.leader();
     boolean fromAll = strike.chance().oneIn(3);
     cut(strike, (from, to) -> to.equals(ensemble) && (fromAll || from.equals(leader)));
+  }
+
+  private static void throttle(Strike strike) {
+    Machine machine = strike.worker();
+    machine.setBandwidth(strike.chance().span(1_000, 100_000));
+    strike.afterwards(() -> machine.setBandwidth(0));
   }
 
   private static void lag(Strike strike) {

@@ -7,10 +7,14 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import tessera.engine.port.FileStore;
+import tessera.engine.port.MachineCounters;
 import tessera.engine.port.Scheduler;
 
 /** One process, from its start to its death: its loop, its tasks and its other ports. */
 public final class Life implements Scheduler {
+  /** Files here are tiny, so each operation stands for one of a real size. */
+  private static final long BYTES_AN_OPERATION = 512 << 10;
+
   private final World world;
   private final Machine machine;
   private final SimulatedNetwork network;
@@ -20,10 +24,20 @@ public final class Life implements Scheduler {
   private boolean loopAwake;
   private int pauses;
 
+  // What the machine's counters are made from. They are brought up to date before each change.
+  private int computingTasks;
+  private int diskWaiters;
+  private long diskOperations;
+  private long countedUntil;
+  private long runnableNanos;
+  private long processorNanos;
+  private long diskWaitNanos;
+
   Life(World world, Machine machine) {
     this.world = world;
     this.machine = machine;
     network = new SimulatedNetwork(world, this);
+    countedUntil = world.timeline().now();
   }
 
   public Machine machine() {
@@ -48,6 +62,7 @@ public final class Life implements Scheduler {
 
   /** Freezes every thread. Pauses may overlap. */
   public void pause() {
+    count();
     pauses++;
   }
 
@@ -60,6 +75,7 @@ public final class Life implements Scheduler {
 
   /** Ends one pause. Timers, tasks and frames that came due meanwhile then race each other. */
   public void resume() {
+    count();
     if (--pauses == 0) {
       overdue.forEach(action -> after(world.chance().around(Timeline.MILLISECOND), action));
       overdue.clear();
@@ -133,6 +149,38 @@ public final class Life implements Scheduler {
   public Task start(String name, Runnable body) {
     world.observers().forEach(observer -> observer.taskStarted(machine));
     return new SimulatedTask(world, this, name, body);
+  }
+
+  @Override
+  public MachineCounters counters(int mostTasks) {
+    count();
+    return new MachineCounters(
+        runnableNanos, processorNanos, diskWaitNanos, diskOperations * BYTES_AN_OPERATION);
+  }
+
+  /** So many more tasks are computing. */
+  void computing(int tasks) {
+    count();
+    computingTasks += tasks;
+  }
+
+  /** So many more tasks wait for the machine's own disk. */
+  void awaitingDisk(int tasks) {
+    count();
+    diskWaiters += tasks;
+    diskOperations += Math.max(0, -tasks);
+  }
+
+  private void count() {
+    long elapsed = world.timeline().now() - countedUntil;
+    countedUntil += elapsed;
+    if (running()) {
+      runnableNanos += computingTasks * elapsed;
+      processorNanos += computingTasks * elapsed / machine.slowed(1);
+      diskWaitNanos += diskWaiters > 0 ? elapsed : 0;
+    } else {
+      runnableNanos += Math.max(1, computingTasks) * elapsed;
+    }
   }
 
   @Override

@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A host with a disk and a clock, on which one process runs at a time. */
 public final class Machine {
+  private static final long LONGEST_QUEUE = Timeline.SECOND;
+
   private final World world;
   private final String name;
   private final Disk disk;
@@ -13,6 +15,8 @@ public final class Machine {
   private long clockOffset;
   private int slowness = 1;
   private long lagNanos;
+  private long nanosAByte;
+  private long linkFreeAt;
   private int mostConnections;
   private int boots;
   private boolean writesShared = true;
@@ -100,6 +104,20 @@ public final class Machine {
   /** Delays what the machine sends and receives by about this much. */
   public void setLag(long nanos) {
     lagNanos = nanos;
+  }
+
+  /** Limits what the machine sends and receives together; 0 lifts the limit. */
+  public void setBandwidth(long bytesASecond) {
+    nanosAByte = bytesASecond == 0 ? 0 : Timeline.SECOND / bytesASecond;
+    linkFreeAt = 0;
+  }
+
+  /** Queues a frame on the machine's link, and returns how long it takes to get through. */
+  long transmit(int bytes) {
+    long now = world.timeline().now();
+    // Flow control keeps a real queue from growing without bound.
+    linkFreeAt = Math.min(Math.max(linkFreeAt, now) + bytes * nanosAByte, now + LONGEST_QUEUE);
+    return linkFreeAt - now;
   }
 
   long lagNanos() {

@@ -24,7 +24,11 @@ final class SimulatedFiles implements FileStore {
   /** Waits for the disk that holds the location. */
   private Disk awaitDisk(String location) throws IOException {
     Disk disk = location.startsWith(World.SHARED) ? world.shared() : machine.disk();
-    world.running().block(disk.health().operationNanos());
+    if (disk.equals(machine.disk())) {
+      world.running().blockOnDisk(disk.health().operationNanos());
+    } else {
+      world.running().block(disk.health().operationNanos());
+    }
     disk.health().requireUp(location);
     return disk;
   }

@@ -41,7 +41,14 @@ final class SimulatedTask implements Scheduler.Task {
   }
 
   private void wakeSoon() {
-    wakeAfter(machine().slowed(world.chance().around(world.pace().task())));
+    long usual = world.chance().around(world.pace().task());
+    long nanos = machine().slowed(usual);
+    if (nanos > usual) {
+      // The task is ready to run, and waits for the processor.
+      life.computing(1);
+      world.timeline().after(nanos, () -> life.computing(-1));
+    }
+    wakeAfter(nanos);
   }
 
   private void wakeAfter(long nanos) {
@@ -68,6 +75,23 @@ final class SimulatedTask implements Scheduler.Task {
   void sleep(long nanos) {
     wakeAfter(nanos);
     coroutine.suspend();
+  }
+
+  /** Spends time on the processor, more of it on a slow machine. */
+  void compute(long nanos) {
+    life.computing(1);
+    sleep(machine().slowed(nanos));
+    life.computing(-1);
+  }
+
+  /** Spends time on the machine's own disk. */
+  void blockOnDisk(long nanos) throws InterruptedIOException {
+    life.awaitingDisk(1);
+    try {
+      block(nanos);
+    } finally {
+      life.awaitingDisk(-1);
+    }
   }
 
   void await(CompletableFuture<?> future) {

@@ -104,7 +104,10 @@ public final class Socket implements Network.Connection {
 
   private void dispatch(byte @Nullable [] bytes) {
     long usual = world.pace().network() + life.machine().lagNanos() + remote.lagNanos();
-    inFlight.add(new InFlight(world.timeline().now() + world.chance().around(usual), bytes));
+    int length = bytes == null ? 0 : bytes.length;
+    long queued = Math.max(life.machine().transmit(length), remote.transmit(length));
+    inFlight.add(
+        new InFlight(world.timeline().now() + queued + world.chance().around(usual), bytes));
     carry();
   }
 

@@ -92,7 +92,7 @@ public final class World implements AutoCloseable {
   public void compute() {
     SimulatedTask task = running();
     long nanos = chance.around(pace.kernel());
-    task.sleep(task.machine().slowed(steady ? Math.min(nanos, 2 * pace.kernel()) : nanos));
+    task.compute(steady ? Math.min(nanos, 2 * pace.kernel()) : nanos);
   }
 
   /** Ends the rare kernels that take ten times as long, a run of which makes a real straggler. */

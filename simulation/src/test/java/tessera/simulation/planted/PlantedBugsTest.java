@@ -154,6 +154,30 @@ class PlantedBugsTest {
               "broken = false;",
               "broken = false; unacknowledged.clear();",
               "JobsFinish"),
+          new PlantedBug(
+              "a processor that is judged by its load and not by its speed",
+              "engine/membership/SlowMachines",
+              "&& machine.cost[index] >= slowCost",
+              "&& (resource == Resource.PROCESSOR || machine.cost[index] >= slowCost)",
+              "OnlySlowMachinesAreBlamed"),
+          new PlantedBug(
+              "a link that is judged by its worst path",
+              "engine/round/HealthSampler",
+              "roundTripOrWait(peer, now)).min()",
+              "roundTripOrWait(peer, now)).max()",
+              "OnlySlowMachinesAreBlamed"),
+          new PlantedBug(
+              "a slow processor that no job reacts to",
+              "engine/recovery/Rebalancing",
+              "case PROCESSOR -> true;",
+              "case PROCESSOR -> false;",
+              "SlowWorkerIsLeftOut"),
+          new PlantedBug(
+              "a slow worker left out although it is needed for copies",
+              "engine/recovery/WorkerSelection",
+              "Holders.COPIES - (serves ? 0 : 1),",
+              "1,",
+              "EnoughWorkersStay"),
           pauseCountsAsTime("NobodyIsEvicted"),
           pauseCountsAsTime("NobodyIsGivenUp"),
           new PlantedBug(
@@ -164,7 +188,7 @@ class PlantedBugsTest {
               "OldPiecesAreRemoved"),
           new PlantedBug(
               "no copies on a worker that replaces a lost one",
-              "engine/recovery/Moves",
+              "engine/recovery/Rebalancing",
               "mayCheckpoint && areWorthTakingIn(newcomers)",
               "false",
               "LostCopiesAreMadeAgain"));

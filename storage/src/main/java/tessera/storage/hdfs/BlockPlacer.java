@@ -42,6 +42,30 @@ final class BlockPlacer {
     shunnedAtNanos.put(node, System.nanoTime());
   }
 
+  /**
+   * The NameNode can exclude only DataNodes, and a slow host's is not known until it is offered.
+   */
+  LocatedBlock place(
+      BlockRequest request,
+      List<String> favoured,
+      Set<DatanodeInfo> suspects,
+      List<String> slowHosts)
+      throws IOException {
+    while (true) {
+      LocatedBlock block = place(request, favoured, suspects);
+      List<DatanodeInfo> slow =
+          Stream.<DatanodeInfo>of(block.getLocations())
+              .filter(node -> Neighbourhood.isAmong(node, slowHosts))
+              .filter(node -> !shunnedAtNanos.containsKey(node))
+              .toList();
+      if (slow.isEmpty()) {
+        return block;
+      }
+      slow.forEach(this::shun);
+      abandon(block, request);
+    }
+  }
+
   LocatedBlock place(BlockRequest request, List<String> favoured, Set<DatanodeInfo> suspects)
       throws IOException {
     if (favoured.isEmpty()) {

@@ -3,7 +3,9 @@ package tessera.storage.hdfs;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.URI;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.HdfsKMSUtil;
@@ -15,25 +17,27 @@ import tessera.api.BadInputException;
 /** This process's client of one HDFS cluster, and what it knows of the DataNodes. */
 record Connection(DFSClient client, Suspects suspects, Steering steering) {
   /** The authority is a NameNode or a name service, or empty for {@code fs.defaultFS}. */
-  static Connection open(String authority, Configuration settings) throws IOException {
+  static Connection open(String authority, Configuration settings, Supplier<List<String>> slowHosts)
+      throws IOException {
     String name = authority.isEmpty() ? settings.get("fs.defaultFS", "") : "hdfs://" + authority;
     if (!name.startsWith("hdfs://")) {
       throw new BadInputException(
           "hdfs:///: name the NameNode, as in hdfs://host:8020/, or set HADOOP_CONF_DIR");
     }
     try {
-      return open(URI.create(name), settings);
+      return open(URI.create(name), settings, slowHosts);
     } catch (IllegalArgumentException e) {
       throw new BadInputException(name + ": not a known NameNode: " + e.getMessage());
     }
   }
 
-  private static Connection open(URI cluster, Configuration settings) throws IOException {
+  private static Connection open(
+      URI cluster, Configuration settings, Supplier<List<String>> slowHosts) throws IOException {
     ClientProtocol nameNode =
         NameNodeProxiesClient.createProxyWithClientProtocol(settings, cluster, new AtomicBoolean())
             .getProxy();
     Suspects suspects = new Suspects(settings);
-    Steering steering = new Steering(nameNode, suspects);
+    Steering steering = new Steering(nameNode, suspects, slowHosts);
     Object steered =
         Proxy.newProxyInstance(
             ClientProtocol.class.getClassLoader(), new Class<?>[] {ClientProtocol.class}, steering);

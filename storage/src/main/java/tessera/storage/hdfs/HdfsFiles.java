@@ -35,11 +35,17 @@ public final class HdfsFiles implements FileStore {
 
   private final Map<String, Connection> connections = new HashMap<>();
   private volatile Company company = Company.Workers.NONE;
+  private volatile List<String> slowHosts = List.of();
   private volatile long mayGiveUpAtNanos = System.nanoTime();
 
   @Override
   public void keep(Company company) {
     this.company = company;
+  }
+
+  @Override
+  public void avoid(List<String> hosts) {
+    slowHosts = hosts;
   }
 
   @Override
@@ -188,7 +194,7 @@ public final class HdfsFiles implements FileStore {
   private synchronized Connection connection(String authority) throws IOException {
     Connection connection = connections.get(authority);
     if (connection == null) {
-      connection = Connection.open(authority, HadoopSettings.load());
+      connection = Connection.open(authority, HadoopSettings.load(), () -> slowHosts);
       connections.put(authority, connection);
     }
     connection.steering().keep(company);

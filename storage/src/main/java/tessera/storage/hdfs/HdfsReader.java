@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 import tessera.storage.remote.Call;
 import tessera.storage.remote.ReadAhead;
 
-/** Reads a file, and opens it afresh whenever a DataNode that holds the bytes falls silent. */
+/** Reads a file, and opens it afresh whenever its DataNode falls silent or turns slow. */
 final class HdfsReader extends ReadAhead {
   /** Below half of G1's smallest region, and still in the cache when it is parsed. */
   private static final int FETCH_BYTES = 480 << 10;
@@ -36,12 +36,17 @@ final class HdfsReader extends ReadAhead {
   /** The DataNodes that hold the bytes being fetched, looked up only if the fetch stalls. */
   private BlockHolders holders = BlockHolders.UNKNOWN;
 
-  private record Opened(HdfsDataInputStream stream, long bytes, Set<DatanodeInfo> knownSuspects) {
+  private record Opened(
+      HdfsDataInputStream stream,
+      long bytes,
+      Set<DatanodeInfo> knownSuspects,
+      List<String> knownSlowHosts) {
     static Opened open(Connection hdfs, String path) throws IOException {
       Set<DatanodeInfo> known = hdfs.suspects().current();
+      List<String> slowHosts = hdfs.steering().slowHosts();
       DFSInputStream plain = hdfs.client().open(path);
       return new Opened(
-          hdfs.client().createWrappedInputStream(plain), plain.getFileLength(), known);
+          hdfs.client().createWrappedInputStream(plain), plain.getFileLength(), known, slowHosts);
     }
 
     byte[] read(long position, int length, byte[] into) throws IOException {
@@ -76,6 +81,9 @@ final class HdfsReader extends ReadAhead {
       Call.Watch watch =
           attempt < ATTEMPTS ? () -> checkHolders(position, length, startNanos) : () -> {};
       try {
+        if (attempt < ATTEMPTS) {
+          checkForSlowMachine();
+        }
         return Call.await(() -> current.read(position, length, into), watch);
       } catch (StartAgain e) {
         LoggerFactory.getLogger(HdfsReader.class)
@@ -95,7 +103,16 @@ final class HdfsReader extends ReadAhead {
     Call.detach(opened.stream());
   }
 
+  /** The stream's lock is held while it reads, so it cannot be asked which DataNode that is. */
+  private void checkForSlowMachine() throws StartAgain {
+    List<String> slowHosts = hdfs.steering().slowHosts();
+    if (!slowHosts.isEmpty() && !slowHosts.equals(opened.knownSlowHosts())) {
+      throw new StartAgain("the slow machines are now " + slowHosts);
+    }
+  }
+
   private void checkHolders(long position, int length, long startNanos) throws IOException {
+    checkForSlowMachine();
     if (holders.all().isEmpty()) {
       holders =
           BlockHolders.of(Call.await(() -> hdfs.client().getLocatedBlocks(path, position, length)));

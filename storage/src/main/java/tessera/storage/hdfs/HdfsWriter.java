@@ -12,8 +12,8 @@ import tessera.storage.remote.Call;
 
 /**
  * Writes a file, and writes it anew from a spool whenever a DataNode in its pipeline falls silent
- * or the pipeline stalls. The stream that was given up belongs to a file that no longer exists, so
- * it can harm nothing.
+ * or turns slow, or the pipeline stalls. The stream that was given up belongs to a file that no
+ * longer exists, so it can harm nothing.
  */
 final class HdfsWriter extends FileStore.Writer {
   private static final int CHUNK_BYTES = 480 << 10;
@@ -114,6 +114,9 @@ final class HdfsWriter extends FileStore.Writer {
   }
 
   private void transfer(byte[] bytes, int length, boolean last) throws IOException {
+    if (spool.isWhole()) {
+      watch.checkForSlowMachines(hdfs.steering().pipeline(created.file()));
+    }
     OutputStream stream = created.stream();
     Stall stall = new Stall(created.plain());
     Call.await(

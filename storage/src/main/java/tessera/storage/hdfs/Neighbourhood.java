@@ -41,7 +41,6 @@ final class Neighbourhood {
   private final Map<Long, Integer> stridesByFile = new HashMap<>();
   private @Nullable List<String> ring;
   private boolean amongDataNodes = true;
-  private int blocks;
 
   Neighbourhood(Company company) {
     this.company = company;
@@ -53,10 +52,10 @@ final class Neighbourhood {
 
   /** Where a file's next block should go, best first; empty to leave it to the NameNode. */
   synchronized List<String> favoured(ClientProtocol nameNode, long file) throws IOException {
-    int block = blocks++;
+
     return switch (company) {
-      case Company.Workers workers when amongDataNodes && !workers.circles().isEmpty() ->
-          resolve(workers.circles().get(Math.floorMod(block, workers.circles().size())));
+      case Company.Workers workers when amongDataNodes && !workers.favoured().isEmpty() ->
+          resolve(workers.favoured());
       case Company.Workers _ -> List.of();
       case Company.Writers writers -> {
         if (ring == null) {
@@ -89,11 +88,11 @@ final class Neighbourhood {
 
   boolean isLocal(DatanodeInfo node) {
     return company instanceof Company.Workers workers
-        && !workers.circles().isEmpty()
-        && isAmong(node, workers.circles().getFirst().subList(0, 1));
+        && !workers.favoured().isEmpty()
+        && isAmong(node, workers.favoured().subList(0, 1));
   }
 
-  private static boolean isAmong(DatanodeInfo node, Collection<String> hosts) {
+  static boolean isAmong(DatanodeInfo node, Collection<String> hosts) {
     return hosts.contains(node.getHostName()) || hosts.contains(node.getIpAddr());
   }
 

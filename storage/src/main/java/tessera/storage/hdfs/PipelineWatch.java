@@ -27,6 +27,15 @@ final class PipelineWatch {
     this.path = path;
   }
 
+  /** Throws {@link StartAgain} if one of the DataNodes is on a machine that has turned slow. */
+  void checkForSlowMachines(Steering.Pipeline pipeline) throws IOException {
+    for (DatanodeInfo node : pipeline.nodes()) {
+      if (restarts < MOST_RESTARTS && hdfs.steering().turnedSlow(node, pipeline.knownSlowHosts())) {
+        throw restart("DataNode " + node.getXferAddr() + " is on a slow machine");
+      }
+    }
+  }
+
   /**
    * Throws {@link StartAgain} if that would help a transfer that is slow. Once the writer has
    * started again too often it is left to wait, so being slow is never an error.
@@ -35,6 +44,7 @@ final class PipelineWatch {
     if (restarts == MOST_RESTARTS) {
       return;
     }
+    checkForSlowMachines(pipeline);
     Suspects suspects = hdfs.suspects();
     suspects.ask(pipeline.nodes());
     for (DatanodeInfo node : pipeline.nodes()) {

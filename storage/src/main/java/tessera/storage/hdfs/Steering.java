@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
@@ -20,21 +21,25 @@ import tessera.engine.port.Company;
 /**
  * Stands between Hadoop's client and the NameNode, which picks DataNodes at random and goes on
  * offering a dead one for ten minutes. New blocks go to the {@link Neighbourhood} and avoid
- * suspects, and a block's copies are put in the order in which they are best read.
+ * suspects and slow machines, and a block's copies are put in the order in which they are best
+ * read.
  */
 final class Steering implements InvocationHandler {
-  /** The DataNodes of the block being written, and who was a suspect when they were chosen. */
-  record Pipeline(List<DatanodeInfo> nodes, Set<DatanodeInfo> knownSuspects) {
-    static final Pipeline NONE = new Pipeline(List.of(), Set.of());
+  /** The DataNodes of the block being written, and what was known when they were chosen. */
+  record Pipeline(
+      List<DatanodeInfo> nodes, Set<DatanodeInfo> knownSuspects, List<String> knownSlowHosts) {
+    static final Pipeline NONE = new Pipeline(List.of(), Set.of(), List.of());
   }
 
   private final ClientProtocol nameNode;
   private final Suspects suspects;
+  private final Supplier<List<String>> slowHosts;
   private final BlockPlacer placer;
   private final Map<Long, Pipeline> pipelinesByFile = new ConcurrentHashMap<>();
   private volatile Neighbourhood neighbourhood = new Neighbourhood(Company.Workers.NONE);
 
-  Steering(ClientProtocol nameNode, Suspects suspects) {
+  Steering(ClientProtocol nameNode, Suspects suspects, Supplier<List<String>> slowHosts) {
+    this.slowHosts = slowHosts;
     this.nameNode = nameNode;
     this.suspects = suspects;
     placer = new BlockPlacer(nameNode);
@@ -49,6 +54,15 @@ final class Steering implements InvocationHandler {
 
   Neighbourhood neighbourhood() {
     return neighbourhood;
+  }
+
+  List<String> slowHosts() {
+    return slowHosts.get();
+  }
+
+  /** Whether a DataNode's machine has been found slow since the given ones were. */
+  boolean turnedSlow(DatanodeInfo node, List<String> knownSlowHosts) {
+    return Neighbourhood.isAmong(node, slowHosts()) && !Neighbourhood.isAmong(node, knownSlowHosts);
   }
 
   BlockPlacer placer() {
@@ -84,19 +98,24 @@ final class Steering implements InvocationHandler {
     Set<DatanodeInfo> known = suspects.current();
     Neighbourhood near = neighbourhood;
     List<String> favoured = near.favoured(nameNode, request.file());
-    LocatedBlock block = placer.place(request, favoured, known);
+    List<String> slow = slowHosts();
+    LocatedBlock block = placer.place(request, favoured, known, slow);
     // Otherwise the favoured may have been passed over only because they were excluded.
-    if (known.isEmpty() && request.excluded().isEmpty()) {
+    if (known.isEmpty() && slow.isEmpty() && request.excluded().isEmpty()) {
       near.granted(favoured, block.getLocations());
     }
-    pipelinesByFile.replace(request.file(), new Pipeline(List.of(block.getLocations()), known));
+    pipelinesByFile.replace(
+        request.file(), new Pipeline(List.of(block.getLocations()), known, slow));
     return block;
   }
 
   private void putNearestFirst(LocatedBlocks blocks) {
     Set<DatanodeInfo> known = suspects.current();
+    List<String> slow = slowHosts();
     Comparator<DatanodeInfo> order =
         Comparator.<DatanodeInfo, Boolean>comparing(known::contains)
+            .thenComparingInt(
+                node -> Math.max(slow.indexOf(node.getHostName()), slow.indexOf(node.getIpAddr())))
             .thenComparingInt(neighbourhood::distance);
     for (LocatedBlock block : blocks.getLocatedBlocks()) {
       // The order of an erasure-coded block's DataNodes says which part each holds.

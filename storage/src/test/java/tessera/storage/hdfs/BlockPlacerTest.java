@@ -37,6 +37,16 @@ class BlockPlacerTest {
   }
 
   @Test
+  void slowMachinesAreAvoidedOnlyWhileThatCostsNoCopy() throws IOException {
+    List<String> one = List.of(a.getHostName());
+    DatanodeInfo[] pipeline = placer.place(REQUEST, List.of(), Set.of(), one).getLocations();
+    assertThat(pipeline).containsExactly(far, b, c);
+
+    List<String> two = List.of(a.getHostName(), b.getIpAddr());
+    assertThat(placer.place(REQUEST, List.of(), Set.of(), two).getLocations()).hasSize(3);
+  }
+
+  @Test
   void favouritesOnOneRackDoNotGetEveryCopyAndThatIsLearntOnce() throws IOException {
     List<String> favoured = Stream.of(a, b, c).map(DatanodeInfo::getXferAddr).toList();
     assertThat(place(favoured)).contains(far);

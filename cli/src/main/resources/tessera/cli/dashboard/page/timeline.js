@@ -12,6 +12,8 @@ function story(event) {
       return `Back at round ${event.from_round} on ${event.workers} workers after ${seconds(event.seconds)}: ${event.cause}`;
     case 'moved':
       return `Moved partitions in ${seconds(event.seconds)}, with no rollback: ${event.cause}`;
+    case 'slow_machine':
+      return `${event.worker} has a slow ${event.resource}: ${event.message}`;
     case 'bad_copy':
       return `Skipped a corrupt copy of ${event.piece} on ${event.holder}`;
     case 'done':

@@ -23,12 +23,16 @@ function shade(fraction) {
   return `rgb(${from.map((level, i) => Math.round(level + (to[i] - level) * (place % 1)))})`;
 }
 
+function remark(worker) {
+  return [worker.excluded, worker.slow && `has a slow ${worker.slow}`].filter(Boolean).join('; ');
+}
+
 function tooltip(worker) {
   const figures = Object.entries(MEASURES).filter(([name]) => name in worker);
   return [
     `${worker.id} at ${worker.address} ${worker.rack}`,
     `${worker.partitions} partitions`,
-    worker.excluded,
+    remark(worker),
     worker.activity,
     ...figures.map(([name, format]) => `${name} ${format(worker[name])}`)].filter(Boolean).join('\n');
 }
@@ -36,8 +40,8 @@ function tooltip(worker) {
 function cell(worker, top, named, late) {
   const value = worker.excluded ? undefined : worker[measure];
   const style = value === undefined ? {} : { background: shade(value / top), color: value / top > 0.42 ? '#fff' : '#1c2330' };
-  const marks = [worker.excluded && 'excluded', late.has(worker.id) && 'awaited'].filter(Boolean).join(' ');
-  const figure = value !== undefined ? MEASURES[measure](value) : worker.excluded || 'idle';
+  const marks = [worker.excluded && 'excluded', worker.slow && 'slow', late.has(worker.id) && 'awaited'].filter(Boolean).join(' ');
+  const figure = value !== undefined ? MEASURES[measure](value) : remark(worker) || 'idle';
   return html('div', { class: marks, style, title: tooltip(worker) }, named && [worker.id, html('b', {}, figure)]);
 }
 
@@ -62,5 +66,6 @@ export function showWorkers(workers, job) {
         .map(worker => cell(worker, top, named, late))),
     working.length > 0 && html('div', { class: 'scale faint' },
       '0', html('i', { style: { background: `linear-gradient(90deg, ${RAMP.map(each => `rgb(${each})`)})` } }), format(top),
-      html('span', {}, `median ${format(usual)} · most: ${working[0].id}, ${format(working[0][measure])}`)));
+      html('span', {}, `median ${format(usual)} · most: ${working[0].id}, ${format(working[0][measure])}`)),
+    ...workers.filter(worker => worker.slow).map(worker => html('div', { class: 'scale' }, `${worker.id} has a slow ${worker.slow}`)));
 }

@@ -11,6 +11,7 @@ import tessera.engine.assignment.Seating;
 import tessera.engine.exchange.Tuning;
 import tessera.engine.membership.Exclusions;
 import tessera.engine.membership.Roster;
+import tessera.engine.membership.SlowMachines;
 import tessera.engine.node.LogFile;
 import tessera.engine.port.Network.Connection;
 import tessera.engine.port.Ports;
@@ -80,6 +81,7 @@ public final class ControllerNode {
             peers,
             roster,
             new Exclusions(roster),
+            new SlowMachines(roster),
             new Seating(),
             term,
             new Leftovers(ports, term),

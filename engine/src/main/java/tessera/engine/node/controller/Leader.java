@@ -64,6 +64,7 @@ final class Leader {
     if (vetting.halt().isPresent()) {
       return;
     }
+    cluster.slowMachines().tick();
     if (cluster.roster().now() % REVIEW_TICKS == 0) {
       appointments.review(seated());
     }

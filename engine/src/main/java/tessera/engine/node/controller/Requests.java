@@ -164,6 +164,7 @@ final class Requests {
         heartbeat.stateDirectory(),
         jobs.all().stream().mapToInt(job -> job.partitionsOf(worker)).sum(),
         excluded.orElse(""),
+        cluster.slowMachines().verdictOn(worker).map(each -> each.resource().label()).orElse(""),
         heartbeat.jobs());
   }
 }

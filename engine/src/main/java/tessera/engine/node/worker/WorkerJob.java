@@ -16,6 +16,7 @@ import tessera.engine.round.WorkerEpoch;
 import tessera.engine.step.Activity;
 import tessera.engine.transport.Peers;
 import tessera.engine.wire.Failure;
+import tessera.engine.wire.Health;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Payload;
 import tessera.engine.wire.Plan;
@@ -86,6 +87,7 @@ final class WorkerJob {
 
   /** Stops work that the leader has given up, and frees the job's memory if it is not wanted. */
   void directed(Message.JobDirective directive) {
+    ports.files().avoid(directive.slowHosts());
     if (directive.epoch() > epoch) {
       leave();
       if (!directive.member()) {
@@ -129,7 +131,7 @@ final class WorkerJob {
             0,
             Activity.of("stopped"),
             List.of(),
-            0,
+            Health.UNKNOWN,
             Map.of(),
             List.of(),
             List.of(),

@@ -1,0 +1,344 @@
+package tessera.engine.membership;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.engine.task.Ticks;
+import tessera.engine.wire.Health;
+import tessera.engine.wire.Member;
+import tessera.engine.wire.Message;
+
+/**
+ * The leader's detector of machines that are alive but slow, for all jobs. Lives on the loop.
+ *
+ * <pre>
+ * healthy --a resource is an outlier for 1.5 s--> slow --it no longer is--> on probation
+ *    ^                                              ^--it is again------------' |
+ *    `--------------------------------the probation ends------------------------'
+ * </pre>
+ *
+ * <p>Every {@link Health} sample gives each resource a <em>cost</em>: the time that a unit of work
+ * took. A sample is an outlier if that is high both in itself and against the median of the
+ * workers, so an overloaded cluster has no slow machines. Outliers add up as evidence and other
+ * samples take from it, as in a cumulative sum control chart (Page, 1954).
+ *
+ * <p>A verdict is only advice. Storage avoids the machine at once; each job decides for itself
+ * whether it can and should do without the worker.
+ */
+public final class SlowMachines {
+  private static final Logger LOG = LoggerFactory.getLogger(SlowMachines.class);
+
+  /** What can be slow. If several are, the first is blamed: it would make the others look slow. */
+  public enum Resource {
+    /** The cost is the time that tasks are ready to run, for each unit of processor time. */
+    PROCESSOR(2.8, 2.8),
+    /** The cost is the seconds of waiting for each MiB. */
+    DISK(1.0 / 24, 8),
+    /** The cost is the seconds of a round trip. */
+    LINK(0.1, 5);
+
+    private final double leastSlowCost;
+    private final double leastTimesMedian;
+
+    Resource(double leastSlowCost, double leastTimesMedian) {
+      this.leastSlowCost = leastSlowCost;
+      this.leastTimesMedian = leastTimesMedian;
+    }
+
+    public String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /**
+   * Why a worker is slow or on probation.
+   *
+   * @param measurement its cost and the median, in words
+   * @param sinceTick when it was found slow, which tells one verdict from the next
+   */
+  public record Verdict(Member worker, Resource resource, String measurement, long sinceTick) {}
+
+  /** A sample counts for half a second however long it is, so that one pause is little evidence. */
+  private static final double SAMPLE_SECONDS = 0.5;
+
+  private static final double EVIDENCE_SECONDS = 1.3;
+  private static final double MOST_EVIDENCE_SECONDS = 2.5;
+
+  /** A resource that was in use for less of a sample than this holds nothing up. */
+  private static final double LEAST_BUSY = 0.2;
+
+  /** Below this, a disk's cost is that of a stray small write. */
+  private static final double LEAST_MEASURABLE_DISK_BUSY = 0.05;
+
+  private static final double DISK_COST_DECAY = 0.8;
+
+  /**
+   * On a link that carries this much, a long round trip may be due to the job's own queues. It is
+   * half the evidence, and none if the worker has twice the median traffic.
+   */
+  private static final double LOADED_LINK_BYTES_A_SECOND = 10 << 20;
+
+  /** Several jobs on one worker sample the same half seconds, which must count once. */
+  private static final int LEAST_TICKS_BETWEEN_SAMPLES = 3;
+
+  private static final int FRESH_TICKS = 15;
+  private static final int FIRST_PROBATION_TICKS = 15 * Ticks.PER_SECOND;
+  private static final int MOST_DOUBLINGS = 6;
+  private static final long FORGIVEN_AFTER_TICKS = 900L * Ticks.PER_SECOND;
+
+  /** The larger the cluster, the less one worker adds, and the longer its probation is. */
+  private static final int WORKERS_PER_MULTIPLE = 16;
+
+  private static final class Machine {
+    final Member worker;
+    final double[] busy = new double[Resource.values().length];
+    final double[] cost = new double[Resource.values().length];
+    final double[] evidence = new double[Resource.values().length];
+    double linkBytesASecond;
+
+    /** A disk's cost varies widely with the mix of requests, so others are held to its worst. */
+    double worstRecentDiskCost;
+
+    boolean inEpoch;
+    Health sample = Health.UNKNOWN;
+    long sampleTick = -FRESH_TICKS;
+
+    @Nullable Verdict verdict;
+    long probationEndTick;
+    int strikes;
+
+    Machine(Member worker) {
+      this.worker = worker;
+    }
+  }
+
+  private final Roster roster;
+  private final Map<Member, Machine> machines = new LinkedHashMap<>();
+  private List<Verdict> verdicts = List.of();
+  private List<String> slowHosts = List.of();
+  private double idleShare;
+
+  public SlowMachines(Roster roster) {
+    this.roster = roster;
+  }
+
+  /** Takes the samples that heartbeats have brought since the last tick. */
+  public void tick() {
+    long now = roster.now();
+    machines.values().forEach(machine -> machine.inEpoch = false);
+    List<Machine> sampled = new ArrayList<>();
+    for (Message.Heartbeat heartbeat : roster.heartbeats()) {
+      Machine machine = machines.computeIfAbsent(heartbeat.worker(), Machine::new);
+      if (takeSample(machine, heartbeat, now)) {
+        sampled.add(machine);
+      }
+    }
+    machines
+        .values()
+        .removeIf(machine -> !roster.isAlive(machine.worker) && now >= machine.probationEndTick);
+    if (!sampled.isEmpty()) {
+      judge(sampled, now);
+    }
+    publish(now);
+  }
+
+  /** Those that are slow, and then those on probation; the latest verdict first. */
+  public List<Verdict> verdicts() {
+    return verdicts;
+  }
+
+  public Optional<Verdict> verdictOn(Member worker) {
+    return Optional.ofNullable(machines.get(worker)).map(machine -> machine.verdict);
+  }
+
+  /** Whether the worker is slow still, and not just on probation. */
+  public boolean isSlowNow(Verdict verdict) {
+    Machine machine = machines.get(verdict.worker);
+    return machine != null && machine.evidence[verdict.resource.ordinal()] >= EVIDENCE_SECONDS / 2;
+  }
+
+  /** The hosts on which every worker has a verdict, the best to read a file from first. */
+  public List<String> slowHosts() {
+    return slowHosts;
+  }
+
+  /** How much of its latest sample the median worker had nothing to compute. */
+  public double idleShare() {
+    return idleShare;
+  }
+
+  /** Returns whether the heartbeat had a new sample. Of several jobs, the busiest is taken. */
+  private static boolean takeSample(Machine machine, Message.Heartbeat heartbeat, long now) {
+    Health sample =
+        heartbeat.jobs().stream()
+            .map(Message.JobProgress::health)
+            .filter(health -> health.sample() > 0)
+            .max(
+                Comparator.comparing((Health health) -> health.roundTripNanos() > 0)
+                    .thenComparingLong(health -> health.processor().busyNanos()))
+            .orElse(null);
+    machine.inEpoch = sample != null;
+    if (sample == null
+        || sample.equals(machine.sample)
+        || now - machine.sampleTick < LEAST_TICKS_BETWEEN_SAMPLES) {
+      return false;
+    }
+    machine.sample = sample;
+    machine.sampleTick = now;
+    double elapsed = (double) sample.elapsedNanos();
+    Health.Usage processor = sample.processor();
+    Health.Usage disk = sample.disk();
+    measure(
+        machine,
+        Resource.PROCESSOR,
+        processor.busyNanos() / elapsed,
+        Math.max(1, processor.busyNanos() / Math.max(1e6, (double) processor.work())));
+    measure(
+        machine,
+        Resource.DISK,
+        disk.busyNanos() / elapsed,
+        disk.busyNanos() / 1e9 / Math.max(1.0 / 64, disk.work() / (double) (1 << 20)));
+    measure(
+        machine, Resource.LINK, sample.roundTripNanos() > 0 ? 1 : 0, sample.roundTripNanos() / 1e9);
+    if (machine.busy[Resource.DISK.ordinal()] >= LEAST_MEASURABLE_DISK_BUSY) {
+      machine.worstRecentDiskCost =
+          Math.max(
+              machine.cost[Resource.DISK.ordinal()], DISK_COST_DECAY * machine.worstRecentDiskCost);
+    }
+    machine.linkBytesASecond = sample.linkBytes() * 1e9 / elapsed;
+    return true;
+  }
+
+  /** An idle resource keeps its last cost, so that the last worker to finish can be compared. */
+  private static void measure(Machine machine, Resource resource, double busy, double cost) {
+    machine.busy[resource.ordinal()] = Math.min(1, busy);
+    if (busy >= (resource == Resource.DISK ? LEAST_MEASURABLE_DISK_BUSY : LEAST_BUSY)) {
+      machine.cost[resource.ordinal()] = cost;
+    }
+  }
+
+  private void judge(List<Machine> sampled, long now) {
+    List<Machine> working = machines.values().stream().filter(each -> each.inEpoch).toList();
+    long freshTicks = FRESH_TICKS + roster.heartbeatTicks();
+    // To the few that are left, a cluster that has fallen silent looks like their own slow link.
+    if (2 * working.stream().filter(each -> now - each.sampleTick <= freshTicks).count()
+        <= working.size()) {
+      return;
+    }
+    idleShare = 1 - median(working, each -> each.busy[Resource.PROCESSOR.ordinal()]);
+
+    double hubBytesASecond = 2 * median(working, each -> each.linkBytesASecond);
+    Set<Machine> explained = new HashSet<>();
+    for (Resource resource : Resource.values()) {
+      int index = resource.ordinal();
+      double median =
+          median(
+              working,
+              each -> resource == Resource.DISK ? each.worstRecentDiskCost : each.cost[index]);
+      double slowCost = Math.max(resource.leastSlowCost, resource.leastTimesMedian * median);
+      for (Machine machine : sampled) {
+        boolean costly = machine.busy[index] >= LEAST_BUSY && machine.cost[index] >= slowCost;
+        boolean loadedLink =
+            costly
+                && resource == Resource.LINK
+                && machine.linkBytesASecond >= LOADED_LINK_BYTES_A_SECOND;
+        if (loadedLink && machine.linkBytesASecond > hubBytesASecond) {
+          continue;
+        }
+        boolean outlier = costly && explained.add(machine);
+        // A disk that has finished nothing may be in a single hiccup.
+        boolean doubtful =
+            loadedLink
+                || (costly && resource == Resource.DISK && machine.sample.disk().work() == 0);
+        double seconds =
+            SAMPLE_SECONDS * Math.max(LEAST_BUSY, machine.busy[index]) / (doubtful ? 2 : 1);
+        machine.evidence[index] =
+            Math.clamp(
+                machine.evidence[index] + (outlier ? seconds : -seconds), 0, MOST_EVIDENCE_SECONDS);
+        if (outlier && machine.evidence[index] >= EVIDENCE_SECONDS) {
+          convict(machine, resource, median, now);
+        }
+      }
+    }
+  }
+
+  private void convict(Machine machine, Resource resource, double median, long now) {
+    Verdict before = machine.verdict;
+    if (before == null) {
+      machine.strikes =
+          now - machine.probationEndTick > FORGIVEN_AFTER_TICKS ? 1 : machine.strikes + 1;
+    }
+    if (before == null || (before.resource != resource && !outranks(before, resource))) {
+      String measurement = describe(resource, machine.cost[resource.ordinal()], median);
+      machine.verdict = new Verdict(machine.worker, resource, measurement, now);
+      LOG.warn("{} has a slow {}: {}", machine.worker.name(), resource.label(), measurement);
+    }
+    long scale = Math.max(1, roster.names().size() / WORKERS_PER_MULTIPLE);
+    machine.probationEndTick =
+        now + ((scale * FIRST_PROBATION_TICKS) << Math.min(machine.strikes - 1, MOST_DOUBLINGS));
+  }
+
+  /** A job can often live with a slow disk, so that verdict must not hide a worse one. */
+  private boolean outranks(Verdict before, Resource other) {
+    return isSlowNow(before) && (other == Resource.DISK || before.resource != Resource.DISK);
+  }
+
+  private void publish(long now) {
+    for (Machine machine : machines.values()) {
+      if (now >= machine.probationEndTick) {
+        machine.verdict = null;
+      }
+    }
+    verdicts =
+        machines.keySet().stream()
+            .flatMap(worker -> verdictOn(worker).stream())
+            .sorted(
+                Comparator.comparing((Verdict each) -> !isSlowNow(each))
+                    .thenComparingLong(each -> -each.sinceTick))
+            .toList();
+    slowHosts =
+        verdicts.stream()
+            .sorted(Comparator.comparing(this::isSlowNow).thenComparing(Verdict::resource))
+            .map(verdict -> verdict.worker.host())
+            .distinct()
+            .filter(
+                host ->
+                    machines.values().stream()
+                        .noneMatch(each -> each.verdict == null && each.worker.host().equals(host)))
+            .toList();
+  }
+
+  /** The lower one, if there are two. */
+  private static double median(List<Machine> machines, ToDoubleFunction<Machine> figure) {
+    return machines.stream().mapToDouble(figure).sorted().toArray()[(machines.size() - 1) / 2];
+  }
+
+  private static String describe(Resource resource, double cost, double median) {
+    return switch (resource) {
+      case PROCESSOR ->
+          String.format(
+              Locale.ROOT,
+              "its threads get %.0f%% of the time that they ask for, against a median of %.0f%%",
+              100 / cost,
+              100 / Math.max(1, median));
+      case DISK ->
+          String.format(Locale.ROOT, "it moves %.1f MiB/s while threads wait for it", 1 / cost);
+      case LINK ->
+          String.format(
+              Locale.ROOT,
+              "a round trip takes %.0f ms, against a median of %.0f ms",
+              1000 * cost,
+              1000 * median);
+    };
+  }
+}

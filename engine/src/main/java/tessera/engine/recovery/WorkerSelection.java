@@ -1,0 +1,117 @@
+package tessera.engine.recovery;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tessera.engine.checkpoint.Holders;
+import tessera.engine.membership.SlowMachines;
+import tessera.engine.record.JobRecord;
+import tessera.engine.wire.Event.Field;
+import tessera.engine.wire.Member;
+
+/**
+ * Which of the eligible workers one job should run on: all but the slow ones that it can spare.
+ * Lives on the loop.
+ *
+ * <p>A worker that is left out stays alive, keeps its checkpoint files and serves them to the next
+ * epoch, so nothing saved is lost. The job must keep enough workers for the copies of its later
+ * checkpoints, and enough memory for its tables.
+ */
+final class WorkerSelection {
+  /** If more than one worker in this many is slow, the rest of them stay. */
+  private static final int WORKERS_PER_SPARED = 4;
+
+  /** Room is left for buffers, for reloading, and for partitions that do not divide evenly. */
+  private static final double MOST_MEMORY_SHARE = 0.7;
+
+  private final Cluster cluster;
+  private final JobRecord record;
+  private final Map<Member, Long> announcedSinceTick = new HashMap<>();
+
+  /** The most that the tables of all jobs have been seen to hold. Between epochs they hold less. */
+  private long peakTableBytes;
+
+  private boolean leftAnyOut;
+  private boolean needsEveryone;
+
+  WorkerSelection(Cluster cluster, JobRecord record) {
+    this.cluster = cluster;
+    this.record = record;
+  }
+
+  /** Tells the job's watchers of each new verdict. */
+  void announceVerdicts() {
+    for (SlowMachines.Verdict verdict : cluster.slowMachines().verdicts()) {
+      Long before = announcedSinceTick.put(verdict.worker(), verdict.sinceTick());
+      if (before == null || before != verdict.sinceTick()) {
+        record.events.add(
+            "slow_machine",
+            Field.of("worker", verdict.worker().name()),
+            Field.of("host", verdict.worker().host()),
+            Field.of("resource", verdict.resource().label()),
+            Field.of("message", verdict.measurement()));
+      }
+    }
+  }
+
+  /** The members for a new epoch. */
+  List<Member> choose(List<Member> eligible) {
+    List<Member> chosen = preferred(eligible);
+    leftAnyOut = chosen.size() < eligible.size();
+    return chosen;
+  }
+
+  /** Whom a new epoch would have. */
+  List<Member> preferred(List<Member> eligible) {
+    List<SlowMachines.Verdict> verdicts = cluster.slowMachines().verdicts();
+    if (verdicts.isEmpty() || needsEveryone) {
+      return eligible;
+    }
+    peakTableBytes = Math.max(peakTableBytes, tableBytes());
+    return without(
+        verdicts.stream().map(SlowMachines.Verdict::worker).toList(),
+        eligible,
+        record.job().serves(),
+        peakTableBytes);
+  }
+
+  /** Leaves out slow workers, in their order, for as long as the rest are enough. */
+  static List<Member> without(
+      List<Member> slow, List<Member> eligible, boolean serves, long tableBytes) {
+    int fewest =
+        Math.max(
+            Holders.COPIES - (serves ? 0 : 1),
+            eligible.size() - Math.max(1, eligible.size() / WORKERS_PER_SPARED));
+    long heapBytes = eligible.stream().mapToLong(Member::heapBytes).sum();
+    List<Member> kept = new ArrayList<>(eligible);
+    for (Member worker : slow) {
+      long heapBytesLeft = heapBytes - worker.heapBytes();
+      if (kept.size() > fewest
+          && tableBytes <= MOST_MEMORY_SHARE * heapBytesLeft
+          && kept.remove(worker)) {
+        heapBytes = heapBytesLeft;
+      }
+    }
+    return kept;
+  }
+
+  /**
+   * The job has run out of memory, which no estimate can rule out before its input is loaded.
+   * Returns whether slow workers were left out, in which case none is from now on.
+   */
+  boolean takeBackSlowWorkers() {
+    boolean any = leftAnyOut;
+    needsEveryone |= any;
+    leftAnyOut = false;
+    return any;
+  }
+
+  private long tableBytes() {
+    return cluster.roster().heartbeats().stream()
+        .flatMap(heartbeat -> heartbeat.jobs().stream())
+        .flatMap(job -> job.tableBytes().values().stream())
+        .mapToLong(Long::longValue)
+        .sum();
+  }
+}

@@ -1,0 +1,44 @@
+package tessera.simulation.invariant;
+
+import java.util.Map;
+import java.util.Set;
+import tessera.engine.record.JobRecord;
+import tessera.engine.wire.Wire;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.world.Machine;
+import tessera.simulation.world.Observer;
+
+/**
+ * While every worker is alive, leaving out a slow one never takes a job below three workers if it
+ * holds outside updates, or below two if it can be recomputed.
+ */
+public final class EnoughWorkersStay extends Invariant implements Observer {
+  private static final String OWNERS = "owners-";
+
+  private final Cluster cluster;
+
+  public EnoughWorkersStay(Cluster cluster) {
+    super(cluster.world());
+    this.cluster = cluster;
+  }
+
+  @Override
+  public void recorded(Machine leader, Map<String, byte[]> puts, Set<String> deletes) {
+    puts.forEach(
+        (key, value) -> {
+          byte[] submitted = cluster.ensemble().record().get(key.replace(OWNERS, "job-"));
+          if (key.startsWith(OWNERS) && submitted != null) {
+            check(
+                Wire.decode(JobRecord.Submitted.class, submitted),
+                Wire.decode(JobRecord.Owners.class, value));
+          }
+        });
+  }
+
+  private void check(JobRecord.Submitted job, JobRecord.Owners owners) {
+    int fewest = Math.min(owners.mostWorkers(), SavedMeansDurable.COPIES - (job.serves() ? 0 : 1));
+    if (owners.members().size() < fewest) {
+      broken("%s went down to %d workers", job.spec().name(), owners.members().size());
+    }
+  }
+}

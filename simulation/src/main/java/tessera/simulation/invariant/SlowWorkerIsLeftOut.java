@@ -1,0 +1,64 @@
+package tessera.simulation.invariant;
+
+import static tessera.simulation.world.Timeline.SECOND;
+
+import java.util.List;
+import java.util.Map;
+import tessera.engine.port.MachineCounters;
+import tessera.engine.record.JobRecord;
+import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.Wire;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.world.Machine;
+
+/**
+ * If the cluster can spare a worker whose processor is slow, jobs do not keep it busy for long. A
+ * job that may take no checkpoints cannot move its partitions, and so is excused.
+ */
+public final class SlowWorkerIsLeftOut extends Invariant {
+  private static final int MOST_SECONDS = 45;
+
+  private final Cluster cluster;
+  private final List<JobSpec> jobs;
+
+  public SlowWorkerIsLeftOut(Cluster cluster, List<JobSpec> jobs) {
+    super(cluster.world());
+    this.cluster = cluster;
+    this.jobs = jobs;
+  }
+
+  public void watch() {
+    if (cluster.workers().size() > SavedMeansDurable.COPIES
+        && jobs.stream().noneMatch(job -> job.checkpointEvery() == JobSpec.NEVER)) {
+      cluster.workers().forEach(worker -> check(worker, MachineCounters.NONE, 0));
+    }
+  }
+
+  /** A worker that was left out still has its own housekeeping to be slow at. */
+  private boolean isInAJob(Machine worker) {
+    Map<String, byte[]> record = cluster.ensemble().record();
+    return record.entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith("owners-"))
+        .filter(entry -> !record.containsKey(entry.getKey().replace("owners-", "ending-")))
+        .flatMap(entry -> Wire.decode(JobRecord.Owners.class, entry.getValue()).members().stream())
+        .anyMatch(member -> member.name().equals(cluster.nameOf(worker)));
+  }
+
+  private void check(Machine worker, MachineCounters before, int starvedSeconds) {
+    MachineCounters now = worker.life().orElseThrow().counters(1);
+    long runnable = now.runnableNanos() - before.runnableNanos();
+    boolean starved =
+        isInAJob(worker)
+            && runnable > SECOND / 2
+            && runnable > 4 * (now.processorNanos() - before.processorNanos());
+    if (starvedSeconds > MOST_SECONDS) {
+      broken("%s has been short of processor time for %d s", worker, starvedSeconds);
+    }
+    world
+        .timeline()
+        .after(
+            SECOND,
+            () ->
+                check(worker, now, starved ? starvedSeconds + 1 : Math.max(0, starvedSeconds - 1)));
+  }
+}

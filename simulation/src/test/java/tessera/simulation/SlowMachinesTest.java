@@ -1,0 +1,231 @@
+package tessera.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.simulation.world.Timeline.MILLISECOND;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.api.Job;
+import tessera.api.Kernel;
+import tessera.api.Partition;
+import tessera.engine.wire.Event;
+import tessera.jobs.ledger.Ledger;
+import tessera.simulation.cluster.Interception;
+import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.invariant.Lines;
+import tessera.simulation.workload.LedgerWorkload;
+import tessera.simulation.world.Machine;
+
+@Execution(ExecutionMode.CONCURRENT)
+class SlowMachinesTest {
+  private static final int WORKERS = 12;
+  private static final int PARTITIONS = 4 * WORKERS;
+  private static final int ROUNDS = 40;
+
+  /** Makes a round last for half a second. */
+  private static final int WORK_A_KERNEL = 25;
+
+  private final LedgerWorkload.Size size = new LedgerWorkload.Size(ROUNDS, WORKERS, 3, 100);
+
+  /** Round 0 stands for the start. The first worker is the root of the tree. */
+  @ParameterizedTest
+  @CsvSource({"processor,0,5", "processor,3,0", "link,0,0", "link,3,5", "bandwidth,3,5"})
+  void slowMachineIsNamedAndLeftOut(String fault, int round, int victim) {
+    SoleJob.Ending ending = run(stage -> from(round, stage, () -> slow(stage, victim, fault)));
+
+    assertThat(verdicts(ending))
+        .containsOnly("worker-" + victim + " " + fault.replace("bandwidth", "link"));
+    assertThat(workersAfterChanges(ending)).first().isEqualTo(WORKERS - 1);
+  }
+
+  @Test
+  void slowDiskIsNamedAndCheckpointsGoAroundIt() {
+    SoleJob.Ending ending = run(stage -> from(3, stage, () -> slow(stage, 5, "disk")));
+
+    assertThat(verdicts(ending)).containsOnly("worker-5 disk");
+    assertThat(ending.events()).noneMatch(event -> event.kind().equals("fault"));
+    assertThat(ending.events())
+        .filteredOn(event -> event.kind().equals("checkpoint"))
+        .hasSizeGreaterThan(ROUNDS / 2);
+  }
+
+  @Test
+  void threeMachinesThatAreSlowInDifferentWaysAreAllLeftOut() {
+    SoleJob.Ending ending =
+        run(
+            stage ->
+                from(
+                    3,
+                    stage,
+                    () -> {
+                      slow(stage, 1, "processor");
+                      slow(stage, 4, "link");
+                      slow(stage, 7, "disk");
+                    }));
+
+    assertThat(verdicts(ending))
+        .containsOnly("worker-1 processor", "worker-4 link", "worker-7 disk");
+    assertThat(workersAfterChanges(ending)).contains(WORKERS - 3);
+  }
+
+  @Test
+  void anotherWorkerMayDieWhileASlowOneIsBeingLeftOut() {
+    SoleJob.Ending ending =
+        run(
+            stage -> {
+              from(3, stage, () -> slow(stage, 5, "link"));
+              stage
+                  .submission()
+                  .onEvent(
+                      event -> {
+                        if (event.kind().equals("slow_machine")) {
+                          stage.cluster().workers().get(6).cutPower();
+                        }
+                      });
+            });
+
+    assertThat(ending.events()).noneMatch(event -> event.kind().equals("checkpoint_lost"));
+    assertThat(workersAfterChanges(ending)).contains(WORKERS - 2);
+  }
+
+  @Test
+  void clusterThatIsSlowEverywhereLosesNobody() {
+    SoleJob.Ending ending =
+        run(
+            stage -> {
+              List<Machine> workers = stage.cluster().workers();
+              for (int worker = 0; worker < WORKERS; worker++) {
+                // Healthy machines differ by up to a factor of two.
+                workers.get(worker).setSlowness(worker == 3 ? 8 : 4);
+                workers.get(worker).setLag(60 * MILLISECOND);
+                workers.get(worker).disk().health().setSlowness(worker == 4 ? 80 : 40);
+              }
+            });
+
+    assertThat(verdicts(ending)).isEmpty();
+    assertThat(workersAfterChanges(ending)).isEmpty();
+  }
+
+  @Test
+  void ownerOfAHeavyPartitionIsReportedAsSlowestButNotBlamed() {
+    SoleJob.Ending ending =
+        run(
+            _ -> {},
+            (stage, partition) -> compute(stage, partition.index() == 9 ? 16 * WORK_A_KERNEL : 0));
+
+    assertThat(verdicts(ending)).isEmpty();
+    assertThat(workersAfterChanges(ending)).isEmpty();
+    // Members are in name order, and have four partitions each.
+    assertThat(ending.events())
+        .filteredOn(event -> event.kind().equals("round") || event.kind().equals("pass"))
+        .extracting(event -> event.get("slowest_worker").orElseThrow())
+        .containsOnly("worker-10");
+  }
+
+  @Test
+  void jobThatRunsOutOfMemoryWithoutASlowWorkerTakesItBack() {
+    AtomicBoolean ranOut = new AtomicBoolean();
+    SoleJob.Ending ending =
+        run(
+            stage -> from(3, stage, () -> slow(stage, 5, "processor")),
+            (stage, _) -> {
+              List<Integer> workers = workersAfterChanges(stage.submission().events());
+              if (workers.equals(List.of(WORKERS - 1)) && !ranOut.getAndSet(true)) {
+                throw new OutOfMemoryError("Java heap space");
+              }
+            });
+
+    assertThat(workersAfterChanges(ending)).containsExactly(WORKERS - 1, WORKERS);
+  }
+
+  private SoleJob.Ending run(Consumer<SoleJob.Stage> prepare) {
+    return run(prepare, (_, _) -> {});
+  }
+
+  private SoleJob.Ending run(
+      Consumer<SoleJob.Stage> prepare, BiConsumer<SoleJob.Stage, Partition> beforeEachKernel) {
+    AtomicReference<SoleJob.Stage> staged = new AtomicReference<>();
+    Consumer<Partition> before =
+        partition -> {
+          SoleJob.Stage stage = Objects.requireNonNull(staged.get());
+          compute(stage, WORK_A_KERNEL);
+          beforeEachKernel.accept(stage, partition);
+        };
+    SoleJob.Ending ending =
+        new SoleJob(() -> ledgerWith(before), size.options(), Map.of())
+            .run(WORKERS, PARTITIONS, 1, prepare.andThen(staged::set))
+            .requireDone();
+    assertThat(Lines.ofParts(ending.files())).isEqualTo(size.lines());
+    return ending;
+  }
+
+  private static void compute(SoleJob.Stage stage, int units) {
+    for (int unit = 0; unit < units; unit++) {
+      stage.cluster().world().compute();
+    }
+  }
+
+  private static Job ledgerWith(Consumer<Partition> before) {
+    return Interception.of(
+        new Ledger(),
+        (method, arguments) -> {
+          if (method.equals("kernel")) {
+            arguments[2] = preceded((Kernel.Body<?>) arguments[2], before);
+          }
+        });
+  }
+
+  private static <A> Kernel.Body<A> preceded(Kernel.Body<A> body, Consumer<Partition> before) {
+    return (partition, argument) -> {
+      before.accept(partition);
+      body.run(partition, argument);
+    };
+  }
+
+  private static void from(int round, SoleJob.Stage stage, Runnable fault) {
+    if (round == 0) {
+      fault.run();
+    } else {
+      stage.submission().onRound(round, fault);
+    }
+  }
+
+  private static void slow(SoleJob.Stage stage, int worker, String fault) {
+    Machine machine = stage.cluster().workers().get(worker);
+    switch (fault) {
+      case "processor" -> machine.setSlowness(10);
+      case "link" -> machine.setLag(200 * MILLISECOND);
+      case "bandwidth" -> machine.setBandwidth(10_000);
+      case "disk" -> machine.disk().health().setSlowness(4000);
+      default -> throw new IllegalArgumentException(fault);
+    }
+  }
+
+  private static List<String> verdicts(SoleJob.Ending ending) {
+    return ending.events().stream()
+        .filter(event -> event.kind().equals("slow_machine"))
+        .map(event -> event.get("worker").orElseThrow() + " " + event.get("resource").orElseThrow())
+        .toList();
+  }
+
+  private static List<Integer> workersAfterChanges(SoleJob.Ending ending) {
+    return workersAfterChanges(ending.events());
+  }
+
+  private static List<Integer> workersAfterChanges(List<Event> events) {
+    return events.stream()
+        .filter(event -> event.kind().equals("moved") || event.kind().equals("recovery"))
+        .map(event -> Integer.parseInt(event.get("workers").orElseThrow()))
+        .toList();
+  }
+}
