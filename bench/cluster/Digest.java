@@ -1,4 +1,5 @@
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
@@ -21,6 +22,7 @@ import tessera.api.Tables;
 import tessera.engine.port.FileStore;
 import tessera.jobs.ledger.LedgerReference;
 import tessera.storage.Storage;
+import tessera.storage.compression.Compression;
 
 /**
  * Sums up an output: its lines, the sum of its second column, and a hash that does not depend on
@@ -78,25 +80,46 @@ public final class Digest implements Job {
 
     Total addFile(String location) {
       byte[] text = new byte[4 << 20];
-      try (FileStore.Reader file = FILES.open(location)) {
-        int length;
-        for (long position = 0; (length = file.read(position, text, 0, text.length)) > 0; ) {
+      try (FileStore.Reader file = FILES.open(location);
+          InputStream in = Compression.ofName(location).decompress(streamOf(file))) {
+        int kept = 0;
+        for (int read; (read = in.readNBytes(text, kept, text.length - kept)) > 0; ) {
           int start = 0;
-          for (int i = 0; i < length; i++) {
+          for (int i = kept; i < kept + read; i++) {
             if (text[i] == '\n') {
               addLine(text, start, i);
               start = i + 1;
             }
           }
-          if (start == 0) {
-            throw new IOException(location + " ends in the middle of a line");
-          }
-          position += start;
+          kept += read - start;
+          System.arraycopy(text, start, text, 0, kept);
+        }
+        if (kept > 0) {
+          throw new IOException(location + " ends in the middle of a line");
         }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
       return this;
+    }
+
+    private static InputStream streamOf(FileStore.Reader file) {
+      return new InputStream() {
+        private long position;
+
+        @Override
+        public int read() throws IOException {
+          byte[] one = new byte[1];
+          return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+        }
+
+        @Override
+        public int read(byte[] into, int offset, int length) throws IOException {
+          int count = file.read(position, into, offset, length);
+          position += count;
+          return count == 0 && length > 0 ? -1 : count;
+        }
+      };
     }
 
     Total plus(Total other) {

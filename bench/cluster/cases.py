@@ -9,7 +9,8 @@ KNOWN_SEED = "9"
 LEDGER_ROUNDS = 60
 LEDGER = [str(LEDGER_ROUNDS), "1000", "500", "100000"]
 # The workloads that read a web graph from files, with the generator's options for each.
-WEB = {"warm": [], "web": [], "zstd": ["--compression", "zstd"], "hashed": ["--ids", "hashed", "--shuffle"]}
+WEB = {"warm": [], "web": [], "zstd": ["--compression", "zstd"], "zstdout": ["--compression", "zstd"],
+       "hashed": ["--ids", "hashed", "--shuffle"]}
 WORKLOADS = (*WEB, "rmat", "hubs", "kmeans", "ledger", "empty")
 
 # What is done to the victim, and at which point of the job.
@@ -45,6 +46,7 @@ class Case:
         self.table, self.number = table, number
         self.name = "-".join(filter(None, (table, str(number), self.workload, self.fault)))
         self.data = self.workload if self.workload in ("ledger", "empty") else f"{self.workload}-{self.size}"
+        self.data = self.data.replace("zstdout", "zstd")
         if machine.seed != KNOWN_SEED and self.workload != "ledger":
             self.data += f"-seed{machine.seed}"
         self.input, self.output = f"{machine.store}/in/{self.data}", f"{machine.store}/out/{self.name}"
@@ -64,6 +66,7 @@ class Case:
             return ["--jar", KIT / "rig.jar", "EmptyRounds", "--rounds", "200", "--checkpoint-every", "0"]
         return (dict.fromkeys(WEB, ["pagerank", "--input", self.input]) | {
             "warm": ["pagerank", "--input", self.input, "--iterations", "15"],
+            "zstdout": ["pagerank", "--input", self.input, "--output-compression", "zstd"],
             "rmat": ["pagerank", "--input", rmat],
             "hubs": ["pagerank", "--input", rmat + "&hubs=3"],
             "kmeans": ["kmeans", "--input", self.input, "--k", "256", "--iterations", "20"],

@@ -1,6 +1,7 @@
 package tessera.engine.text;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import tessera.engine.table.primitive.Bytes;
 
 /**
@@ -20,6 +21,13 @@ public final class Decimal {
   private static final int MIN_PLAIN_EXPONENT = -3;
 
   private static final int MAX_PLAIN_EXPONENT = 6;
+
+  /** The values of each number's four digits, the first in the lowest byte. */
+  private static final int[] FOUR_DIGITS = new int[10_000];
+
+  static {
+    Arrays.setAll(FOUR_DIGITS, n -> n / 1000 | n / 100 % 10 << 8 | n / 10 % 10 << 16 | n % 10 << 24);
+  }
 
   private Decimal() {}
 
@@ -120,13 +128,9 @@ public final class Decimal {
     return at + Long.BYTES - leadingZeros;
   }
 
-  /** The eight digits of a number, the first in the lowest byte, by dividing all lanes at once. */
+  /** The values of a number's eight digits, the first in the lowest byte. */
   private static long spread(long number) {
-    long high = (number * 109_951_163) >>> 40;
-    long fours = high | (number - 10_000 * high) << 32;
-    long hundreds = ((fours * 10_486) >>> 20) & 0x0000007f0000007fL;
-    long pairs = hundreds | (fours - 100 * hundreds) << 16;
-    long tens = ((pairs * 103) >>> 10) & 0x000f000f000f000fL;
-    return tens | (pairs - 10 * tens) << 8;
+    int high = (int) ((number * 109_951_163) >>> 40); // Divided by 10,000.
+    return FOUR_DIGITS[high] | (long) FOUR_DIGITS[(int) number - 10_000 * high] << Integer.SIZE;
   }
 }
