@@ -1,5 +1,7 @@
 package tessera.storage.hdfs;
 
+import static java.util.Map.entry;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,21 +18,26 @@ import org.apache.hadoop.security.UserGroupInformation;
 /** Hadoop's settings: the site's own files, from where Hadoop looks, over a few better defaults. */
 final class HadoopSettings {
   private static final Map<String, String> DEFAULTS =
-      Map.of(
+      Map.ofEntries(
           // Closing a file polls the NameNode, by default after 400 ms. Poll sooner and as long.
-          "dfs.client.block.write.locateFollowingBlock.initial.delay.ms", "2",
-          "dfs.client.block.write.locateFollowingBlock.max.delay.ms", "250",
-          "dfs.client.block.write.locateFollowingBlock.retries", "240",
+          entry("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", "2"),
+          entry("dfs.client.block.write.locateFollowingBlock.max.delay.ms", "250"),
+          entry("dfs.client.block.write.locateFollowingBlock.retries", "240"),
           // A cluster with no DataNode to spare may finish a block with two copies.
-          "dfs.client.block.write.replace-datanode-on-failure.min-replication", "2",
+          entry("dfs.client.block.write.replace-datanode-on-failure.min-replication", "2"),
           // Each packet costs every DataNode an acknowledgement. As many bytes are in flight as
           // usual.
-          "dfs.client-write-packet-size", "262144",
-          "dfs.client.write.max-packets-in-flight", "20",
-          "dfs.client.retry.window.base", "500",
-          "dfs.client.max.block.acquire.failures", "6",
+          entry("dfs.client-write-packet-size", "262144"),
+          entry("dfs.client.write.max-packets-in-flight", "20"),
+          // Packets are reused, or all output would pass through the heap as garbage. A stream that
+          // is given up never returns its packets, so their number must not be limited.
+          entry("dfs.client.write.byte-array-manager.enabled", "true"),
+          entry("dfs.client.write.byte-array-manager.count-threshold", "1"),
+          entry("dfs.client.write.byte-array-manager.count-limit", "2000000000"),
+          entry("dfs.client.retry.window.base", "500"),
+          entry("dfs.client.max.block.acquire.failures", "6"),
           // Finding a user's groups would start a shell, and only servers use them.
-          "hadoop.security.group.mapping", "org.apache.hadoop.security.NullGroupsMapping");
+          entry("hadoop.security.group.mapping", "org.apache.hadoop.security.NullGroupsMapping"));
 
   /** It warns that Hadoop's native library is missing, which a client does not need. */
   private static final Logger NATIVE_CODE =
