@@ -19,6 +19,7 @@ are those of the day it was written, often from a busy machine.
 - [uneven-machines](uneven-machines.md): sharing work by speed, reading where the data lies, and moves that do not pay.
 - [links-speed](links-speed.md): PageRank's bottlenecks in the order found, and those that are left.
 - [relays](relays.md): combining at the relay without a cost to recovery, and choosing between one hop and two.
+- [output-format](output-format.md): formatting and compressing ranks, where bytes cost more than digits.
 - [start-up](start-up.md): what starting six JVMs costs, and the caches that shorten it.
 - [scale](scale.md): what broke first on 8, 64, 600 and 1,000 machines.
 - [scale-first-results](scale-first-results.md): the first figures on 8 to 600 machines, against the aims of the time.
@@ -29,6 +30,7 @@ are those of the day it was written, often from a busy machine.
 - [snapshot-cut](snapshot-cut.md): why a checkpoint cuts at a barrier, and is written behind later rounds.
 - [publishing](publishing.md): why a deposed leader can change nothing in an output, even on S3.
 - [output-ownership](output-ownership.md): one job at a time in an output, under any name and from any cluster.
+- [misuse-and-limits](misuse-and-limits.md): calls from other threads, values larger than a frame, and inputs that change.
 - [stripes](stripes.md): what a checkpoint costs on one core, and which ways of making it cheaper paid.
 - [re-replication](re-replication.md): repairing and moving saved data with no job running; a controller with a full disk.
 - [membership](membership.md): who is dead, slow or out of reach, and one remedy for all three.

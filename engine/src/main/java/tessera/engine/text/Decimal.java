@@ -26,7 +26,8 @@ public final class Decimal {
   private static final int[] FOUR_DIGITS = new int[10_000];
 
   static {
-    Arrays.setAll(FOUR_DIGITS, n -> n / 1000 | n / 100 % 10 << 8 | n / 10 % 10 << 16 | n % 10 << 24);
+    Arrays.setAll(
+        FOUR_DIGITS, n -> n / 1000 | n / 100 % 10 << 8 | n / 10 % 10 << 16 | n % 10 << 24);
   }
 
   private Decimal() {}
