@@ -64,9 +64,10 @@ public final class Digest implements Job {
 
     void addLine(byte[] text, int start, int end) {
       lines++;
-      hash += hashOf(text, start, end);
       int from = start;
       while (text[from++] != ' ') {}
+      int numberStart = text[start] == 'h' ? replaceUrlWithNumber(text, from - 1) : start;
+      hash += hashOf(text, numberStart, end);
       int to = from;
       while (to < end && text[to] != ' ') {
         to++;
@@ -76,6 +77,20 @@ public final class Digest implements Job {
       double next = sum + value;
       lost = (next - sum) - value;
       sum = next;
+    }
+
+    /** Moves a generated URL's last digits to its end, and returns where they now start. */
+    private static int replaceUrlWithNumber(byte[] text, int urlEnd) {
+      int end = urlEnd;
+      while (!Character.isDigit(text[end - 1])) {
+        end--;
+      }
+      int start = end;
+      while (Character.isDigit(text[start - 1])) {
+        start--;
+      }
+      System.arraycopy(text, start, text, urlEnd - (end - start), end - start);
+      return urlEnd - (end - start);
     }
 
     Total addFile(String location) {

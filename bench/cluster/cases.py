@@ -11,6 +11,11 @@ LEDGER = [str(LEDGER_ROUNDS), "1000", "500", "100000"]
 # The workloads that read a web graph from files, with the generator's options for each.
 WEB = {"warm": [], "web": [], "zstd": ["--compression", "zstd"], "zstdout": ["--compression", "zstd"],
        "hashed": ["--ids", "hashed", "--shuffle"]}
+# URL files hold fewer lines, so that they are about as large as the compressed files of numbers.
+URLS = ["--ids", "urls", "--compression", "zstd", "--files", "32"]
+WEB |= {"urls": URLS, "urlshuffle": [*URLS, "--shuffle"]}
+# The workloads whose answer must be that of "web". Digest reads a URL as the number in it.
+SAME_AS_WEB = ("zstd", "urls", "urlshuffle")
 WORKLOADS = (*WEB, "rmat", "hubs", "kmeans", "ledger", "empty")
 
 # What is done to the victim, and at which point of the job.
@@ -49,6 +54,7 @@ class Case:
         self.data = self.data.replace("zstdout", "zstd")
         if machine.seed != KNOWN_SEED and self.workload != "ledger":
             self.data += f"-seed{machine.seed}"
+        self.answer = re.sub(f"^({'|'.join(SAME_AS_WEB)})-", "web-", self.data)
         self.input, self.output = f"{machine.store}/in/{self.data}", f"{machine.store}/out/{self.name}"
 
     def generator(self):
@@ -67,6 +73,8 @@ class Case:
         return (dict.fromkeys(WEB, ["pagerank", "--input", self.input]) | {
             "warm": ["pagerank", "--input", self.input, "--iterations", "15"],
             "zstdout": ["pagerank", "--input", self.input, "--output-compression", "zstd"],
+            "urls": ["pagerank", "--input", self.input, "--ids", "text"],
+            "urlshuffle": ["pagerank", "--input", self.input, "--ids", "text"],
             "rmat": ["pagerank", "--input", rmat],
             "hubs": ["pagerank", "--input", rmat + "&hubs=3"],
             "kmeans": ["kmeans", "--input", self.input, "--k", "256", "--iterations", "20"],

@@ -161,12 +161,12 @@ class Head:
             return "answer=UNCHECKED"
         # The sum's last digits depend on the order of adding; the hash covers every bit.
         exact = " ".join(word for word in notes[-1].split() if not word.startswith("sum="))
-        if case.data not in self.answers:
-            self.answers[case.data] = exact
+        if case.answer not in self.answers:
+            self.answers[case.answer] = exact
             with open(self.machine.results / "answers", "a") as file:
-                print(case.data, exact, file=file)
+                print(case.answer, exact, file=file)
             verdict = "first"
-        elif self.answers[case.data] != exact:
+        elif self.answers[case.answer] != exact:
             return f"{notes[-1]} answer=WRONG"
         else:
             verdict = "same"

@@ -9,6 +9,8 @@ from workshop import Graph
 
 RMAT = Graph("rmat")
 WEB = Graph("web", "--shape web")
+URLS = Graph("urls", "--shape web --ids urls", same_links_as=WEB)
+TEXT_IDS = f"{LAYOUT} {CHECKPOINTS} --ids text"
 
 
 @dataclass(frozen=True)
@@ -46,6 +48,10 @@ CASES = {
     "web-non-local": Case(tessera(), Graph("web-non-local", "--shape web --non-local 0.4")),
     "web-gzip": Case(tessera(), Graph("web-gzip", "--shape web --compression gzip", same_links_as=WEB)),
     "web-zstd": Case(tessera(), Graph("web-zstd", "--shape web --compression zstd", same_links_as=WEB)),
+    "urls": Case(tessera(TEXT_IDS), URLS),
+    "urls-spark": Case(systems.spark_on_urls, URLS, exact=False, rule="graphx"),
+    "urls-shuffled": Case(tessera(TEXT_IDS), Graph("urls-shuffled", f"{URLS.options} --shuffle", same_links_as=WEB)),
+    "urls-zstd": Case(tessera(TEXT_IDS), Graph("urls-zstd", f"{URLS.options} --compression zstd", same_links_as=WEB)),
     "fan-out": Case(tessera(), Graph("fan-out", "--shape rmat --fan-out {seven_percent}")),
     "large": Case(tessera(), Graph("large", times=4)),
 }

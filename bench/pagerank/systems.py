@@ -144,11 +144,15 @@ def rival(trial, command, environment=None):
     return figures | ({"first": rounds[0], "slowest": max(rounds[1:])} if rounds else {})
 
 
-def spark(trial):
+def spark(trial, job="pagerank"):
     subprocess.run([ROOT / "bench/spark/run"], stderr=subprocess.DEVNULL)  # builds, and then only complains
     heap, young = ("62g", "-Xmn12g") if trial.shop.links > 100e6 else ("20g", "")
-    return rival(trial, [ROOT / "bench/spark/run", "pagerank", trial.shop.input(trial.graph), trial.output, 16],
+    return rival(trial, [ROOT / "bench/spark/run", job, trial.shop.input(trial.graph), trial.output, 16],
                  {"HEAP": heap, "JVM_OPTS": f"{young} -Dspark.local.dir={trial.scratch}"})
+
+
+def spark_on_urls(trial):
+    return spark(trial, "pagerank-urls")
 
 
 def single(trial):

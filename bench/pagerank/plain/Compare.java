@@ -56,12 +56,23 @@ public final class Compare {
       lines.forEach(
           line -> {
             int space = line.indexOf(' ');
-            each.accept(
-                Long.parseUnsignedLong(line, 0, space, 10),
-                Double.parseDouble(line.substring(space + 1)));
+            each.accept(lastNumber(line, space), Double.parseDouble(line.substring(space + 1)));
           });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** A numeric id, or the number that the generator put into a URL. */
+  private static long lastNumber(String line, int limit) {
+    int end = limit;
+    while (!Character.isDigit(line.charAt(end - 1))) {
+      end--;
+    }
+    int start = end;
+    while (start > 0 && Character.isDigit(line.charAt(start - 1))) {
+      start--;
+    }
+    return Long.parseUnsignedLong(line, start, end, 10);
   }
 }
