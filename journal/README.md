@@ -17,6 +17,7 @@ are those of the day it was written, often from a busy machine.
 - [text-parser](text-parser.md): parsing links at about a gigabyte a second, and why without the Vector API.
 - [links-loading](links-loading.md): parse first and cut afterwards, and what is loaded again after a death.
 - [uneven-machines](uneven-machines.md): sharing work by speed, reading where the data lies, and moves that do not pay.
+- [text-ids](text-ids.md): an exact, distributed dictionary in front of the loader, and what it keeps so that a death is cheap.
 - [links-speed](links-speed.md): PageRank's bottlenecks in the order found, and those that are left.
 - [relays](relays.md): combining at the relay without a cost to recovery, and choosing between one hop and two.
 - [output-format](output-format.md): formatting and compressing ranks, where bytes cost more than digits.

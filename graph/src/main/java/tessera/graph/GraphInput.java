@@ -15,7 +15,31 @@ import tessera.api.Options;
  * @param weighted whether weights are kept; otherwise every edge weighs 1
  */
 public record GraphInput(
-    FileInput files, Optional<String> vertices, boolean undirected, boolean weighted, Use use) {
+    FileInput files,
+    Optional<String> vertices,
+    boolean undirected,
+    boolean weighted,
+    Use use,
+    Ids ids) {
+  /** What the ids in the files are. */
+  public enum Ids {
+    /** 64-bit integers, which kernels see as they are. */
+    NUMBERS,
+    /** Any strings of up to 16 KiB, such as URLs. Kernels see numbers; see {@link VertexIds}. */
+    TEXT;
+
+    /** Reads {@code --ids}. */
+    public static Ids from(Options options) {
+      String name = options.optionalText("--ids").orElse("numbers");
+      return switch (name) {
+        case "numbers" -> NUMBERS;
+        case "text" -> TEXT;
+        default ->
+            throw new BadInputException("--ids: expected numbers or text, found \"" + name + "\"");
+      };
+    }
+  }
+
   /** How kernels go through the edges. Each way keeps them in an order of its own. */
   public enum Use {
     /** All at once, by {@link Graph.View#sendAlong}: for rounds in which every vertex sends. */
@@ -34,20 +58,24 @@ public record GraphInput(
     }
   }
 
-  /** Edges at one location, in the usual columns. */
+  /** Edges with numeric ids at one location, in the usual columns. */
   public GraphInput(
       String location, Optional<String> vertices, boolean undirected, boolean weighted, Use use) {
-    this(FileInput.of(location), vertices, undirected, weighted, use);
+    this(FileInput.of(location), vertices, undirected, weighted, use, Ids.NUMBERS);
   }
 
-  /** Reads the options of {@link FileInput#from}, {@code --vertices} and {@code --undirected}. */
+  /**
+   * Reads the options of {@link FileInput#from}, {@code --ids}, {@code --vertices} and {@code
+   * --undirected}.
+   */
   public static GraphInput from(Options options, Use use) {
     return new GraphInput(
         FileInput.from(options),
         options.optionalLocation("--vertices"),
         options.flag("--undirected"),
         false,
-        use);
+        use,
+        Ids.from(options));
   }
 
   /** Where the edges are, for messages. */
@@ -62,19 +90,22 @@ public record GraphInput(
 
   /** Reads an option that names a vertex, for {@link VertexIds#parse}, and checks its form. */
   public String idOption(Options options, String name) {
-    // Whether the ids are signed is known only once the files have been read.
     String id = options.text(name);
+    if (ids == Ids.TEXT) {
+      return id;
+    }
+    // Whether the ids are signed is known only once the files have been read.
     boolean negative = id.matches("-[1-9][0-9]*") && new BigInteger(id).bitLength() < Long.SIZE;
     return negative ? id : Long.toUnsignedString(options.id(name));
   }
 
   /** The same edges with their weights. */
   public GraphInput withWeights() {
-    return new GraphInput(files, vertices, undirected, true, use);
+    return new GraphInput(files, vertices, undirected, true, use, ids);
   }
 
   /** The same edges, each also the other way. */
   public GraphInput bothWays() {
-    return new GraphInput(files, vertices, true, weighted, use);
+    return new GraphInput(files, vertices, true, weighted, use, ids);
   }
 }

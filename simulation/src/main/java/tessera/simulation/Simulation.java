@@ -39,12 +39,16 @@ import tessera.simulation.world.World;
  * </pre>
  */
 public final class Simulation {
+  /** In the billion seeds from this one, every job is a graph job with text ids. */
+  public static final long FIRST_TEXT_ID_SEED = 2_000_000_000;
+
   /** Longer than any run's faults. */
   private static final long STORM = 2000 * SECOND;
 
   private final World world;
   private final Chance chance;
   private final Cluster cluster;
+  private final boolean textIds;
 
   /** Whether the only faults are pauses of the leader or of everyone. */
   private final boolean harmless;
@@ -83,8 +87,9 @@ public final class Simulation {
     }
   }
 
-  private Simulation(World world) {
+  private Simulation(World world, long seed) {
     this.world = world;
+    textIds = seed / 1_000_000_000 == FIRST_TEXT_ID_SEED / 1_000_000_000;
     chance = world.chance();
     int kind = chance.below(13);
     oneSlowMachine = kind == 12;
@@ -106,7 +111,7 @@ public final class Simulation {
       watch.accept(world);
       Optional<Throwable> failure = Optional.empty();
       try {
-        new Simulation(world).play();
+        new Simulation(world, seed).play();
       } catch (RuntimeException | AssertionError thrown) {
         failure = Optional.of(thrown);
       }
@@ -191,6 +196,9 @@ public final class Simulation {
   }
 
   private Workload anyWorkload(String name) {
+    if (textIds) {
+      return ComparedWorkload.withTextIds(cluster, name);
+    }
     return switch (chance.below(8)) {
       case 0 -> new LedgerWorkload(cluster, name);
       case 1, 2 -> ComparedWorkload.random(cluster, name);

@@ -58,6 +58,14 @@ class SimulationTest {
   }
 
   @Test
+  void jobsWithTextIdsGiveTheSameOutputWhateverFails() {
+    Seeds seeds = Seeds.run(Simulation.FIRST_TEXT_ID_SEED, Simulation.FIRST_TEXT_ID_SEED + 199, 5);
+
+    assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
+    assertThat(seeds.reached()).containsKeys("event: recovery", "faults during a recovery");
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     LongStream.rangeClosed(1, 100)
         .parallel()

@@ -45,7 +45,7 @@ public final class Census {
   /** How far each of some sampled edges goes, as a fraction of all ids. */
   private final double[] reaches;
 
-  private Census(List<Stretch> stretches, long links) {
+  private Census(List<Stretch> stretches, long links, boolean urls) {
     this.links = links;
     long[] allSources =
         stretches.stream().flatMapToLong(each -> Arrays.stream(each.sources())).toArray();
@@ -73,7 +73,8 @@ public final class Census {
       long[] others = found.elsewhere.build().toArray();
       elsewhere = Variety.of(others);
       sources = scale * found.sources;
-      pages = Math.min(span, pagesOfGrouped(Counts.of(found.pages.build().toArray()), others));
+      double usual = pagesOfGrouped(Counts.of(found.pages.build().toArray()), others);
+      pages = urls ? Sites.vertices(stretches, links).orElse(usual) : Math.min(span, usual);
     } else {
       inDegreesNearby = new int[0];
       elsewhere = Variety.of(allTargets);
@@ -105,7 +106,8 @@ public final class Census {
     }
     return new Census(
         stretches,
-        Math.max(source.estimateLinks(splits), stretches.stream().mapToLong(Stretch::size).sum()));
+        Math.max(source.estimateLinks(splits), stretches.stream().mapToLong(Stretch::size).sum()),
+        input.ids() == GraphInput.Ids.TEXT);
   }
 
   /** Lines of the input. */

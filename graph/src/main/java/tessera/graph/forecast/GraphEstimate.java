@@ -70,7 +70,7 @@ public record GraphEstimate(GraphInput input, Census census) implements InputEst
     double bytes = vertices * (Character.BYTES + weightBytes() + gapBytes());
     bytes += keys * packedKeyBytes(keys / workers);
     if (input.use() != GraphInput.Use.SEND_ALONG) {
-      int idBytes = census.idBits() > Integer.SIZE ? Long.BYTES : Integer.BYTES;
+      int idBytes = idBits() > Integer.SIZE ? Long.BYTES : Integer.BYTES;
       bytes += Integer.BYTES * vertices + edges() * (idBytes + weightBytes());
     }
     if (sendsAlong()) {
@@ -132,12 +132,17 @@ public record GraphEstimate(GraphInput input, Census census) implements InputEst
 
   /** What {@code Vertices} keeps of an id: the gaps within its frame of 64. */
   private double gapBytes() {
-    return Math.ceil((census.idBits() - log2(census.pages()) + 6) / Byte.SIZE);
+    return Math.ceil((idBits() - log2(census.pages()) + 6) / Byte.SIZE);
   }
 
   /** Ascending ids are packed by their differences, seven bits to a byte. */
   private double packedKeyBytes(double keysEach) {
-    return Math.max(1, (census.idBits() - log2(keysEach)) / 7 + 0.3);
+    return Math.max(1, (idBits() - log2(keysEach)) / 7 + 0.3);
+  }
+
+  /** The dictionary numbers text ids densely. */
+  private double idBits() {
+    return input.ids() == GraphInput.Ids.TEXT ? log2(census.pages()) : census.idBits();
   }
 
   private boolean sendsAlong() {

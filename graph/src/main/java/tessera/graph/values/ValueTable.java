@@ -19,6 +19,7 @@ import tessera.engine.table.HeldTables;
 import tessera.engine.wire.Failure;
 import tessera.engine.wire.Wire;
 import tessera.graph.VertexValues;
+import tessera.graph.dictionary.TextIds;
 import tessera.storage.links.LinkSource;
 import tessera.storage.records.Split;
 
@@ -44,9 +45,13 @@ public final class ValueTable implements KernelInput {
   }
 
   private VertexValues.View view(int partition, Lane lane) {
-    return (_, visitor) -> {
+    return (graphIds, visitor) -> {
       for (Split split : dealt.splits.getOrDefault(partition, List.of())) {
         try {
+          if (graphIds instanceof TextIds text) {
+            text.readValues(source, split, visitor);
+            continue;
+          }
           source.read(
               split,
               LinkSource.Columns.VALUES,

@@ -2,6 +2,7 @@ package tessera.graph.view;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.Function;
 import tessera.api.Input;
 import tessera.engine.kernel.InputEstimate;
 import tessera.engine.kernel.InputProvider;
@@ -9,10 +10,14 @@ import tessera.engine.kernel.KernelInput;
 import tessera.engine.port.FileStore;
 import tessera.engine.port.Ports;
 import tessera.graph.Graph;
+import tessera.graph.GraphInput;
 import tessera.graph.VertexValues;
+import tessera.graph.dictionary.NameSample;
+import tessera.graph.dictionary.TextGraphTable;
 import tessera.graph.forecast.Census;
 import tessera.graph.forecast.GraphEstimate;
 import tessera.graph.layout.BlockSizes;
+import tessera.graph.source.EdgeSource;
 import tessera.graph.source.FileEdges;
 import tessera.graph.values.ValueTable;
 import tessera.storage.Storage;
@@ -24,13 +29,15 @@ public final class GraphProvider implements InputProvider {
   public Optional<KernelInput> open(Input<?> handle, Ports ports) {
     LinkSource source = Storage.links(ports.files());
     return switch (handle) {
-      case Graph graph ->
-          Optional.of(
-              new GraphTable(
-                  graph,
-                  new FileEdges(graph.input(), source),
-                  BlockSizes.DEFAULT,
-                  ports.scheduler()::releaseMemory));
+      case Graph graph -> {
+        Function<EdgeSource, GraphTable> numeric =
+            edges ->
+                new GraphTable(graph, edges, BlockSizes.DEFAULT, ports.scheduler()::releaseMemory);
+        yield Optional.of(
+            graph.input().ids() == GraphInput.Ids.TEXT
+                ? new TextGraphTable(graph, source, numeric)
+                : numeric.apply(new FileEdges(graph.input(), source)));
+      }
       case VertexValues values -> Optional.of(new ValueTable(values, source));
       default -> Optional.empty();
     };
@@ -38,9 +45,16 @@ public final class GraphProvider implements InputProvider {
 
   @Override
   public Optional<InputEstimate> estimate(Input<?> handle, FileStore files) throws IOException {
-    return handle instanceof Graph graph
-        ? Optional.of(
-            new GraphEstimate(graph.input(), Census.take(Storage.links(files), graph.input())))
-        : Optional.empty();
+    if (!(handle instanceof Graph graph)) {
+      return Optional.empty();
+    }
+    GraphInput input = graph.input();
+    if (input.ids() == GraphInput.Ids.NUMBERS) {
+      return Optional.of(new GraphEstimate(input, Census.take(Storage.links(files), input)));
+    }
+    NameSample names = new NameSample(Storage.links(files));
+    Census census = Census.take(names, input);
+    return Optional.of(
+        names.addTo(new GraphEstimate(input, census), census.links(), input.weighted()));
   }
 }

@@ -22,14 +22,19 @@ import tessera.engine.step.Steps;
 /**
  * One epoch on one thread: parcels pass relays in random order, and it can end after any work item.
  */
-final class FakeSteps implements Steps {
+public final class FakeSteps implements Steps {
   static final int LANES = 3;
+
+  /** Makes a worker's part in a step. */
+  public interface Participant {
+    Step step(Placement placement, int worker, byte[] common, byte[] own);
+  }
 
   private record Parcel(int sender, int worker, ByteBuffer bytes) {}
 
   final List<GraphTable> workers;
-  long heapBytes = 1L << 32;
-  long itemsLeft = Long.MAX_VALUE;
+  public long heapBytes = 1L << 32;
+  public long itemsLeft = Long.MAX_VALUE;
   long remoteBytes;
 
   /** How many workers share a relay. */
@@ -38,33 +43,45 @@ final class FakeSteps implements Steps {
   long heldBytes;
   long releasedBytes;
 
+  private final List<Participant> participants;
   private final int[] owners;
   private final Random random;
   private final List<Parcel> inFlight = new ArrayList<>();
 
   FakeSteps(List<GraphTable> workers, int[] owners, Random random) {
+    this(workers, workers.stream().<Participant>map(table -> table::step).toList(), owners, random);
+  }
+
+  private FakeSteps(
+      List<GraphTable> workers, List<Participant> participants, int[] owners, Random random) {
     this.workers = workers;
+    this.participants = participants;
     this.owners = owners;
     this.random = random;
+  }
+
+  /** For steps that are not those of a graph's table. */
+  public static FakeSteps among(List<Participant> participants, int[] owners, Random random) {
+    return new FakeSteps(List.of(), participants, owners, random);
   }
 
   @Override
   public Placement placement() {
     Placement.Machine machine = new Placement.Machine("host", LANES, heapBytes);
-    return new Placement(owners, Collections.nCopies(workers.size(), machine));
+    return new Placement(owners, Collections.nCopies(participants.size(), machine));
   }
 
   @Override
   public byte[] run(byte[] common, Map<Integer, byte[]> own) {
     return run(
         worker ->
-            workers
+            participants
                 .get(worker)
                 .step(placement(), worker, common, own.getOrDefault(worker, new byte[0])));
   }
 
   byte[] run(IntFunction<Step> make) {
-    List<Step> steps = IntStream.range(0, workers.size()).mapToObj(make).toList();
+    List<Step> steps = IntStream.range(0, participants.size()).mapToObj(make).toList();
     try {
       for (int worker = 0; worker < steps.size(); worker++) {
         steps.get(worker).send(new FakeLanes(worker));

@@ -15,15 +15,23 @@ public final class ComparedWorkload extends Batch {
   private static final Map<Integer, List<String>> CLEAN = new ConcurrentHashMap<>();
 
   private final int number;
+  private final SoleJob job;
 
   public static ComparedWorkload random(Cluster cluster, String name) {
     int number = cluster.world().chance().below(BundledJobs.ALL.size());
     return new ComparedWorkload(cluster, name, number, BundledJobs.ALL.get(number));
   }
 
+  public static ComparedWorkload withTextIds(Cluster cluster, String name) {
+    int index = cluster.world().chance().below(TextIdJobs.ALL.size());
+    return new ComparedWorkload(
+        cluster, name, BundledJobs.ALL.size() + index, TextIdJobs.ALL.get(index));
+  }
+
   private ComparedWorkload(Cluster cluster, String name, int number, SoleJob job) {
     super(cluster, name, job.job(), job.options(), Workload.anyPartitions(cluster));
     this.number = number;
+    this.job = job;
     job.inputs().forEach(world.shared()::put);
   }
 
@@ -32,7 +40,7 @@ public final class ComparedWorkload extends Batch {
     // Not computeIfAbsent: running continuations under its lock crashes the JVM.
     List<String> clean = CLEAN.get(number);
     if (clean == null) {
-      clean = describe(BundledJobs.ALL.get(number).run(1, 1, 0, _ -> {}).requireDone().files());
+      clean = describe(job.run(1, 1, 0, _ -> {}).requireDone().files());
       CLEAN.put(number, clean);
     }
     new CrashesLeaveResultsIdentical(world).check(name, describe(files), clean);

@@ -61,7 +61,7 @@ public final class TextEdges {
   }
 
   /** Hands over the first {@code size} edges in the arrays. */
-  void handTo(LinkSource.TextSink sink, byte[] text, int size) {
+  public void handTo(LinkSource.TextSink sink, byte[] text, int size) {
     bytes = text;
     count = size;
     if (size > 0) {

@@ -1,0 +1,297 @@
+package tessera.graph.dictionary;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import tessera.engine.step.Lane;
+import tessera.storage.links.LinkSource;
+import tessera.storage.links.ReadSummary;
+import tessera.storage.links.TextEdges;
+
+/**
+ * Turns one thread's splits from text into numbers.
+ *
+ * <p>It reads in <em>chunks</em>. Within a chunk, each distinct name is stored once, and edges are
+ * pairs of indexes of names. In a crawl that is grouped by source, that leaves about two names for
+ * each vertex to be sent to the dictionary, out of 26. Chunks are kept until the shards' bounds are
+ * known, and after that they are sent as soon as they are full.
+ */
+final class Encoder {
+  /**
+   * A chunk of so many names ends if they hardly repeat: a larger one would only miss the cache.
+   */
+  private static final int SMALL_CHUNK_NAMES = 1 << 14;
+
+  private static final double POOR_NAMES_PER_RECORD = 1.25;
+
+  /** Such a chunk counts so many times against the budget, as a little of it is a fair sample. */
+  private static final int SHUFFLED_CHARGE = 16;
+
+  private static final int NAMES_PER_ABORT_CHECK = 1 << 14;
+
+  /** The part of one split that lies in one chunk. */
+  private record Segment(int split, EdgeBuffer edges) {}
+
+  private record UnsentChunk(NameTable names, List<Segment> segments) {}
+
+  /** A chunk whose names have gone to these shards, in the order of their indexes. */
+  private record SentChunk(char[] shards, List<Segment> segments) {}
+
+  private final Encoding shared;
+  private final int number;
+  private final SortKeys sortKeys = new SortKeys();
+  private final NameBatch batch;
+  private final Queue<UnsentChunk> unsent = new ArrayDeque<>();
+  private final Queue<SentChunk> sent = new ArrayDeque<>();
+  private final List<TextSplit.Contents> splitsRead = new ArrayList<>();
+  private @Nullable KeyRouter router;
+
+  private NameTable names = new NameTable();
+  private List<Segment> segments = new ArrayList<>();
+  private long chunkRecords;
+  private long chargedBytes;
+  private long textBytes;
+
+  /** The split being read, or the one that the budget interrupted. */
+  private @Nullable TextSplit split;
+
+  private long recordsTaken;
+  private long recordsSeen;
+
+  /** For the records of one call from the reader: the index of each name that was looked up. */
+  private int[] indexes = new int[0];
+
+  private int[] sourcePositions = new int[0];
+  private int[] targetPositions = new int[0];
+  private int positions;
+
+  Encoder(Encoding shared, int number, long hashSeed) {
+    this.shared = shared;
+    this.number = number;
+    batch = new NameBatch(hashSeed);
+  }
+
+  /** Reads splits until none is left, or until the names kept by all encoders fill the budget. */
+  void scan(Lane lane) throws IOException {
+    try {
+      readSplits(lane);
+    } catch (TextInput.StopReading _) {
+      // The split is read again when the names can be sent on, and its first records skipped.
+    }
+    endChunk(lane);
+  }
+
+  /** Sends the names that were kept, and then those of the remaining splits. */
+  void sendNames(KeyRouter keyRouter, Lane lane) throws IOException {
+    router = keyRouter;
+    while (!unsent.isEmpty()) {
+      send(unsent.remove(), keyRouter, lane);
+    }
+    readSplits(lane);
+    endChunk(lane);
+    names = new NameTable();
+    keyRouter.finish(lane);
+  }
+
+  /** Once the router has all replies: gives the edges their ids, and adds them to their splits. */
+  void translate(ShardLayout layout, Map<Integer, EdgeBuffer> splits, Lane lane) {
+    long[] firstIds = layout.firstIds();
+    KeyRouter replies = router();
+    while (!sent.isEmpty()) {
+      lane.checkAborted();
+      SentChunk chunk = sent.remove();
+      long[] ids = new long[chunk.shards.length];
+      for (int name = 0; name < ids.length; name++) {
+        int rank = replies.nextRank(chunk.shards[name]);
+        if (rank == Shard.ABSENT) {
+          throw shared.input().changed();
+        }
+        ids[name] = firstIds[chunk.shards[name]] + rank;
+      }
+      for (Segment segment : chunk.segments) {
+        EdgeBuffer out = splits.computeIfAbsent(segment.split, _ -> new EdgeBuffer());
+        segment.edges.forEachBatch(
+            (sources, targets, weights, count) -> {
+              lane.checkAborted();
+              for (int i = 0; i < count; i++) {
+                sources[i] = ids[(int) sources[i]];
+                targets[i] = ids[(int) targets[i]];
+              }
+              for (int i = 0; i < count; i++) {
+                out.add(sources[i], targets[i], weights[i]);
+              }
+            });
+      }
+    }
+  }
+
+  KeyRouter router() {
+    return Objects.requireNonNull(router, "no names have been sent");
+  }
+
+  List<TextSplit.Contents> splitsRead() {
+    return splitsRead;
+  }
+
+  /** About how much text has been read. */
+  long textBytes() {
+    return textBytes;
+  }
+
+  long unsentNames() {
+    return unsent.stream().mapToLong(chunk -> chunk.names.size()).sum();
+  }
+
+  /** Adds the key of every {@code stride}-th name that has been kept. */
+  void sample(long stride, long weight, List<Splitters.Sample> samples) {
+    long next = stride / 2;
+    for (UnsentChunk chunk : unsent) {
+      for (; next < chunk.names.size(); next += stride) {
+        samples.add(Splitters.Sample.of(keyAt(chunk.names, (int) next), weight));
+      }
+      next -= chunk.names.size();
+    }
+  }
+
+  private void readSplits(Lane lane) throws IOException {
+    while (router != null || !shared.isOverBudget()) {
+      if (split == null) {
+        split = shared.nextSplit(number);
+        recordsTaken = 0;
+      }
+      TextSplit current = split;
+      if (current == null) {
+        return;
+      }
+      recordsSeen = 0;
+      ReadSummary summary = shared.input().read(current, records -> accept(current, records, lane));
+      splitsRead.add(new TextSplit.Contents(current.index(), recordsSeen, summary));
+      split = null;
+    }
+  }
+
+  private void accept(TextSplit current, TextEdges records, Lane lane) {
+    lane.checkAborted();
+    int count = records.count();
+    int first = Math.clamp(recordsTaken - recordsSeen, 0, count);
+    recordsSeen += count;
+    if (first == count) {
+      return;
+    }
+    LinkSource.Columns columns = shared.input().columnsOf(current);
+    lookUp(records, first, columns != LinkSource.Columns.IDS);
+    if (segments.isEmpty() || segments.getLast().split != current.index()) {
+      segments.add(new Segment(current.index(), new EdgeBuffer()));
+    }
+    EdgeBuffer edges = segments.getLast().edges;
+    boolean weighted = columns == LinkSource.Columns.WEIGHTED_LINKS;
+    double[] weights = records.weights();
+    for (int i = first; i < count; i++) {
+      edges.add(
+          indexes[sourcePositions[i]], indexes[targetPositions[i]], weighted ? weights[i] : 1);
+    }
+    recordsTaken = recordsSeen;
+    chunkRecords += count - first;
+    charge();
+    if (names.bytes() > shared.chunkBytes() || looksShuffled()) {
+      endChunk(lane);
+    }
+    if (router == null && shared.isOverBudget()) {
+      throw new TextInput.StopReading();
+    }
+  }
+
+  /** Finds or adds the records' names in the chunk. A repeated source is looked up once. */
+  private void lookUp(TextEdges records, int first, boolean hasTargets) {
+    int count = records.count();
+    if (sourcePositions.length < count) {
+      sourcePositions = new int[count];
+      targetPositions = new int[count];
+      indexes = new int[2 * count];
+    }
+    byte[] bytes = records.bytes();
+    int[] starts = records.sourceStarts();
+    int[] ends = records.sourceEnds();
+    int[] targetStarts = records.targetStarts();
+    int[] targetEnds = records.targetEnds();
+    positions = 0;
+    for (int i = first; i < count; i++) {
+      boolean repeated =
+          i > first && Arrays.equals(bytes, starts[i], ends[i], bytes, starts[i - 1], ends[i - 1]);
+      sourcePositions[i] = repeated ? sourcePositions[i - 1] : enqueue(bytes, starts[i], ends[i]);
+      targetPositions[i] =
+          hasTargets ? enqueue(bytes, targetStarts[i], targetEnds[i]) : sourcePositions[i];
+      textBytes += ends[i] - starts[i] + 1 + (hasTargets ? targetEnds[i] - targetStarts[i] + 1 : 0);
+    }
+    flushBatch(bytes);
+  }
+
+  /** Returns where in {@link #indexes} the name's index will be. */
+  private int enqueue(byte[] bytes, int start, int end) {
+    if (batch.count == NameBatch.CAPACITY) {
+      flushBatch(bytes);
+    }
+    batch.add(bytes, start, end);
+    return positions++;
+  }
+
+  private void flushBatch(byte[] bytes) {
+    names.addAll(bytes, batch, indexes, positions - batch.count);
+    batch.count = 0;
+  }
+
+  private void endChunk(Lane lane) {
+    if (chunkRecords == 0) {
+      return;
+    }
+    UnsentChunk chunk = new UnsentChunk(names, segments);
+    if (router == null) {
+      names.dropIndex();
+      charge();
+      unsent.add(chunk);
+      names = new NameTable();
+      chargedBytes = 0;
+    } else {
+      send(chunk, router, lane);
+      names.clear();
+    }
+    segments = new ArrayList<>();
+    chunkRecords = 0;
+  }
+
+  private void charge() {
+    if (router == null) {
+      long bytes = names.bytes() * (looksShuffled() ? SHUFFLED_CHARGE : 1);
+      shared.charge(bytes - chargedBytes);
+      chargedBytes = bytes;
+    }
+  }
+
+  private boolean looksShuffled() {
+    return names.size() > SMALL_CHUNK_NAMES && names.size() > POOR_NAMES_PER_RECORD * chunkRecords;
+  }
+
+  private void send(UnsentChunk chunk, KeyRouter keyRouter, Lane lane) {
+    char[] shards = new char[chunk.names.size()];
+    for (int name = 0; name < shards.length; name++) {
+      if (name % NAMES_PER_ABORT_CHECK == 0) {
+        lane.checkAborted();
+      }
+      shards[name] = (char) keyRouter.send(keyAt(chunk.names, name), lane);
+    }
+    sent.add(new SentChunk(shards, chunk.segments));
+  }
+
+  private ByteString keyAt(NameTable table, int index) {
+    int address = table.address(index);
+    byte[] page = table.page(address);
+    int start = NameTable.start(address);
+    return sortKeys.toKey(page, start, start + NameTable.length(page, start));
+  }
+}

@@ -1,0 +1,98 @@
+package tessera.graph.dictionary;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import tessera.engine.step.Lanes;
+import tessera.engine.step.Step;
+import tessera.storage.links.TextEdges;
+
+/**
+ * A worker's part in {@link Command.Scan}. An input that is grouped by source usually fits the
+ * budget, and then the samples are drawn from all of it. Otherwise the first records of the unread
+ * splits are sampled too, so that a sorted input does not mislead.
+ */
+final class ScanStep implements Step {
+  record Report(List<Splitters.Sample> samples) {}
+
+  /** Opening a split costs about as much as reading a megabyte of it. */
+  private static final int MAX_SAMPLED_SPLITS = 32;
+
+  private final Encoding encoding;
+  private final int wanted;
+  private final List<Splitters.Sample> samples = Collections.synchronizedList(new ArrayList<>());
+
+  ScanStep(Encoding encoding, int wanted) {
+    this.encoding = encoding;
+    this.wanted = wanted;
+  }
+
+  Encoding encoding() {
+    return encoding;
+  }
+
+  @Override
+  public void send(Lanes lanes) throws IOException {
+    List<Encoder> encoders = encoding.encoders();
+    lanes.forEach(encoders.size(), (lane, item) -> encoders.get(item).scan(lane));
+
+    // Weights are numbers of names, which are taken to be as dense in the rest as in what was read.
+    double names = encoders.stream().mapToLong(Encoder::unsentNames).sum();
+    double readBytes = 1 + encoders.stream().mapToLong(Encoder::textBytes).sum();
+    double allNames =
+        encoding.isOverBudget() ? names * Math.max(1, encoding.assignedBytes() / readBytes) : names;
+    long weight = 1 + (long) (allNames / wanted);
+    List<TextSplit> unread = encoding.unreadSplits();
+    double unreadShare =
+        unread.stream().mapToLong(TextSplit::bytes).sum() / (1.0 + encoding.assignedBytes());
+    long stride = 1 + (long) (names / (wanted * (1 - unreadShare)));
+    encoders.forEach(encoder -> encoder.sample(stride, weight, samples));
+
+    int unreadSamples = (int) (wanted * unreadShare);
+    int splits = Math.min(unreadSamples, Math.min(MAX_SAMPLED_SPLITS, unread.size()));
+    lanes.forEach(
+        splits,
+        (_, item) -> {
+          int count = unreadSamples / splits;
+          long each = weight * unreadSamples / (count * splits);
+          sampleStart(unread.get((int) ((long) item * unread.size() / splits)), count, each);
+        });
+  }
+
+  private void sampleStart(TextSplit split, int count, long weight) throws IOException {
+    try {
+      encoding
+          .input()
+          .read(
+              split,
+              records -> {
+                sample(records, !split.verticesOnly(), count, weight);
+                throw new TextInput.StopReading();
+              });
+    } catch (TextInput.StopReading _) {
+      // One batch is enough.
+    }
+  }
+
+  private void sample(TextEdges records, boolean hasTargets, int count, long weight) {
+    SortKeys sortKeys = new SortKeys();
+    for (int i = 0; i < count; i++) {
+      boolean target = hasTargets && i % 2 == 1;
+      int record = (int) ((long) i * records.count() / count);
+      int start = (target ? records.targetStarts() : records.sourceStarts())[record];
+      int end = (target ? records.targetEnds() : records.sourceEnds())[record];
+      samples.add(Splitters.Sample.of(sortKeys.toKey(records.bytes(), start, end), weight));
+    }
+  }
+
+  @Override
+  public byte[] finish(Lanes lanes) {
+    return Reports.encode(Report.class, new Report(samples));
+  }
+
+  @Override
+  public byte[] combine(byte[] report, byte[] other) {
+    return Reports.combine(report, other);
+  }
+}

@@ -1,0 +1,190 @@
+package tessera.graph.dictionary;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import tessera.engine.kernel.KernelInput;
+import tessera.engine.kernel.PreparedExchange;
+import tessera.engine.kernel.view.KernelRun;
+import tessera.engine.step.HotKey;
+import tessera.engine.step.Lane;
+import tessera.engine.step.Placement;
+import tessera.engine.step.Step;
+import tessera.engine.step.Steps;
+import tessera.engine.table.HeldTables;
+import tessera.engine.table.KeyRanges;
+import tessera.engine.wire.Wire;
+import tessera.graph.Graph;
+import tessera.graph.ids.Ranges;
+import tessera.graph.source.EdgeSource;
+import tessera.graph.view.GraphTable;
+import tessera.storage.links.LinkSource;
+import tessera.storage.links.ReadSummary;
+
+/** A graph with text ids on one node: a dictionary in front of a numeric {@link GraphTable}. */
+public final class TextGraphTable implements KernelInput {
+  /** What is recorded of a load. */
+  private record Layout(DictionaryLoader.Recorded dictionary, byte[] edges) {}
+
+  /** The first byte of a command says whose step it is. */
+  private static final byte DICTIONARY = 0;
+
+  private static final byte EDGES = 1;
+
+  private final Graph graph;
+  private final TextInput input;
+  private final DictionaryWorker dictionary;
+  private final NumberedEdges numbered = new NumberedEdges();
+  private final GraphTable edges;
+
+  /** {@code numeric} makes the table that holds the edges once they are numbers. */
+  public TextGraphTable(Graph graph, LinkSource source, Function<EdgeSource, GraphTable> numeric) {
+    this.graph = graph;
+    input = new TextInput(graph.input(), source);
+    dictionary = new DictionaryWorker(input);
+    edges = numeric.apply(numbered);
+  }
+
+  @Override
+  public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
+    DictionaryLoader loader = new DictionaryLoader(input, tagged(steps, DICTIONARY));
+    Optional<Layout> earlier = recorded.map(each -> Wire.decode(Layout.class, each.layout()));
+    DictionaryLoader.Recorded names =
+        earlier.isEmpty() ? loader.load() : loader.reload(earlier.get().dictionary);
+
+    numbered.describe(names, loader.splitHolders());
+    Loaded loaded =
+        edges.load(
+            tagged(steps, EDGES),
+            recorded.map(
+                each -> new Loaded(each.counts(), earlier.orElseThrow().edges, each.sizes())));
+
+    Ranges ranges = GraphTable.rangesOf(loaded);
+    loader.replicate(
+        IntStream.range(0, ranges.count()).mapToLong(ranges::last).toArray(), ranges::partitionOf);
+    if (recorded.isPresent()) {
+      return recorded.get();
+    }
+    Map<String, Long> counts = new TreeMap<>(loaded.counts());
+    counts.putAll(loader.summary().counts());
+    return new Loaded(
+        counts, Wire.encode(Layout.class, new Layout(names, loaded.layout())), loaded.sizes());
+  }
+
+  @Override
+  public Step step(Placement placement, int worker, byte[] common, byte[] own) {
+    byte[] command = Arrays.copyOfRange(common, 1, common.length);
+    return common[0] == DICTIONARY
+        ? dictionary.step(placement, worker, command, own)
+        : edges.step(placement, worker, command, own);
+  }
+
+  @Override
+  public Optional<KeyRanges> keys() {
+    return edges.keys();
+  }
+
+  @Override
+  public Views attach(HeldTables tables, Placement placement, int worker) {
+    Dictionary names = dictionary.dictionary();
+    Views numeric = edges.attach(tables, placement, worker, run -> new TextIds(names, graph, run));
+    return new Views() {
+      @Override
+      public Object view(KernelRun run) {
+        return numeric.view(run);
+      }
+
+      @Override
+      public Optional<PreparedExchange> exchange() {
+        return numeric.exchange();
+      }
+
+      @Override
+      public byte[] answer(ByteBuffer question) {
+        return names.answer(question);
+      }
+    };
+  }
+
+  @Override
+  public String name() {
+    return graph.name();
+  }
+
+  /** A hot vertex's name is mostly on another worker, so it is shown by its number. */
+  @Override
+  public List<HotKey> hotKeys() {
+    return edges.hotKeys().stream()
+        .map(hot -> new HotKey(hot.table(), "#" + hot.key(), hot.updates()))
+        .toList();
+  }
+
+  @Override
+  public long bytes() {
+    return dictionary.bytes() + edges.bytes();
+  }
+
+  private static Steps tagged(Steps steps, byte tag) {
+    return new Steps() {
+      @Override
+      public Placement placement() {
+        return steps.placement();
+      }
+
+      @Override
+      public byte[] run(byte[] common, Map<Integer, byte[]> own) {
+        return steps.run(ByteBuffer.allocate(1 + common.length).put(tag).put(common).array(), own);
+      }
+
+      @Override
+      public void note(String message) {
+        steps.note(message);
+      }
+    };
+  }
+
+  /** The splits as numbers, each in the memory of the worker that read it. */
+  private final class NumberedEdges implements EdgeSource {
+    private Listing listing = new Listing(0, 0, 0, List.of());
+    private int[] holders = new int[0];
+
+    void describe(DictionaryLoader.Recorded names, int[] splitHolders) {
+      holders = splitHolders;
+      listing =
+          new Listing(
+              names.splitBytes(),
+              names.fingerprint(),
+              Arrays.stream(names.records(), 0, names.edgeSplits()).sum(),
+              IntStream.range(0, holders.length)
+                  .mapToObj(index -> new Split(index, index >= names.edgeSplits(), new byte[0]))
+                  .toList());
+    }
+
+    @Override
+    public Listing list(Placement placement, long splitBytes) {
+      return listing;
+    }
+
+    @Override
+    public Map<Integer, List<Split>> assign(List<Split> wanted, Placement placement) {
+      Map<Integer, List<Split>> byWorker = new TreeMap<>();
+      for (Split split : wanted) {
+        byWorker.computeIfAbsent(holders[split.index()], _ -> new ArrayList<>()).add(split);
+      }
+      return byWorker;
+    }
+
+    @Override
+    public ReadSummary read(Split split, Lane lane, Sink sink) {
+      dictionary.split(split.index()).forEachBatch(sink::accept);
+      return ReadSummary.EMPTY;
+    }
+  }
+}

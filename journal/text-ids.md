@@ -1,0 +1,3 @@
+# URLs as ids
+
+Measurements follow.
