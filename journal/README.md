@@ -41,7 +41,8 @@ are those of the day it was written, often from a busy machine.
 - [silent-datanode](silent-datanode.md): getting past a dead DataNode in seconds, where Hadoop takes a minute.
 - [hdfs-output](hdfs-output.md): keeping HDFS to paths that are in use, and writing only the parts that are missing.
 - [edges-of-splits](edges-of-splits.md): why a split that is read where it lies still opened new paths.
-- [full-heap](full-heap.md): a kernel that fills the heap fails its own job, and not the cluster.
+- [full-heap](full-heap.md): why no JVM could be protected from a kernel that fills its heap.
+- [isolation](isolation.md): a job's code in drivers and executors of its own, their memory, and what they cost.
 - [simulator](simulator.md): the real engine on a seeded network, disk and clock, and the bugs that it found.
 
 ## Processes and clients

@@ -1,5 +1,7 @@
 # A kernel that fills the heap
 
+All of this was replaced by [processes for each job](isolation.md).
+
 **The problem.** Such a kernel must fail its own job, in bounded time, and leave the cluster whole. It did not. When
 the loop was the one to find the heap full, the worker halted, and the job went on to the survivors. With a kernel
 that kept what it took in a field, the first try lost the cluster and the job never ended.

@@ -1,19 +1,24 @@
 """What can go wrong on a night. Each fault gets the cluster's status, and an Event for the job's end."""
 import os
+from contextlib import suppress
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 
-def victim(status):
-    return status["workers"][1]["pid"]
+def signal_worker(status, number):
+    """The worker and its executors, as if it were their machine."""
+    worker = status["workers"][1]
+    for pid in worker.get("pids", [worker["pid"]]):
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
 
 
 def kill_worker(status, _):
-    os.kill(victim(status), SIGKILL)
+    signal_worker(status, SIGKILL)
 
 
 def silence_worker(status, _):
     """Its connections stay open, and it never answers again."""
-    os.kill(victim(status), SIGSTOP)
+    signal_worker(status, SIGSTOP)
 
 
 def kill_leader(status, _):
@@ -21,14 +26,14 @@ def kill_leader(status, _):
 
 
 def pause_worker(status, ended):
-    os.kill(victim(status), SIGSTOP)
+    signal_worker(status, SIGSTOP)
     ended.wait(30)
-    os.kill(victim(status), SIGCONT)
+    signal_worker(status, SIGCONT)
 
 
 def slow_worker(status, ended):
     """Lets it run for 5 ms of every 20."""
     while not ended.wait(0.005):
-        os.kill(victim(status), SIGSTOP)
+        signal_worker(status, SIGSTOP)
         ended.wait(0.015)
-        os.kill(victim(status), SIGCONT)
+        signal_worker(status, SIGCONT)

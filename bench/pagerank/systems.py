@@ -32,12 +32,12 @@ class Trial:
         return ["taskset", "-c", self.shop.cores, *map(str, command)]
 
     def workers(self):
-        """The process ids of a throw-away cluster's workers."""
+        """The process ids of a throw-away cluster's workers and their executors."""
         found = []
         for process in Path("/proc").glob("[0-9]*"):
             with suppress(OSError):
                 words = (process / "cmdline").read_text(errors="replace")
-                if "\0worker\0" in words and str(self.scratch) in words:
+                if ("\0worker\0" in words or "\0executor\0" in words) and str(self.scratch) in words:
                     found.append(int(process.name))
         return found
 

@@ -6,6 +6,7 @@ import random
 import signal
 import socket
 import subprocess
+from pathlib import Path
 
 from .batch import BatchJob
 from .commands import Commands
@@ -46,12 +47,34 @@ class Machine:
         if self.process:
             self.process.kill()
             self.process.wait()
+            # Its children are left to end by themselves, but must have before the disk is touched.
+            wait_until(lambda: not self._processes_on_disk(), 30, interval=0.005)
 
     def pause(self):
+        """Stops the node and its children, as a suspended machine would."""
         self.process.send_signal(signal.SIGSTOP)
+        self.signal_children(signal.SIGSTOP)
 
     def wake(self):
+        self.signal_children(signal.SIGCONT)
         self.process.send_signal(signal.SIGCONT)
+
+    def children(self):
+        """The pids of its drivers, executors and sidecars."""
+        pids = []
+        for path in Path(f"/proc/{self.process.pid}/task").glob("*/children"):
+            with contextlib.suppress(OSError):
+                pids += map(int, path.read_text().split())
+        return pids
+
+    def signal_children(self, number):
+        for pid in self.children():
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    def _processes_on_disk(self):
+        pattern = f"ChildMain .* {self.disk.state} "
+        return subprocess.run(["pgrep", "-f", pattern], capture_output=True).stdout.split()
 
     def keep_copy(self):
         """Copies the disk of a process that has been told to pause."""
@@ -62,14 +85,13 @@ class Machine:
         return self.log.read_text(errors="replace").rpartition("--- started")[2][-600:]
 
     def _stopped(self):
-        tasks = f"/proc/{self.process.pid}/task"
-        for task in os.listdir(tasks):
-            try:
-                with open(f"{tasks}/{task}/stat") as file:
-                    if file.read().rpartition(")")[2].split()[0] != "T":
+        # A child may have been started just as the others were stopped.
+        self.signal_children(signal.SIGSTOP)
+        for pid in [self.process.pid, *self.children()]:
+            for stat in Path(f"/proc/{pid}/task").glob("*/stat"):
+                with contextlib.suppress(OSError):
+                    if stat.read_text().rpartition(")")[2].split()[0] not in "TZ":
                         return False
-            except OSError:
-                continue
         return True
 
 
@@ -84,7 +106,7 @@ class Cluster:
         self.logs = directory / "logs"
         self.logs.mkdir()
         self.directory = directory
-        self.environment = {"TESSERA_HEAP": "512m", "TESSERA_VECTOR_API": "off"}
+        self.environment = {"TESSERA_HEAP": "512m"}
         first_port = free_ports(PORTS_IN_ALL)
         self.frontier_port = first_port + controllers * PORTS_FOR_EACH
         self.dashboard_ports = [self.frontier_port + 1 + i for i in range(controllers)]

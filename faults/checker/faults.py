@@ -1,6 +1,7 @@
 """The faults. Each is a context: in force inside it, undone and recorded on leaving it."""
 
 import contextlib
+import signal
 import threading
 import time
 
@@ -72,6 +73,26 @@ class Faults:
             yield
             for machine in machines:
                 machine.wake()
+
+    @contextlib.contextmanager
+    def kill_children(self, machine):
+        with self._recorded("kill of children", [machine]):
+            machine.signal_children(signal.SIGKILL)
+            yield
+
+    @contextlib.contextmanager
+    def pause_children(self, machine):
+        with self._recorded("pause of children", [machine]):
+            machine.signal_children(signal.SIGSTOP)
+            yield
+            machine.signal_children(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def pause_node_alone(self, machine):
+        with self._recorded("pause without children", [machine]):
+            machine.process.send_signal(signal.SIGSTOP)
+            yield
+            machine.process.send_signal(signal.SIGCONT)
 
     def damage(self, machine, damage, draw=None):
         """For a machine that another fault has brought down."""

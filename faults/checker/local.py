@@ -1,5 +1,6 @@
 """One cluster on this machine, under load and faults."""
 
+import contextlib
 import ctypes
 import stat
 from concurrent.futures import ThreadPoolExecutor
@@ -81,7 +82,13 @@ def _try_ports(cluster, directory):
         enter = (lambda: _enter_network_of(pid)) if cluster.network else None
         foreign = directory / "foreign" / "credentials"
         plain = [] if cluster.network else [cluster.frontier_port]
-        return ports.probe(pid, machine.host, own, foreign, cluster.dashboard_ports, plain, enter)
+        how = (machine.host, own, foreign, cluster.dashboard_ports, plain, enter)
+        results = ports.probe(pid, *how)
+        for child in machine.children():
+            # An executor ends when its job does.
+            with contextlib.suppress(OSError):
+                results += ports.probe(child, *how)
+        return results
 
     with ThreadPoolExecutor(24) as pool:
         for results in pool.map(probe, cluster.machines):

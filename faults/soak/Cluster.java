@@ -32,12 +32,17 @@ record Cluster(Path home, Path work) {
     String state = directory().resolve(name).toString();
     return ProcessHandle.allProcesses()
         .filter(
-            process -> process.info().arguments().map(List::of).orElse(List.of()).contains(state))
+            process ->
+                List.of(process.info().arguments().orElse(new String[0]))
+                    .containsAll(List.of("--state", state)))
         .findFirst()
         .orElseThrow(() -> new AssertionError(name + " has ended by itself"));
   }
 
+  /** Signals a node and its children. */
   void signal(String signal, ProcessHandle process) throws IOException, InterruptedException {
-    new ProcessBuilder("bash", "-c", "kill -" + signal + " " + process.pid()).start().waitFor();
+    for (ProcessHandle each : Stream.concat(Stream.of(process), process.children()).toList()) {
+      new ProcessBuilder("bash", "-c", "kill -" + signal + " " + each.pid()).start().waitFor();
+    }
   }
 }

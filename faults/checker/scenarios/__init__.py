@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from . import acknowledged, aimed, beyond, frontier, operations, own_jobs, saved_data
-from . import stripes, variations
+from . import isolation, stripes, variations
 from ..cluster import Cluster
 from ..files import Directory
 from ..record import Recorder
@@ -39,6 +39,8 @@ NEEDS = {
     operations.slow_from_the_start: (),
     operations.full_disks: ("isolated",),
     operations.commands: (),
+    isolation.children_alone: (),
+    isolation.hostile_jobs: (),
     own_jobs.buggy_jobs: (),
     beyond.no_good_copy: (),
     beyond.absent_holders: (),
@@ -67,10 +69,7 @@ class Setting:
     s3: Path | None
 
     def cluster(self, workers, isolated=False, **options):
-        cluster = Cluster(self.package, self.directory, self.recorder, workers, isolated, **options)
-        # K-means needs it.
-        cluster.environment["TESSERA_VECTOR_API"] = "on"
-        return cluster
+        return Cluster(self.package, self.directory, self.recorder, workers, isolated, **options)
 
     def files(self):
         return Directory(self.directory / "files")

@@ -1,5 +1,6 @@
 """Faults aimed at the short phases that random ones miss: loading, output and publishing."""
 
+import contextlib
 import itertools
 import random
 import time
@@ -130,8 +131,12 @@ class Aimed:
 
 
 def _bytes_read(machine):
-    with open(f"/proc/{machine.process.pid}/io") as counts:
-        return int(counts.readline().split()[1])
+    """A process's count takes in those of its children once they have ended."""
+    total = 0
+    for pid in [machine.process.pid, *machine.children()]:
+        with contextlib.suppress(OSError), open(f"/proc/{pid}/io") as counts:
+            total += int(counts.readline().split()[1])
+    return total
 
 
 def _strike_all(aimed, phases):

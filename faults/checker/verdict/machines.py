@@ -17,6 +17,7 @@ def check(record):
             yield "progress", f"no {', '.join(late)} in time: {expected}"
     yield from _check_movement(record)
     yield from _check_evictions(record)
+    yield from _check_isolation(record)
     for port in record["port"]:
         if port["admitted"] and not port["open_by_design"]:
             yield "mutual-tls", f"a port answered a stranger: {port}"
@@ -52,6 +53,24 @@ def _check_evictions(record):
                     yield "nobody-evicted", f"after a {calm['when']}: {event}"
     if record["expect_no_eviction"] and blaming and not any(map(_blamed, blaming)):
         yield "check", "no event ever blames a worker by name, so an eviction would go unseen"
+
+
+def _check_isolation(record):
+    """While a hostile job ran, no other had a fault, and the frontier never stalled for a second."""
+    for calm in record["expect_no_recovery"]:
+        for event in record["event"]:
+            if event["event"] in ("recovery", "fault") and calm["start"] < event["end"] < calm["end"]:
+                yield "isolation", f"beside {calm['when']}: {event}"
+        if (seconds := longest_stall(record, calm)) >= 1:
+            yield "isolation", f"beside {calm['when']}, the frontier stalled for {seconds:.2f} s"
+
+
+def longest_stall(record, span):
+    """The longest time in the span for which the frontier acknowledged nothing."""
+    signs = signs_of_progress(record)
+    ends = sorted(end for kind in ("discover", "lease") for _, end in signs[kind])
+    times = [span["start"], *(t for t in ends if span["start"] < t < span["end"]), span["end"]]
+    return max(later - earlier for earlier, later in zip(times, times[1:]))
 
 
 def _blamed(event):

@@ -39,7 +39,7 @@ import tessera.engine.wire.Frames;
       "  tessera run pagerank --input links --output ranks",
       "  source <(tessera completion)",
       "%nExit status: 0 for success, 2 for bad usage or input, 1 for other failures.",
-      "TESSERA_JAVA_OPTS adds JVM options; TESSERA_HEAP sets a worker's heap."
+      "TESSERA_JAVA_OPTS adds JVM options; TESSERA_MEMORY sets the memory that a worker has for jobs."
     })
 final class TesseraCommand {
   @CommandLine.Option(

@@ -20,14 +20,17 @@ import tessera.api.Tables;
 /**
  * Another job with a trap in one of its kernels, so that a fault comes at a known point. It springs
  * once that kernel has run {@code --after} times for partition 1, when its updates or lines are out
- * but its round is not over, and only while the file {@code --bait} exists.
+ * but its round is not over, and only while the file {@code --bait} exists. With {@code --kernel
+ * declare} it is in the declarations instead.
  */
 public final class Trapped implements Job {
   /** What the trap does. */
   public enum Trap {
     THROW,
     EXHAUST_MEMORY,
-    /** Writes its pid to the bait, and holds the round up until that is emptied or removed. */
+    /**
+     * Writes its worker's pid to the bait, and holds the round up until that is emptied or removed.
+     */
     WAIT
   }
 
@@ -37,6 +40,9 @@ public final class Trapped implements Job {
     String kernel = options.text("--kernel");
     Path bait = Path.of(options.location("--bait"));
     long after = options.integer("--after", 1, 1000);
+    if (kernel.equals("declare")) {
+      spring(trap, bait, after);
+    }
     InvocationHandler trapping =
         (proxy, method, arguments) -> {
           if (method.isDefault()) {
@@ -90,7 +96,10 @@ public final class Trapped implements Job {
         }
         case WAIT -> {
           System.out.println("held in the trap");
-          Files.writeString(bait, "" + ProcessHandle.current().pid(), StandardOpenOption.WRITE);
+          Files.writeString(
+              bait,
+              "" + ProcessHandle.current().parent().orElseThrow().pid(),
+              StandardOpenOption.WRITE);
           while (Files.size(bait) > 0) {
             LockSupport.parkNanos(5_000_000);
           }

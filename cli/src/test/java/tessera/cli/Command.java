@@ -64,6 +64,23 @@ record Command(Process process, Path outFile, Path errFile) {
     return Awaitility.await().atMost(HANG).pollInterval(Duration.ofMillis(10)).pollInSameThread();
   }
 
+  /** Stops a node and its children, as if its machine had been suspended. */
+  static void pause(long node) throws Exception {
+    signalWithChildren("STOP", node);
+  }
+
+  static void resume(long node) throws Exception {
+    signalWithChildren("CONT", node);
+  }
+
+  /** A child may end meanwhile. */
+  private static void signalWithChildren(String name, long node) throws Exception {
+    signal(name, node);
+    for (ProcessHandle child : ProcessHandle.of(node).orElseThrow().children().toList()) {
+      new ProcessBuilder("bash", "-c", "kill -" + name + " " + child.pid()).start().waitFor();
+    }
+  }
+
   static void signal(String name, long pid) throws Exception {
     assertThat(new ProcessBuilder("bash", "-c", "kill -" + name + " " + pid).start().waitFor())
         .isZero();

@@ -47,11 +47,11 @@ class ExistingZooKeeperIT {
 
       cluster.up();
       long paused = cluster.leader().pid();
-      Command.signal("STOP", paused);
+      Command.pause(paused);
       try {
         add(cluster);
       } finally {
-        Command.signal("CONT", paused);
+        Command.resume(paused);
       }
 
       cluster.up();

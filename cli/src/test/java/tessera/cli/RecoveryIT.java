@@ -6,7 +6,6 @@ import static tessera.cli.Command.eventually;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +19,6 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import tessera.engine.wire.JobSpec;
 import tessera.engine.wire.Status;
 
 /** Real processes die at known points, and the results are those of an undisturbed run. */
@@ -90,24 +88,20 @@ class RecoveryIT {
   @Test
   void aWorkerKilledDuringLoadingChangesNothing() throws Exception {
     long victim = cluster.worker("worker-2").pid();
-    long bystander = cluster.worker("worker-3").pid();
-    List<String> options = new ArrayList<>(Work.PAGERANK.options);
-    options.addAll(List.of("--output", name));
-    // Loading needs every worker, so it cannot end while one of them is paused.
-    Command.signal("STOP", bystander);
-    try {
-      cluster
-          .client()
-          .submit(
-              new JobSpec(name, 1, "pagerank", new byte[0], options, work.toString(), 1, 5, "", 0));
-      long id = cluster.job(name).orElseThrow().id();
-      eventually()
-          .until(() -> cluster.worker("worker-2").jobs().stream().anyMatch(job -> job.job() == id));
-      TestCluster.kill(victim);
-    } finally {
-      Command.signal("CONT", bystander);
-    }
-    finishesUndisturbed(Work.PAGERANK, cluster.start("resume", name, "--events", events));
+    // The driver declares the job twice. The executors are then held in their declarations.
+    Command run = start(Work.PAGERANK, "declare", 3);
+    run.awaitTrap(bait);
+    long id = cluster.job(name).orElseThrow().id();
+    eventually()
+        .until(
+            () ->
+                cluster.worker("worker-2").jobs().stream()
+                    .anyMatch(job -> job.job() == id && job.epoch() > 0));
+    TestCluster.kill(victim);
+    eventually()
+        .until(() -> ProcessHandle.of(victim).flatMap(each -> each.info().command()).isEmpty());
+    Files.delete(bait);
+    finishesUndisturbed(Work.PAGERANK, run);
     assertThat(Results.events(events).stream().map(Results::kind))
         .containsSubsequence("fault", "loaded");
   }
@@ -122,7 +116,8 @@ class RecoveryIT {
             List.of("--name", name, "--output", name, "--events", events));
     List<Long> workers =
         cluster.client().status().workers().stream().map(Status.Worker::pid).toList();
-    TestCluster.kill(input.pauseItsReader(workers));
+    long reader = input.pauseItsReader(workers);
+    TestCluster.kill(ProcessHandle.of(reader).flatMap(ProcessHandle::parent).orElseThrow().pid());
     finishesUndisturbed(Work.PAGERANK, run);
     assertThat(Results.events(events).stream().map(Results::kind))
         .containsSubsequence("fault", "loaded")
@@ -199,12 +194,12 @@ class RecoveryIT {
     Command run = start(Work.LEDGER, Work.LEDGER.roundKernel, 8);
     run.awaitTrap(bait);
     long leader = cluster.leader().pid();
-    Command.signal("STOP", leader);
+    Command.pause(leader);
     try {
       Files.delete(bait);
       finishesUndisturbed(Work.LEDGER, run);
     } finally {
-      Command.signal("CONT", leader);
+      Command.resume(leader);
     }
   }
 

@@ -221,12 +221,12 @@ class SharedClusterIT {
 
     List<Status.Worker> workers = cluster.client().status().workers();
     for (Status.Worker worker : workers) {
-      Command.signal("STOP", worker.pid());
+      Command.pause(worker.pid());
     }
     Command unsure = table("update", "7", "5", "--id", "second", "--timeout", "3");
     unsure.status();
     for (Status.Worker worker : workers) {
-      Command.signal("CONT", worker.pid());
+      Command.resume(worker.pid());
     }
     assertThat(unsure.exitsWith(3).err()).contains("unknown");
     table("update", "7", "5", "--id", "second").succeeds();

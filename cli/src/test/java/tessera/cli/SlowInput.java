@@ -50,13 +50,13 @@ record SlowInput(Path file, long firstHalfBytes) {
     return new SlowInput(file.toRealPath(), first.length);
   }
 
-  /** Pauses the process that has parsed the first half and not the second, and returns its pid. */
-  long pauseItsReader(List<Long> pids) throws Exception {
+  /** Pauses the executor that has parsed the first half and not the second, and returns its pid. */
+  long pauseItsReader(List<Long> workers) throws Exception {
     long[] reader = {0};
     eventually()
         .until(
             () -> {
-              for (long pid : pids) {
+              for (long pid : childrenOf(workers)) {
                 if (isOpenIn(pid)) {
                   reader[0] = pid;
                 }
@@ -68,6 +68,13 @@ record SlowInput(Path file, long firstHalfBytes) {
     Command.signal("STOP", reader[0]);
     assertThat(isOpenIn(reader[0])).as("it is still parsing").isTrue();
     return reader[0];
+  }
+
+  private static List<Long> childrenOf(List<Long> workers) {
+    return workers.stream()
+        .flatMap(pid -> ProcessHandle.of(pid).orElseThrow().children())
+        .map(ProcessHandle::pid)
+        .toList();
   }
 
   private boolean isOpenIn(long pid) throws IOException {

@@ -58,7 +58,7 @@ class WatchingIT {
                     .isNotEmpty()
                     .isSubsetOf("0", "1", "2"));
     assertThat(cluster.start("logs", "held").succeeds().out())
-        .contains(worker + " INFO printed: held in the trap");
+        .contains(worker + " INFO printed: held: held in the trap");
     assertThat(cluster.start("logs", worker).succeeds().out())
         .contains(worker + " listens at", "held: epoch");
     for (Status.Controller controller : cluster.client().status().controllers()) {
@@ -95,7 +95,7 @@ class WatchingIT {
       browser.awaitText("checkpoints", "Size");
       browser.photograph("dashboard-held");
 
-      Command.signal("STOP", pid);
+      Command.pause(pid);
       Files.delete(bait);
       TestCluster.kill(pid);
       run.succeeds();

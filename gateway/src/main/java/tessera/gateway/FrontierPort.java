@@ -50,9 +50,9 @@ public final class FrontierPort {
   }
 
   /** Where a controller listens. Those with loopback addresses of their own are each reachable. */
-  static List<InetSocketAddress> addresses(Endpoint endpoint, String controller) {
-    return endpoint.tls().isEmpty() && controller.startsWith("127.")
-        ? Stream.of(address(endpoint), new InetSocketAddress(host(controller), endpoint.port()))
+  static List<InetSocketAddress> addresses(Endpoint endpoint, String host) {
+    return endpoint.tls().isEmpty() && host.startsWith("127.")
+        ? Stream.of(address(endpoint), new InetSocketAddress(host, endpoint.port()))
             .distinct()
             .toList()
         : List.of(address(endpoint));

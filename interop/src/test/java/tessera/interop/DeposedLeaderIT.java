@@ -11,6 +11,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -189,7 +190,7 @@ class DeposedLeaderIT {
     private final Publication publication;
 
     Job(String location, long id, Map<String, String> parts) throws IOException {
-      Claims claims = new Claims(FILES, new Claims.Known(Map.of(), STOPPED), _ -> {});
+      Claims claims = new Claims(FILES, new Claims.Known(Map.of(), List.copyOf(STOPPED)), _ -> {});
       claim = claims.acquire(location, true, "job-" + id, id);
       STOPPED.add(claim);
       OutputDirectory output = new OutputDirectory(FILES, location, claim);

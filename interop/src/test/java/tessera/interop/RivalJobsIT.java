@@ -11,7 +11,6 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -128,7 +127,7 @@ class RivalJobsIT {
     private void run(String location, boolean overwrite, long seed) {
       try {
         FileStore files = stepwiseFiles();
-        Claims claims = new Claims(files, new Claims.Known(Map.of(), Set.of()), _ -> {});
+        Claims claims = new Claims(files, new Claims.Known(Map.of(), List.of()), _ -> {});
         OutputDirectory output =
             new OutputDirectory(files, location, claims.acquire(location, overwrite, name, seed));
         Map<String, String> winners = new TreeMap<>();

@@ -9,13 +9,14 @@ import org.slf4j.LoggerFactory;
 import tessera.engine.exchange.Tuning;
 import tessera.engine.node.controller.ControllerNode;
 import tessera.engine.node.controller.ControllerSettings;
-import tessera.engine.port.JobLoader;
+import tessera.engine.port.Launcher;
 import tessera.engine.port.Ports;
 import tessera.engine.port.Records;
 import tessera.engine.port.Scheduler;
 import tessera.engine.task.Ticks;
 import tessera.node.cluster.Address;
 import tessera.node.cluster.ClusterDirectory;
+import tessera.node.cluster.PortRange;
 import tessera.node.ensemble.EmbeddedEnsemble;
 import tessera.node.record.Ensemble;
 import tessera.node.record.ExistingEnsemble;
@@ -52,7 +53,7 @@ public final class ControllerProcess extends NodeProcess {
   }
 
   /** Returns once the controller listens. It leads or stands by as ZooKeeper then decides. */
-  public static ControllerProcess start(Options options, JobLoader jobs) throws IOException {
+  public static ControllerProcess start(Options options) throws IOException {
     Warmup.begin();
     ClusterDirectory cluster = options.cluster();
     Address address = cluster.portsOf(options.id()).engine();
@@ -71,7 +72,11 @@ public final class ControllerProcess extends NodeProcess {
             : ExistingEnsemble.start(cluster, NodeProcess::halt);
     ControllerProcess process = new ControllerProcess(state, cluster);
     process.admitClients();
-    Ports ports = process.listen(address.withHost(host), address.host(), jobs);
+    Ports ports = process.listen(address.withHost(host), address.host());
+    Launcher launcher =
+        process.launcher(
+            new ChildProcess.Settings(
+                cluster.path(), state.path(), host, address.host(), PortRange.ANY, 1));
     ControllerSettings settings =
         new ControllerSettings(
             name,
@@ -87,7 +92,7 @@ public final class ControllerProcess extends NodeProcess {
         .post(
             () ->
                 candidate.start(
-                    new ControllerNode(ports, settings, Tuning.DEFAULT, ensemble),
+                    new ControllerNode(ports, launcher, settings, Tuning.DEFAULT, ensemble),
                     process.scheduler()));
     new Leadership(ensemble, process.scheduler(), candidate).start(NodeProcess::halt);
     LOG.info("{} listens at {}", name, process.address());

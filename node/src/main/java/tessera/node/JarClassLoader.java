@@ -9,12 +9,14 @@ import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLConnection;
 import java.net.URLStreamHandler;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,13 @@ final class JarClassLoader extends ClassLoader {
     if (entries.isEmpty()) {
       throw new BadInputException("the file given as the job's jar is not a jar");
     }
+  }
+
+  /** Whether any file in the jar contains one of these names. */
+  boolean mentions(String... names) {
+    return entries.values().stream()
+        .map(bytes -> new String(bytes, StandardCharsets.ISO_8859_1))
+        .anyMatch(text -> Stream.of(names).anyMatch(text::contains));
   }
 
   @Override

@@ -11,8 +11,11 @@ import tessera.engine.port.JobLoader;
 /** Finds bundled jobs by name, and gives each user's jar a class loader of its own. */
 public final class JarJobLoader implements JobLoader {
   private final Map<String, Supplier<Job>> bundled;
+  private final Map<String, Needs> needs;
 
-  public JarJobLoader(Map<String, Supplier<Job>> bundled) {
+  /** A bundled job that has no entry in {@code needs} needs nothing. */
+  public JarJobLoader(Map<String, Supplier<Job>> bundled, Map<String, Needs> needs) {
+    this.needs = Map.copyOf(needs);
     this.bundled = Map.copyOf(bundled);
   }
 
@@ -30,6 +33,15 @@ public final class JarJobLoader implements JobLoader {
       throw new BadInputException("no job is named " + name + "; " + advice);
     }
     return job.get();
+  }
+
+  @Override
+  public Needs needs(String name, byte[] jar) {
+    return jar.length == 0
+        ? needs.getOrDefault(name, new Needs(false, false))
+        : new Needs(
+            new JarClassLoader(jar).mentions("jdk/incubator/vector", "jdk.incubator.vector"),
+            false);
   }
 
   private static Job instantiate(String name, ClassLoader loader) {

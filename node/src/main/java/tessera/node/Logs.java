@@ -1,7 +1,6 @@
 package tessera.node;
 
 import java.io.IOException;
-import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
@@ -17,6 +16,7 @@ import java.util.logging.Level;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import tessera.engine.node.LogFile;
+import tessera.node.child.ChildLog;
 
 /** Where SLF4J's messages go. The property {@code tessera.log} is warn, info or debug. */
 final class Logs {
@@ -31,12 +31,23 @@ final class Logs {
   /** For a command: only warnings, to standard error. */
   static synchronized void toConsole() {
     if (CONFIGURED.isEmpty()) {
-      Logger root = Logger.getLogger("");
-      for (Handler handler : root.getHandlers()) {
-        root.removeHandler(handler);
-      }
+      removeHandlers();
       add(new ConsoleHandler());
       setLevels("warn");
+    }
+  }
+
+  /** For a driver, an executor or a sidecar: to its node, and nowhere else. */
+  static synchronized void toParent() {
+    removeHandlers();
+    add(ChildLog.handler());
+    setLevels("info");
+  }
+
+  private static void removeHandlers() {
+    Logger root = Logger.getLogger("");
+    for (Handler handler : root.getHandlers()) {
+      root.removeHandler(handler);
     }
   }
 
@@ -48,8 +59,6 @@ final class Logs {
     Handler file = new FileHandler(pattern, FILE_BYTES, FILES, true);
     file.setEncoding(StandardCharsets.UTF_8.name());
     add(file);
-    System.setOut(new PrintStream(new Printed(System.out, file), true, StandardCharsets.UTF_8));
-    System.setErr(new PrintStream(new Printed(System.err, file), true, StandardCharsets.UTF_8));
   }
 
   private static void add(Handler handler) {
@@ -62,6 +71,7 @@ final class Logs {
     String choice = System.getProperty("tessera.log", fallback);
     boolean debug = choice.equals("debug");
     setLevel("", Level.WARNING);
+    setLevel(LogFile.PRINTED, Level.INFO);
     setLevel("tessera", debug ? Level.FINE : choice.equals("info") ? Level.INFO : Level.WARNING);
     // gRPC warns, with a stack trace, of every stream that a crawler breaks, which would let one
     // fill the log.

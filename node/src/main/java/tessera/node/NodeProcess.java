@@ -5,10 +5,11 @@ import java.lang.ref.Reference;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
 import tessera.engine.port.FileStore;
-import tessera.engine.port.JobLoader;
+import tessera.engine.port.Launcher;
 import tessera.engine.port.Network;
 import tessera.engine.port.Ports;
 import tessera.engine.port.Scheduler;
+import tessera.node.child.JvmLauncher;
 import tessera.node.cluster.Address;
 import tessera.node.cluster.Credentials;
 import tessera.node.net.LoopScheduler;
@@ -28,8 +29,7 @@ public abstract sealed class NodeProcess permits ControllerProcess, WorkerProces
   NodeProcess(StateDirectory state, Credentials credentials, int networkThreads)
       throws IOException {
     this.state = state;
-    scheduler = LoopScheduler.sheltered(NodeProcess::halt);
-    scheduler.start("prepare-restart", Restart::prepare);
+    scheduler = new LoopScheduler(NodeProcess::halt);
     network = new NettyNetwork(scheduler, new Tls(credentials), networkThreads);
   }
 
@@ -49,10 +49,7 @@ public abstract sealed class NodeProcess permits ControllerProcess, WorkerProces
   /** Keeps the process, and its lock on the state directory, until it is killed. */
   public final void awaitEnd() {
     try {
-      while (true) {
-        LockSupport.park();
-        Thread.interrupted();
-      }
+      parkForever();
     } finally {
       Reference.reachabilityFence(state);
     }
@@ -62,26 +59,36 @@ public abstract sealed class NodeProcess permits ControllerProcess, WorkerProces
     network.admitClients();
   }
 
-  final Ports listen(Address local, String advertisedHost, JobLoader jobs) throws IOException {
-    network.listen(local, advertisedHost);
-    FileStore files = Storage.files();
-    return new Ports(scheduler, network, files, Storage.output(), jobs);
+  static void parkForever() {
+    while (true) {
+      LockSupport.park();
+      Thread.interrupted();
+    }
   }
 
-  /**
-   * A broken invariant could give a wrong answer, whereas the cluster recovers from a death. Lack
-   * of memory is a job's doing and must not cost the cluster a node, so then the process starts
-   * again.
-   */
+  final Launcher launcher(ChildProcess.Settings children) {
+    return new JvmLauncher(scheduler, state.path(), children.toArguments());
+  }
+
+  final Ports listen(Address local, String advertisedHost) throws IOException {
+    network.listen(local, advertisedHost);
+    FileStore files = Storage.files();
+    return new Ports(
+        scheduler,
+        network,
+        files,
+        Storage.output(),
+        (name, _) -> {
+          throw new IllegalStateException("a node loads no job's code, and was asked for " + name);
+        });
+  }
+
+  /** A broken invariant could give a wrong answer, whereas the cluster recovers from a death. */
   static void halt(Throwable failure) {
     try {
       LoggerFactory.getLogger(NodeProcess.class).error("stopping this process", failure);
     } finally {
-      try {
-        Restart.ifOutOfMemory(failure);
-      } finally {
-        Runtime.getRuntime().halt(1);
-      }
+      Runtime.getRuntime().halt(1);
     }
   }
 }

@@ -92,7 +92,11 @@ final class StateDirectory implements Closeable {
 
   /** Has this node remember revoked certificates through a restart. */
   void keep(RevocationList revoked) throws IOException {
-    revoked.keepIn(path.resolve("revoked"));
+    revoked.keepIn(revokedIn(path));
+  }
+
+  static Path revokedIn(Path state) {
+    return state.resolve("revoked");
   }
 
   /** Starts the log here, once the directory is known to be this node's. */

@@ -12,18 +12,18 @@ import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
 import tessera.engine.node.worker.WorkerNode;
 import tessera.engine.node.worker.WorkerSettings;
-import tessera.engine.port.JobLoader;
+import tessera.engine.port.Launcher;
 import tessera.engine.port.Ports;
 import tessera.engine.wire.Member;
 import tessera.node.cluster.Address;
 import tessera.node.cluster.ClusterDirectory;
 import tessera.node.cluster.ControllerPorts;
+import tessera.node.cluster.PortRange;
 
 /** A worker on real threads, sockets and disks. */
 public final class WorkerProcess extends NodeProcess {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerProcess.class);
   private static final int MOST_THREADS = 4096;
-  private static final int MOST_NETWORK_THREADS = 8;
 
   /**
    * How to run a worker. An empty string leaves the choice to Tessera.
@@ -31,6 +31,7 @@ public final class WorkerProcess extends NodeProcess {
    * @param name by default made once, and kept in the state directory
    * @param threads how many kernels run at once
    * @param listen {@code HOST:PORT}; by default any free port
+   * @param executorPorts those that its executors may listen on
    * @param advertise the host at which others reach this worker
    */
   public record Options(
@@ -39,17 +40,19 @@ public final class WorkerProcess extends NodeProcess {
       String name,
       int threads,
       String listen,
+      PortRange executorPorts,
       String advertise,
       String rack) {}
 
   private WorkerProcess(StateDirectory state, Options options) throws IOException {
-    super(state, options.cluster().credentials(), networkThreads(options.threads()));
+    super(state, options.cluster().credentials(), 0);
   }
 
   /** Returns once the worker listens. It then joins by itself, whenever a controller answers. */
-  public static WorkerProcess start(Options options, JobLoader jobs) throws IOException {
+  public static WorkerProcess start(Options options) throws IOException {
     Warmup.begin();
     check(options);
+    WorkerMemory memory = WorkerMemory.of(System.getenv());
     ClusterDirectory cluster = options.cluster();
     Address local = listenAddress(options);
     String host = advertisedHost(options, local);
@@ -66,7 +69,16 @@ public final class WorkerProcess extends NodeProcess {
     state.keep(cluster.credentials().revoked());
 
     WorkerProcess process = new WorkerProcess(state, options);
-    Ports ports = process.listen(local, host, jobs);
+    Ports ports = process.listen(local, host);
+    Launcher launcher =
+        process.launcher(
+            new ChildProcess.Settings(
+                cluster.path(),
+                state.path(),
+                local.host(),
+                host,
+                options.executorPorts(),
+                options.threads()));
     Member member =
         new Member(
             name,
@@ -74,15 +86,16 @@ public final class WorkerProcess extends NodeProcess {
             process.address(),
             options.rack(),
             options.threads(),
-            Runtime.getRuntime().maxMemory());
+            memory.heapBytes());
     WorkerSettings settings =
         new WorkerSettings(
             member,
             ProcessHandle.current().pid(),
             state.path().toString(),
-            Restart.happened(),
+            memory.totalBytes(),
             cluster.controllers());
-    process.scheduler().post(() -> new WorkerNode(ports, settings).start());
+    process.scheduler().post(() -> new WorkerNode(ports, launcher, settings).start());
+
     LOG.info("{} listens at {} with {} threads", name, process.address(), options.threads());
     return process;
   }
@@ -103,10 +116,6 @@ public final class WorkerProcess extends NodeProcess {
               + options.name()
               + "\"");
     }
-  }
-
-  private static int networkThreads(int threads) {
-    return threads == 1 ? 0 : Math.min(threads / 2, MOST_NETWORK_THREADS);
   }
 
   private static Address listenAddress(Options options) {

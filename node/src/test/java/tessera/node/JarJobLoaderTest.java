@@ -17,7 +17,7 @@ import tessera.api.Program;
 import tessera.api.Tables;
 
 class JarJobLoaderTest {
-  private final JarJobLoader loader = new JarJobLoader(Map.of("sample", Sample::new));
+  private final JarJobLoader loader = new JarJobLoader(Map.of("sample", Sample::new), Map.of());
 
   /** A job that is also packed into a jar. */
   public static final class Sample implements Job {

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.api.BadInputException;
@@ -39,7 +39,7 @@ class OutputDirectoryTest {
   }
 
   private OutputDirectory claim() throws IOException {
-    Claims claims = new Claims(Storage.files(), new Claims.Known(Map.of(), Set.of()), _ -> {});
+    Claims claims = new Claims(Storage.files(), new Claims.Known(Map.of(), List.of()), _ -> {});
     long claim = claims.acquire(directory.toString(), false, "job", 7);
     return new OutputDirectory(Storage.files(), directory.toString(), claim);
   }

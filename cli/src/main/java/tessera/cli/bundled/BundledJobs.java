@@ -3,9 +3,12 @@ package tessera.cli.bundled;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import tessera.api.Job;
 import tessera.engine.port.JobLoader;
+import tessera.gateway.FrontierSidecar;
 import tessera.jobs.components.Components;
 import tessera.jobs.counters.Counters;
 import tessera.jobs.frontier.Frontier;
@@ -14,6 +17,7 @@ import tessera.jobs.ledger.Ledger;
 import tessera.jobs.pagerank.PageRank;
 import tessera.jobs.paths.Paths;
 import tessera.node.JarJobLoader;
+import tessera.node.Sidecar;
 
 /** The jobs that {@code run} knows by name. To bundle another, add it to the list. */
 public final class BundledJobs {
@@ -62,12 +66,27 @@ public final class BundledJobs {
               "--port PORT [--tls-certificate FILE --tls-key FILE (--tls-clients FILE | --allow-any-client)]",
               "Serves the URLFrontier gRPC API on every controller until it is cancelled."));
 
+  /** The jobs that have a process beside every controller. */
+  private static final Map<String, Supplier<Sidecar>> SIDECARS =
+      Map.of(Frontier.CODE, FrontierSidecar::new);
+
+  private static final Set<String> VECTOR_API_USERS = Set.of("kmeans");
+
   private BundledJobs() {}
+
+  public static Sidecar sidecar(String job) {
+    return Objects.requireNonNull(SIDECARS.get(job), job).get();
+  }
 
   /** Loads these jobs by name, and any other from its jar. */
   public static JobLoader loader() {
     Map<String, Supplier<Job>> byName = new LinkedHashMap<>();
     ALL.forEach(entry -> byName.put(entry.name, entry.job));
-    return new JarJobLoader(byName);
+    Map<String, JobLoader.Needs> needs = new LinkedHashMap<>();
+    for (String name : byName.keySet()) {
+      needs.put(
+          name, new JobLoader.Needs(VECTOR_API_USERS.contains(name), SIDECARS.containsKey(name)));
+    }
+    return new JarJobLoader(byName, needs);
   }
 }

@@ -4,12 +4,10 @@ import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tessera.cli.bundled.BundledJobs;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
 import tessera.cli.dashboard.Dashboard;
 import tessera.client.Client;
-import tessera.gateway.Gateways;
 import tessera.node.ControllerProcess;
 import tessera.node.cluster.ClusterDirectory;
 
@@ -57,9 +55,9 @@ public final class ControllerCommand implements Action {
         node.tied ? Dashboard.deferred() : Dashboard.bind(cluster, id, dashboardAddress);
     ControllerProcess.Options options =
         new ControllerProcess.Options(cluster, node.state, id, listen, dashboard.url());
-    ControllerProcess process = ControllerProcess.start(options, BundledJobs.loader());
+    ControllerProcess process = ControllerProcess.start(options);
     Client client = Client.within(cluster, process.scheduler(), process.network());
-    Gateways.start(cluster, id, client);
+
     dashboard.open(client);
     process.awaitEnd();
   }

@@ -8,12 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
+import tessera.node.WorkerMemory;
 import tessera.node.cluster.ClusterDirectory;
 
 /**
@@ -24,7 +26,7 @@ import tessera.node.cluster.ClusterDirectory;
  */
 record LocalCluster(Path directory, int controllers, ClusterSize size, boolean tied) {
   private static final String CONTROLLER = "controller-";
-  private static final double WORKERS_PERCENT_OF_MEMORY = 72;
+
   private static final int LAST_WORDS_LINES = 12;
 
   static void requireLocal(ClusterDirectory cluster) {
@@ -56,7 +58,7 @@ record LocalCluster(Path directory, int controllers, ClusterSize size, boolean t
     return directory.resolve(name);
   }
 
-  Process start(String name, boolean vectorApi) throws IOException {
+  Process start(String name) throws IOException {
     Files.createDirectories(console(name).getParent());
     ProcessBuilder builder =
         new ProcessBuilder(command(name))
@@ -67,19 +69,29 @@ record LocalCluster(Path directory, int controllers, ClusterSize size, boolean t
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     if (!name.startsWith(CONTROLLER)) {
       shareMachine(builder.environment());
-      builder.environment().put("TESSERA_VECTOR_API", vectorApi ? "on" : "off");
     }
     return builder.start();
   }
 
   /** Gives a worker its part of the memory and the cores. The user's own settings win. */
   private void shareMachine(Map<String, String> environment) {
-    double percent = WORKERS_PERCENT_OF_MEMORY / size.workers();
-    environment.putIfAbsent("TESSERA_HEAP", String.format(Locale.ROOT, "%.3f%%", percent));
+    shareMemory(environment);
     environment.merge(
         "TESSERA_JAVA_OPTS",
         "-XX:ActiveProcessorCount=" + size.threads(),
         (theirs, ours) -> ours + " " + theirs);
+  }
+
+  private void shareMemory(Map<String, String> environment) {
+    double percent = WorkerMemory.DEFAULT_PERCENT / size.workers();
+    environment.putIfAbsent("TESSERA_MEMORY", String.format(Locale.ROOT, "%.3f%%", percent));
+  }
+
+  /** What each worker will have for its jobs. */
+  long memoryBytes() {
+    Map<String, String> environment = new HashMap<>(System.getenv());
+    shareMemory(environment);
+    return WorkerMemory.of(environment).totalBytes();
   }
 
   private List<String> command(String name) {

@@ -113,7 +113,7 @@ final class Muster {
     if (lives.size() == MOST_STARTS) {
       throw new CommandFailure(local.obituary(name, lives.getLast()));
     }
-    Process process = local.start(name, /* vectorApi= */ true);
+    Process process = local.start(name);
     started.computeIfAbsent(name, _ -> new ArrayList<>()).add(process);
   }
 }

@@ -82,6 +82,11 @@ final class Roll {
   int killAll() throws IOException {
     // Controllers first, so that none sees its workers die and records a recovery.
     List<Entry> alive = call().stream().sorted(Comparator.comparing(Entry::state)).toList();
+    List<ProcessHandle> children =
+        alive.stream()
+            .flatMap(entry -> entry.handle().stream())
+            .flatMap(ProcessHandle::children)
+            .toList();
     for (List<Entry> left = alive; !left.isEmpty(); left = call()) {
       for (Entry entry : left) {
         if (!entry.handle().map(ProcessHandle::destroyForcibly).orElse(false)
@@ -91,7 +96,19 @@ final class Roll {
       }
       LockSupport.parkNanos(2_000_000);
     }
+    awaitEnd(children);
     return alive.size();
+  }
+
+  /**
+   * Waits for the children of nodes that have ended. One that has lost its command is past work.
+   */
+  static void awaitEnd(List<ProcessHandle> children) {
+    for (ProcessHandle child : children) {
+      while (child.isAlive() && child.info().command().isPresent()) {
+        LockSupport.parkNanos(2_000_000);
+      }
+    }
   }
 
   private static synchronized Optional<Path> stateIfAlive(Path file) throws IOException {

@@ -12,7 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
+import tessera.api.BadInputException;
 import tessera.client.Client;
 import tessera.client.RequestException;
 import tessera.engine.wire.JobState;
@@ -32,20 +32,15 @@ public final class ThrowawayCluster implements AutoCloseable {
   private final Path home;
   private final ClusterDirectory directory;
   private final LocalCluster local;
-  private final Predicate<String> vectorApi;
+
   private final Map<String, Process> processes = new LinkedHashMap<>();
   private final Map<String, Integer> lives = new HashMap<>();
   private Optional<String> collapse = Optional.empty();
   private boolean closed;
 
-  /**
-   * Makes the directory and starts nothing. A size of 0 is chosen to fit the machine.
-   *
-   * @param vectorApi which workers, by name, get the Vector API, at the price of a slower start
-   */
-  public ThrowawayCluster(int workers, int threads, int fewestWorkers, Predicate<String> vectorApi)
-      throws IOException {
-    this.vectorApi = vectorApi;
+  /** Makes the directory and starts nothing. A size of 0 is chosen to fit the machine. */
+  public ThrowawayCluster(int workers, int threads, int fewestWorkers) throws IOException {
+
     ClusterSize size = ClusterSize.fitting(workers, threads, fewestWorkers);
     String temporary = System.getenv().getOrDefault("TMPDIR", "");
     Path parent = Path.of(temporary.isEmpty() ? System.getProperty("java.io.tmpdir") : temporary);
@@ -62,6 +57,16 @@ public final class ThrowawayCluster implements AutoCloseable {
     return local.size();
   }
 
+  /** Refuses a budget that no worker here could ever grant, and then removes the cluster. */
+  public void checkMemory(long budgetBytes) throws IOException {
+    if (budgetBytes > 0 && budgetBytes > local.memoryBytes()) {
+      close();
+      throw new BadInputException(
+          "--memory is more than the %d MiB that each of %d workers can have on this machine"
+              .formatted(local.memoryBytes() >> 20, size().workers()));
+    }
+  }
+
   /** Returns without waiting for the processes to join. */
   public void start() throws IOException {
     for (String name : local.names()) {
@@ -71,7 +76,7 @@ public final class ThrowawayCluster implements AutoCloseable {
 
   private synchronized void start(String name) throws IOException {
     if (!closed) {
-      Process process = local.start(name, vectorApi.test(name));
+      Process process = local.start(name);
       processes.put(name, process);
       lives.merge(name, 1, Integer::sum);
       var _ = process.onExit().thenRun(() -> ended(name, process));
@@ -110,8 +115,10 @@ public final class ThrowawayCluster implements AutoCloseable {
   public synchronized void retire() throws IOException {
     List<Process> retiring = List.copyOf(processes.values());
     processes.clear();
+    List<ProcessHandle> children = retiring.stream().flatMap(Process::children).toList();
     retiring.forEach(process -> process.toHandle().destroy());
     awaitExit(retiring);
+    Roll.awaitEnd(children);
   }
 
   /** Stops a job, which makes the controller remove its unfinished output. Says how it ended. */
@@ -145,8 +152,10 @@ public final class ThrowawayCluster implements AutoCloseable {
       return;
     }
     closed = true;
+    List<ProcessHandle> children = processes.values().stream().flatMap(Process::children).toList();
     processes.values().forEach(process -> process.toHandle().destroyForcibly());
     awaitExit(processes.values());
+    Roll.awaitEnd(children);
     new Roll(home).killAll();
     Storage.files().delete(home.toString());
   }

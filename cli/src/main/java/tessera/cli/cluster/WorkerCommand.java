@@ -5,11 +5,11 @@ import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tessera.cli.bundled.BundledJobs;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
 import tessera.node.WorkerProcess;
 import tessera.node.cluster.ClusterDirectory;
+import tessera.node.cluster.PortRange;
 
 /** {@code tessera worker}. */
 @Command(
@@ -17,7 +17,7 @@ import tessera.node.cluster.ClusterDirectory;
     description = "Runs a worker, until it is killed. It may start before the controllers.",
     sortOptions = false,
     footer = {
-      "%nIts heap is 72%% of the machine's or container's memory; TESSERA_HEAP=12g sets another.",
+      "%nIts jobs share 80%% of the machine's or container's memory; TESSERA_MEMORY=12g sets another figure.",
       "%nExample:",
       "  tessera worker --cluster prod --state /var/lib/tessera/worker --rack r12"
     })
@@ -38,6 +38,13 @@ public final class WorkerCommand implements Action {
       description =
           "Default: a free port on every interface, or on loopback if the controllers are.")
   String listen = "";
+
+  @Option(
+      names = "--executor-ports",
+      paramLabel = "FIRST-LAST",
+      description =
+          "Each running job takes one more port, at the same host. Default: any free ones.")
+  String executorPorts = PortRange.ANY.toString();
 
   @Option(
       names = "--advertise",
@@ -71,7 +78,15 @@ public final class WorkerCommand implements Action {
     }
     int lanes = threads > 0 ? threads : Runtime.getRuntime().availableProcessors();
     WorkerProcess.Options options =
-        new WorkerProcess.Options(cluster, node.state, name, lanes, listen, advertise, rack);
-    WorkerProcess.start(options, BundledJobs.loader()).awaitEnd();
+        new WorkerProcess.Options(
+            cluster,
+            node.state,
+            name,
+            lanes,
+            listen,
+            PortRange.parse(executorPorts),
+            advertise,
+            rack);
+    WorkerProcess.start(options).awaitEnd();
   }
 }

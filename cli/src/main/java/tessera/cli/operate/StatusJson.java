@@ -1,6 +1,8 @@
 package tessera.cli.operate;
 
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import tessera.engine.wire.Identity;
 import tessera.engine.wire.Json;
 import tessera.engine.wire.Status;
@@ -35,6 +37,7 @@ public final class StatusJson {
         .put("id", controller.id())
         .put("host", controller.address().replaceFirst(":\\d+$", ""))
         .put("pid", controller.pid())
+        .put("pids", pids(controller.pid(), controller.childPids()))
         .put("state_dir", controller.stateDirectory())
         .put("leader", controller.leader())
         .put("address", controller.address())
@@ -48,6 +51,7 @@ public final class StatusJson {
         .put("id", worker.member().name())
         .put("host", worker.member().host())
         .put("pid", worker.pid())
+        .put("pids", pids(worker.pid(), worker.processes().pids()))
         .put("state_dir", worker.stateDirectory())
         .put("partitions", worker.partitions())
         .put("address", worker.member().address())
@@ -55,6 +59,8 @@ public final class StatusJson {
         .put("rack", worker.member().rack())
         .put("threads", worker.member().lanes())
         .put("heap_bytes", worker.member().heapBytes())
+        .put("memory_bytes", worker.processes().memoryBytes())
+        .put("free_memory_bytes", worker.processes().freeBytes())
         .put("excluded", worker.excluded())
         .put("slow", worker.slow())
         .put("table_bytes", tableBytes(worker));
@@ -65,6 +71,10 @@ public final class StatusJson {
         .put("serial", identity.serialText())
         .put("role", identity.role().label())
         .put("expires", identity.expiry().toString());
+  }
+
+  private static List<Long> pids(long node, List<Long> children) {
+    return Stream.concat(Stream.of(node), children.stream()).toList();
   }
 
   /** What all of a worker's tables hold. */

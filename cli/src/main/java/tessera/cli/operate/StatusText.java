@@ -37,7 +37,8 @@ public final class StatusText {
                     each.problem())));
     text.add(
         table(
-            List.of("WORKER", "ADDRESS", "PID", "RACK", "THREADS", "HEAP", "PARTITIONS", ""),
+            List.of(
+                "WORKER", "ADDRESS", "PID", "RACK", "THREADS", "MEMORY", "FREE", "PARTITIONS", ""),
             status.workers(),
             each ->
                 List.of(
@@ -46,7 +47,8 @@ public final class StatusText {
                     each.pid(),
                     each.member().rack(),
                     each.member().lanes(),
-                    Numbers.bytes(each.member().heapBytes()),
+                    Numbers.bytes(each.processes().memoryBytes()),
+                    Numbers.bytes(each.processes().freeBytes()),
                     each.partitions(),
                     remarks(each))));
     text.add(

@@ -15,6 +15,7 @@ import tessera.cli.cluster.ThrowawayCluster;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
 import tessera.engine.wire.Event;
+import tessera.engine.wire.JobSpec;
 
 /** {@code tessera demo}. */
 @Command(
@@ -42,11 +43,12 @@ public final class DemoCommand implements Action {
     progress.lasting(
         "PageRank over a made-up web of %s links, on a controller and %d workers."
             .formatted(Numbers.grouped(links), WORKERS));
-    ThrowawayCluster cluster = new ThrowawayCluster(WORKERS, 0, WORKERS, _ -> false);
+    ThrowawayCluster cluster = new ThrowawayCluster(WORKERS, 0, WORKERS);
     Path ranks = cluster.directory().path().resolve("ranks");
     List<String> arguments =
         List.of("--input", "generated:web?seed=1&links=" + links, "--output", ranks.toString());
-    Submission pageRank = new Submission("pagerank", new byte[0], arguments, "/", 5, "", 0);
+    Submission pageRank =
+        new Submission("pagerank", new byte[0], arguments, "/", 5, "", 0, JobSpec.DEFAULT_MEMORY);
     new LocalRun(cluster, pageRank.as("demo", WORKERS), progress)
         .run(event -> react(event, cluster), () -> showTop(ranks));
   }

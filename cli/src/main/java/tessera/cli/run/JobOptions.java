@@ -10,6 +10,7 @@ import tessera.cli.command.Numbers;
 import tessera.engine.job.Arguments;
 import tessera.engine.job.Declarations;
 import tessera.engine.wire.JobSpec;
+import tessera.node.WorkerMemory;
 
 /** The options that say what a job is, wherever it runs. */
 final class JobOptions {
@@ -42,7 +43,17 @@ final class JobOptions {
       description = "How many partitions each table has. The default suits the cluster.")
   int partitions;
 
-  /** Runs the job's declarations here, so that a mistake is refused before anything starts. */
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      description =
+          "Reserves so much on each worker, such as 12g, and waits until it is free. By default the job may use what other jobs leave.")
+  String memory = "";
+
+  /**
+   * Runs a bundled job's declarations here, so that a mistake is refused before anything starts. A
+   * user's code may exit or hang, so it is left to the job's driver.
+   */
   Submission check() throws IOException {
     String directory = Path.of("").toAbsolutePath().toString();
     Submission submission =
@@ -53,8 +64,11 @@ final class JobOptions {
             directory,
             checkpointEvery,
             checkpoints.isEmpty() ? "" : Arguments.resolve(directory, checkpoints),
-            partitions);
-    Declarations.of(submission.as("", 1), BundledJobs.loader());
+            partitions,
+            memory.isEmpty() ? JobSpec.DEFAULT_MEMORY : WorkerMemory.parseSize("--memory", memory));
+    if (submission.jar().length == 0) {
+      Declarations.of(submission.as("", 1), BundledJobs.loader());
+    }
     return submission;
   }
 }

@@ -107,9 +107,10 @@ public final class RunCommand implements Action {
       FrontierPort.checkUsable(submission.endpoint());
     }
     events.open();
-    boolean vectorApi = submission.usesVectorApi();
-    ThrowawayCluster cluster =
-        new ThrowawayCluster(workers, threads, job.minWorkers, _ -> vectorApi);
+
+    ThrowawayCluster cluster = new ThrowawayCluster(workers, threads, job.minWorkers);
+
+    cluster.checkMemory(submission.memoryBytes());
     int joined = job.minWorkers > 0 ? job.minWorkers : cluster.size().workers();
     JobSpec spec = submission.as(name.isEmpty() ? submission.usualName() : name, joined);
     new LocalRun(cluster, spec, Progress.onStandardError()).run(events::append, () -> {});
@@ -148,7 +149,9 @@ public final class RunCommand implements Action {
         client.submit(spec);
         return spec;
       } catch (RequestException e) {
-        if (!name.isEmpty() || !e.reason().refused() || !names(client.status()).contains(chosen)) {
+        if (!name.isEmpty()
+            || e.reason() != RequestException.Reason.BAD_REQUEST
+            || !names(client.status()).contains(chosen)) {
           throw e;
         }
       }

@@ -1,12 +1,8 @@
 package tessera.cli.run;
 
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.zip.ZipInputStream;
 import tessera.engine.job.Arguments;
 import tessera.engine.wire.JobSpec;
 import tessera.jobs.frontier.Endpoint;
@@ -20,7 +16,8 @@ record Submission(
     String directory,
     int checkpointEvery,
     String checkpoints,
-    int partitions) {
+    int partitions,
+    long memoryBytes) {
   /** A bundled job's name, or a class's without its package. */
   String usualName() {
     return code.replaceFirst(".*[.$]", "").replaceAll("\\W", "_").toLowerCase(Locale.ROOT);
@@ -35,19 +32,6 @@ record Submission(
     return Endpoint.from(new Arguments(arguments, directory));
   }
 
-  /** Whether the job's kernels may need the incubating Vector API. */
-  boolean usesVectorApi() throws IOException {
-    try (ZipInputStream entries = new ZipInputStream(new ByteArrayInputStream(jar))) {
-      while (entries.getNextEntry() != null) {
-        String bytes = new String(entries.readAllBytes(), StandardCharsets.ISO_8859_1);
-        if (bytes.contains("jdk/incubator/vector") || bytes.contains("jdk.incubator.vector")) {
-          return true;
-        }
-      }
-    }
-    return code.equals("kmeans");
-  }
-
   JobSpec as(String name, int minWorkers) {
     long submission = ThreadLocalRandom.current().nextLong() ^ ProcessHandle.current().pid();
     return new JobSpec(
@@ -60,6 +44,7 @@ record Submission(
         minWorkers,
         checkpointEvery,
         checkpoints,
-        partitions);
+        partitions,
+        memoryBytes);
   }
 }

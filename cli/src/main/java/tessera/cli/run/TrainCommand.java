@@ -21,7 +21,7 @@ public final class TrainCommand implements Action {
 
   @Override
   public void perform() throws IOException {
-    ThrowawayCluster cluster = new ThrowawayCluster(WORKERS, 2, WORKERS, "worker-0"::equals);
+    ThrowawayCluster cluster = new ThrowawayCluster(WORKERS, 2, WORKERS);
     Path home = cluster.directory().path();
     String links = home.resolve("links").toString();
     new GraphFiles(Storage.files(), GraphRecipe.of("web", 2_000_000, 1))

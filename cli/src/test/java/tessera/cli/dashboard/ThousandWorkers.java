@@ -16,6 +16,7 @@ import tessera.engine.wire.Identity;
 import tessera.engine.wire.JobState;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
+import tessera.engine.wire.Processes;
 import tessera.engine.wire.Reply;
 import tessera.engine.wire.Status;
 
@@ -51,7 +52,7 @@ final class ThousandWorkers implements Source {
     return new Status(
         List.of(
             new Status.Controller(
-                "controller-0", "a:7400", Identity.ANY_NODE, 1, "/", "", true, "")),
+                "controller-0", "a:7400", Identity.ANY_NODE, 1, List.of(), "/", "", true, "")),
         workers,
         List.of(
             new Status.Job(
@@ -94,6 +95,7 @@ final class ThousandWorkers implements Source {
         member,
         Identity.ANY_NODE,
         1,
+        Processes.NONE,
         "/",
         4,
         number == 90 ? "is drained" : "",

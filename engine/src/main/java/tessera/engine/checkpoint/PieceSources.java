@@ -83,7 +83,10 @@ final class PieceSources {
   static PieceSources inEpoch(Seat seat, PieceStore store, Map<String, String> holders) {
     Plan plan = seat.plan();
     Map<String, String> addresses = new HashMap<>(holders);
-    plan.members().forEach(member -> addresses.put(member.name(), member.address()));
+    // A member's executor reads its worker's disk too, and has the connections already.
+    for (int member = 0; member < plan.members().size(); member++) {
+      addresses.put(plan.nameOf(member), plan.addressOf(member));
+    }
     List<String> names = plan.members().stream().map(Member::name).toList();
     Reader reader = new Reader(names, Grid.of(plan), seat.self());
     return new PieceSources(

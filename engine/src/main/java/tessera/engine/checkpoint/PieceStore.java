@@ -103,8 +103,6 @@ public final class PieceStore {
     try {
       Optional<Payload> bytes = read(fetch);
       scope.post(() -> answer(asker, fetch, bytes));
-    } catch (OutOfMemoryError _) {
-      // Some job's kernel has filled the heap. The asker times out, and tries another way.
     } catch (RuntimeException e) {
       scope.fail(e);
     }

@@ -169,7 +169,7 @@ final class PieceWriter {
       slots.add(new Slot(slots.size(), new ArrayList<>(List.of(sending.getLast()))));
     }
     long heapChunks =
-        context.plan.members().get(piece.writer()).heapBytes() / HEAP_FRACTION / Payload.CAPACITY;
+        context.plan.executors().get(piece.writer()).heapBytes() / HEAP_FRACTION / Payload.CAPACITY;
     int chunks = striped ? Math.clamp(heapChunks, CHUNKS_AHEAD, MOST_CHUNKS_AHEAD) : CHUNKS_AHEAD;
     rowsAhead = chunks / slots.stream().mapToInt(this::chunksPerRow).sum();
   }

@@ -87,7 +87,7 @@ public final class Replicator {
           work.copyAs.isPresent() ? copy(work, work.copyAs.get()) : check(work);
       return new ReplicaReport(
           task.id(), problem.isEmpty() ? Outcome.DONE : Outcome.UNREADABLE, problem.orElse(""));
-    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+    } catch (IOException | RuntimeException e) {
       return new ReplicaReport(task.id(), Outcome.FAILED, e.toString());
     }
   }

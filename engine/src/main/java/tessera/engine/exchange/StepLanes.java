@@ -114,6 +114,7 @@ final class StepLanes implements Lanes {
       try {
         lane.checkAborted();
         work.run(lane, item);
+        lane.leavePlace();
       } catch (Throwable thrown) {
         firstThrown.compareAndSet(null, thrown);
         // Told at once: it must count even if another lane is stuck or the epoch ends first.
@@ -128,11 +129,25 @@ final class StepLanes implements Lanes {
     private final int index;
     private final ByteBuffer own = ByteBuffer.allocate(MAX_PARCEL_BYTES);
     private boolean toSelf;
+    private boolean placed;
     private long bytesSent;
     private long waitedNanos;
 
     StepLane(int index) {
       this.index = index;
+    }
+
+    @Override
+    public void at(String place) {
+      placed = true;
+      scope.renameTask(place);
+    }
+
+    private void leavePlace() {
+      if (placed) {
+        placed = false;
+        scope.renameTask("lane");
+      }
     }
 
     @Override

@@ -88,7 +88,7 @@ final class Round implements Step {
     ComparedPart lines = parts.of(order, run);
     busy.add(index);
     try (lines) {
-      Headroom.hold();
+      lane.at("round " + order.round() + ", partition " + index);
       body.accept(new KernelPartition(workshop, order.round(), run, tally, lines));
       run.checkHandedOver();
       if (lines.commit()) {
@@ -97,7 +97,7 @@ final class Round implements Step {
     } catch (Aborted e) {
       throw e;
     } catch (Throwable e) {
-      Headroom.release();
+
       String where = ", partition " + index;
       throw lines.failure().map(cause -> at(where, cause)).orElseGet(() -> blame(where, e));
     } finally {
@@ -173,8 +173,8 @@ final class Round implements Step {
         lane.checkAborted();
         table.commit(partition);
       }
-    } catch (RuntimeException | OutOfMemoryError e) {
-      Headroom.release();
+    } catch (RuntimeException e) {
+
       throw blame(", partition " + partition, e);
     } finally {
       busy.remove(partition);

@@ -15,6 +15,7 @@ import tessera.engine.task.Ticks;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Message.Heartbeat;
+import tessera.engine.wire.Processes;
 
 /**
  * The workers that a controller hears from. Standbys keep one too, so that a new leader knows its
@@ -195,6 +196,11 @@ public final class Roster {
   /** For how many ticks a worker has been alive without a break. */
   public long ticksAlive(Member member) {
     return entryOf(member).map(entry -> tick - entry.joinedTick).orElse(0L);
+  }
+
+  /** What a live worker last said about its executors. */
+  public Processes processes(Member member) {
+    return entryOf(member).map(entry -> entry.heartbeat.processes()).orElse(Processes.NONE);
   }
 
   /** What a live worker last said about one epoch. */

@@ -24,7 +24,7 @@ public final class LogFile {
   /** In the state directory: the newer file ends in {@code .0}, and the older in {@code .1}. */
   public static final String NAME = "tessera.log";
 
-  /** The source of what a job's own code prints. */
+  /** The source of what a job's processes print. Each such entry begins with the job's name. */
   public static final String PRINTED = "printed";
 
   private static final int MOST_READ_BYTES = 4 << 20;
@@ -75,23 +75,17 @@ public final class LogFile {
     }
   }
 
-  /**
-   * The last entries about a job, or about anything if it is empty. What is printed is put down to
-   * the job last spoken of.
-   */
+  /** The last entries about a job, or about anything if it is empty. */
   static List<String> select(String text, String job, int most) {
     Deque<String> kept = new ArrayDeque<>();
     long characters = 0;
-    boolean current = false;
+
     for (String entry : ENTRY.split(text, -1)) {
       Matcher head = HEAD.matcher(entry);
       if (!ENTRY.matcher(entry).lookingAt() || !head.lookingAt()) {
         continue;
       }
-      boolean printed = head.group(1).equals(PRINTED);
-      boolean named = !printed && head.group(2) != null;
-      current = named ? job.equals(head.group(2)) : current;
-      if (job.isEmpty() || (current && (named || printed))) {
+      if (job.isEmpty() || job.equals(head.group(2))) {
         kept.add(entry.stripTrailing());
         characters += kept.getLast().length();
       }

@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -41,7 +40,7 @@ public final class Claims {
    *
    * @param running each with its job's name
    */
-  public record Known(Map<Long, String> running, Set<Long> stopped) {}
+  public record Known(Map<Long, String> running, List<Long> stopped) {}
 
   private final FileStore files;
   private final Known known;

@@ -11,4 +11,17 @@ public interface JobLoader {
    * @throws tessera.api.BadInputException if there is no such job
    */
   Job load(String name, byte[] jar);
+
+  /** What a job that {@link #load} accepts needs of its processes. May block. */
+  default Needs needs(String name, byte[] jar) {
+    return new Needs(false, false);
+  }
+
+  /**
+   * What must be known before a job's processes start.
+   *
+   * @param vectorApi whether its executors need the incubating Vector API, which slows their start
+   * @param sidecar whether it has a process beside every controller
+   */
+  record Needs(boolean vectorApi, boolean sidecar) {}
 }

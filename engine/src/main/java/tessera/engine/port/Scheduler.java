@@ -31,6 +31,9 @@ public interface Scheduler {
    */
   <T> T await(CompletableFuture<T> future);
 
+  /** Renames the calling task. If its process ends, the name says where it was. */
+  default void renameTask(String name) {}
+
   /** Says that much memory has just become garbage. Returns at once. */
   default void releaseMemory() {}
 

@@ -27,7 +27,7 @@ public final class Calls {
   private static final long MOST_HELD_REPLY_BYTES = 64 << 20;
 
   /** One client's call. It gets its reply when its round reaches the barrier. */
-  public static final class Call {
+  private static final class Call {
     private final Request.Call request;
     private final Consumer<Reply> client;
     private final long bytes;
@@ -37,10 +37,6 @@ public final class Calls {
       this.request = request;
       this.client = client;
       bytes = request.bytes();
-    }
-
-    Request.Call request() {
-      return request;
     }
   }
 
@@ -53,7 +49,7 @@ public final class Calls {
   private int handled;
   private int covered;
 
-  private @Nullable CompletableFuture<List<Call>> taker;
+  private @Nullable CompletableFuture<List<Request.Call>> taker;
 
   public void add(Request.Call request, Consumer<Reply> client) {
     Call call = new Call(request, client);
@@ -71,7 +67,7 @@ public final class Calls {
   }
 
   /** Completes the future with the next round's calls, as soon as there are any. */
-  public void take(CompletableFuture<List<Call>> next) {
+  public void take(CompletableFuture<List<Request.Call>> next) {
     taker = next;
     offer();
   }
@@ -138,8 +134,8 @@ public final class Calls {
     for (long bytes = 0; taken < open.size() && bytes < MOST_ROUND_BYTES; ) {
       bytes += open.get(taken++).bytes;
     }
-    CompletableFuture<List<Call>> next = taker;
+    CompletableFuture<List<Request.Call>> next = taker;
     taker = null;
-    next.complete(List.copyOf(open.subList(from, taken)));
+    next.complete(open.subList(from, taken).stream().map(call -> call.request).toList());
   }
 }

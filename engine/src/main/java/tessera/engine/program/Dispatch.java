@@ -20,15 +20,15 @@ import tessera.engine.wire.Wire;
  * Sorts one round's outside requests by owner, and their replies back into calls. Used on a task.
  */
 public final class Dispatch {
-  private final List<Calls.Call> calls;
+  private final List<Request.Call> calls;
   private final Map<Integer, List<RoundOrder.Call>> byOwner = new TreeMap<>();
   private final Map<Integer, Reply> refusals = new HashMap<>();
 
-  public Dispatch(Declarations job, Placement placement, List<Calls.Call> calls) {
+  public Dispatch(Declarations job, Placement placement, List<Request.Call> calls) {
     this.calls = calls;
     int id = 0;
     for (int i = 0; i < calls.size(); i++) {
-      Request.Call call = calls.get(i).request();
+      Request.Call call = calls.get(i);
       try {
         Service<?, ?> service = serviceOf(job, call);
         // All are placed before any is sent, so that a refused call has no effect at all.
@@ -66,7 +66,7 @@ public final class Dispatch {
       Reply reply = refusals.get(i);
       if (reply == null) {
         int from = id;
-        id += calls.get(i).request().requests().size();
+        id += calls.get(i).requests().size();
         reply = replyTo(from, id, report);
       }
       replies.add(reply);

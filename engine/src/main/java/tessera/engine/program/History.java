@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tessera.engine.job.RoundReport;
@@ -11,7 +12,7 @@ import tessera.engine.wire.Wire;
 
 /** What a program has observed so far. Immutable, so a checkpoint can hold one at no cost. */
 public final class History {
-  public static final History EMPTY = new History(null, null);
+  public static final History EMPTY = new History(null, null, 0);
 
   sealed interface Entry {}
 
@@ -46,10 +47,17 @@ public final class History {
 
   private record Entries(List<Entry> entries) {}
 
+  /** How to make one history from another: keep so many of its entries, and add these. */
+  public record Delta(int kept, List<byte[]> added) {}
+
   private final @Nullable History before;
   private final @Nullable Entry last;
+  private final int size;
+  private final long appliedBytes;
 
-  private History(@Nullable History before, @Nullable Entry last) {
+  private History(@Nullable History before, @Nullable Entry last, long bytes) {
+    size = before == null ? 0 : before.size + 1;
+    appliedBytes = (before == null ? 0 : before.appliedBytes) + bytes;
     this.before = before;
     this.last = last;
   }
@@ -66,6 +74,40 @@ public final class History {
     return Wire.encode(Entries.class, new Entries(List.copyOf(entries())));
   }
 
+  /** What {@link #apply} needs to make this history from a copy of an earlier one. */
+  @SuppressWarnings("ReferenceEquality") // Histories share their common entries.
+  public Delta since(History earlier) {
+    Deque<byte[]> added = new ArrayDeque<>();
+    History at = this;
+    for (; at != earlier.first(at.size); at = at.first(at.size - 1)) {
+      earlier = earlier.first(at.size);
+      added.addFirst(Wire.encode(Entry.class, Objects.requireNonNull(at.last)));
+    }
+    return new Delta(at.size, List.copyOf(added));
+  }
+
+  public History apply(Delta delta) {
+    History history = first(delta.kept);
+    for (byte[] entry : delta.added) {
+      history = new History(history, Wire.decode(Entry.class, entry), entry.length);
+    }
+    return history;
+  }
+
+  /** The encoded size of the entries that {@link #apply} added. */
+  public long appliedBytes() {
+    return appliedBytes;
+  }
+
+  /** At most so many entries, from the oldest. */
+  private History first(int entries) {
+    History at = this;
+    while (at.size > entries) {
+      at = Objects.requireNonNull(at.before);
+    }
+    return at;
+  }
+
   /** Whether it counts on files that kernels have staged. */
   public boolean hasParts() {
     return entries().stream()
@@ -78,7 +120,7 @@ public final class History {
   }
 
   History then(Entry entry) {
-    return new History(this, entry);
+    return new History(this, entry, 0);
   }
 
   Deque<Entry> entries() {

@@ -10,6 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.engine.checkpoint.Manifest;
 import tessera.engine.output.Publication;
+import tessera.engine.port.JobLoader;
 import tessera.engine.port.Scheduler;
 import tessera.engine.step.InputTable;
 import tessera.engine.wire.Event;
@@ -31,7 +32,8 @@ public final class JobRecord {
    * @param staging the number of its claim on that directory
    * @param serves whether it takes outside updates, which nothing could make again
    */
-  public record Submitted(JobSpec spec, String output, long staging, boolean serves) {}
+  public record Submitted(
+      JobSpec spec, String output, long staging, boolean serves, JobLoader.Needs needs) {}
 
   /**
    * Who had the partitions last, so that a new leader can leave them there.
@@ -108,7 +110,8 @@ public final class JobRecord {
   public void strip(Term.Changes changes) {
     Stream.of(owners, inputs, checkpoint, publication).forEach(slot -> slot.clear(changes));
     submitted.set(
-        new Submitted(spec().withoutJar(), job().output(), job().staging(), job().serves()),
+        new Submitted(
+            spec().withoutJar(), job().output(), job().staging(), job().serves(), job().needs()),
         changes);
   }
 

@@ -6,6 +6,7 @@ import tessera.engine.membership.Exclusions;
 import tessera.engine.membership.Roster;
 import tessera.engine.membership.SlowMachines;
 import tessera.engine.port.Ports;
+import tessera.engine.process.ProcessPool;
 import tessera.engine.record.Term;
 import tessera.engine.transport.Peers;
 
@@ -13,6 +14,7 @@ import tessera.engine.transport.Peers;
 public record Cluster(
     Ports ports,
     Peers peers,
+    ProcessPool drivers,
     Roster roster,
     Exclusions exclusions,
     SlowMachines slowMachines,

@@ -1,11 +1,13 @@
 package tessera.engine.recovery;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import tessera.engine.checkpoint.Manifest;
 import tessera.engine.checkpoint.Renewals;
 import tessera.engine.checkpoint.Restoration;
@@ -25,12 +27,14 @@ import tessera.engine.wire.Failure;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Plan;
+import tessera.engine.wire.ProcessExit;
+import tessera.engine.wire.Request;
 import tessera.engine.wire.Status;
 
 /**
- * One epoch of a job, on the leader. It runs the {@link Script}, and watches for a reason to end:
- * at once if a member is dead or out of reach, and at a saved barrier if the members could merely
- * be better chosen ({@link Rebalancing}). Lives on the loop.
+ * One epoch of a job, on the leader. It has a driver run the {@link Script}, and watches for a
+ * reason to end: at once if a member is dead or out of reach, and at a saved barrier if the members
+ * could merely be better chosen ({@link Rebalancing}). Lives on the loop.
  */
 final class Epoch {
   /** How an epoch ends, or gets under way. */
@@ -42,6 +46,9 @@ final class Epoch {
 
     /** All is saved, so the next epoch loses nothing. */
     void outgrown(String cause);
+
+    /** The driver or an executor has ended. The description says which, where and how. */
+    void processExited(String description, ProcessExit exit);
 
     void failed(Failure failure);
 
@@ -56,11 +63,13 @@ final class Epoch {
   private final Saving saving;
   private final Calls calls;
 
+  private final Allocation allocation;
   private final Outcome outcome;
   private final Scope scope;
   private final Barrier barrier;
   private final BrokenPaths paths;
   private final Rebalancing rebalancing;
+  private final DriverProxy driver;
 
   /** Has every member, also one that owns nothing. */
   private final Map<Member, Integer> partitionCounts = new HashMap<>();
@@ -74,7 +83,9 @@ final class Epoch {
       Saving saving,
       Calls calls,
       WorkerSelection selection,
+      Allocation allocation,
       Outcome outcome) {
+    this.allocation = allocation;
     this.cluster = cluster;
     this.record = record;
     this.saving = saving;
@@ -82,7 +93,7 @@ final class Epoch {
 
     this.outcome = outcome;
     stamp = cluster.term().nextStamp();
-    plan = planOf(cluster, record, stamp);
+    plan = planOf(cluster, record, allocation, stamp);
     plan.members().forEach(member -> partitionCounts.put(member, 0));
     for (int owner : plan.owners()) {
       partitionCounts.merge(plan.members().get(owner), 1, Integer::sum);
@@ -92,6 +103,12 @@ final class Epoch {
     barrier = new Barrier(scope, cluster.peers(), plan, hops, stamp, saving::saved);
     paths = new BrokenPaths(cluster.roster(), cluster.exclusions(), plan.members(), stamp);
     rebalancing = new Rebalancing(cluster, record, saving, selection, this, outcome);
+    driver =
+        new DriverProxy(
+            cluster,
+            DriverMessage.demand(record.spec(), allocation.codeId()),
+            barrier,
+            new Progress());
     begunNanos = scope.nowNanos();
     round = record.checkpoint.get().map(Manifest::round).orElse(0L);
   }
@@ -100,13 +117,40 @@ final class Epoch {
     Map<String, String> addresses = new HashMap<>();
     cluster.roster().workers().forEach(each -> addresses.put(each.name(), each.address()));
     Script.Start start = new Script.Start(record.inputs.get(), record.checkpoint.get(), addresses);
-    Script.Handles handles = new Script.Handles(stamp, plan, scope, barrier);
-    scope.start("program", () -> new Script(cluster.ports(), handles, new Progress()).run(start));
+    driver.start(new DriverMessage.RunEpoch(stamp, plan, start));
   }
 
   void tick() {
     barrier.tick();
-    deaths().or(this::brokenPaths).ifPresentOrElse(outcome::broken, rebalancing::tick);
+    Optional<String> deaths = deaths();
+    if (deaths.isPresent()) {
+      outcome.broken(deaths.get());
+    } else if (!reportExit() && plan.members().stream().noneMatch(allocation::isSilent)) {
+      // A silent executor is its worker's to judge. It must not pass for a bad path or machine.
+      brokenPaths().ifPresentOrElse(outcome::broken, rebalancing::tick);
+    }
+  }
+
+  /** Of the executors that have ended, reports the one that says most. Returns whether any has. */
+  private boolean reportExit() {
+    record Ended(String worker, ProcessExit exit) {}
+    Optional<Ended> worst =
+        IntStream.range(0, plan.members().size())
+            .boxed()
+            .flatMap(
+                member ->
+                    allocation
+                        .exitOf(plan.members().get(member), plan.executors().get(member))
+                        .map(exit -> new Ended(plan.nameOf(member), exit))
+                        .stream())
+            .max(Comparator.comparing(ended -> ended.exit.cause()));
+    worst.ifPresent(
+        ended ->
+            outcome.processExited(
+                RetryPolicy.describe(
+                    driver.stepPlace(), "the executor on " + ended.worker, ended.exit),
+                ended.exit));
+    return worst.isPresent();
   }
 
   private Optional<String> deaths() {
@@ -123,8 +167,20 @@ final class Epoch {
     return culprits.isEmpty() ? Optional.empty() : Optional.of(names(culprits) + " " + reason);
   }
 
-  void close() {
+  void close(boolean jobIsOver) {
     scope.abort();
+    driver.close(jobIsOver);
+  }
+
+  /** Whether a worker that is no member has an executor ready for this job. */
+  boolean couldTakeIn(Member worker) {
+    return !has(worker) && allocation.executorOn(worker).isPresent();
+  }
+
+  /** What holds the epoch up, other than its workers; or empty. */
+  String delay() {
+    String saveProblem = saveProblem();
+    return saveProblem.isEmpty() ? driver.activity() : saveProblem;
   }
 
   boolean has(Member worker) {
@@ -192,7 +248,7 @@ final class Epoch {
     return workers.size() <= 3 ? first : first + " and " + (workers.size() - 3) + " more";
   }
 
-  private static Plan planOf(Cluster cluster, JobRecord record, long stamp) {
+  private static Plan planOf(Cluster cluster, JobRecord record, Allocation allocation, long stamp) {
     JobRecord.Owners owners = record.owners.get().orElseThrow();
     int workers = owners.members().size();
     return new Plan(
@@ -201,6 +257,7 @@ final class Epoch {
         record.job().staging(),
         cluster.ports().network().address(),
         owners.members(),
+        owners.members().stream().map(each -> allocation.executorOn(each).orElseThrow()).toList(),
         owners.owners(),
         record.inputs.get().map(JobRecord.Inputs::epoch).orElse(stamp),
         cluster.tuning().fanOut(),
@@ -208,8 +265,8 @@ final class Epoch {
         cluster.tuning().windowBytes(workers));
   }
 
-  /** The loop's side of the script, in the order in which it is called. */
-  private final class Progress implements Script.Progress {
+  /** The leader's side of the script, in the order in which it is called. */
+  private final class Progress implements DriverProxy.Listener {
     @Override
     public void loaded(List<InputTable.Loaded> inputs) {
       if (record.inputs.get().isPresent()) {
@@ -237,7 +294,7 @@ final class Epoch {
     }
 
     @Override
-    public void takeCalls(CompletableFuture<List<Calls.Call>> next) {
+    public void takeCalls(CompletableFuture<List<Request.Call>> next) {
       calls.take(next);
     }
 
@@ -269,6 +326,16 @@ final class Epoch {
     @Override
     public void finished(Optional<Publication> publication) {
       outcome.finished(publication);
+    }
+
+    @Override
+    public void failed(Failure failure) {
+      outcome.failed(failure);
+    }
+
+    @Override
+    public void driverExited(String place, ProcessExit exit) {
+      outcome.processExited(RetryPolicy.describe(place, "the driver", exit), exit);
     }
   }
 }

@@ -22,6 +22,7 @@ import tessera.engine.wire.JobState;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.PieceName;
+import tessera.engine.wire.Processes;
 import tessera.engine.wire.Reply;
 import tessera.engine.wire.Request;
 import tessera.engine.wire.Status;
@@ -130,9 +131,16 @@ public final class JobRun {
     recovery.reported(worker, failedEpoch, failure);
   }
 
-  /** A worker has started afresh for lack of memory. */
-  public void starved(String worker) {
-    recovery.starved(worker);
+  /** A worker has said something of its executors, which the next epoch may be waiting for. */
+  public void executorsChanged() {
+    if (recovery.epoch().isEmpty()) {
+      recovery.tick();
+    }
+  }
+
+  /** The executor that every worker is to have for this job, if any. */
+  public Optional<Processes.Request> executorRequest() {
+    return recovery.executorRequest().filter(_ -> ended.isEmpty());
   }
 
   public void call(Request.Call call, Consumer<Reply> client) {
@@ -207,7 +215,7 @@ public final class JobRun {
   public Status.Job status() {
     Optional<Epoch> epoch = recovery.epoch();
     return status(
-        epoch.map(Epoch::saveProblem).orElse(recovery.waitingFor()),
+        epoch.map(Epoch::delay).orElse(recovery.waitingFor()),
         epoch.map(Epoch::waitingFor).orElse(List.of()),
         isStopping() ? List.of() : record.events.tallies());
   }

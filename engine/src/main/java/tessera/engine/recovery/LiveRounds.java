@@ -10,7 +10,6 @@ import tessera.engine.job.Declarations;
 import tessera.engine.job.RoundOrder;
 import tessera.engine.job.RoundReport;
 import tessera.engine.kernel.Outcomes;
-import tessera.engine.program.Calls;
 import tessera.engine.program.Dispatch;
 import tessera.engine.program.History;
 import tessera.engine.program.Rounds;
@@ -23,6 +22,7 @@ import tessera.engine.wire.Event.Field;
 import tessera.engine.wire.Failure;
 import tessera.engine.wire.Plan;
 import tessera.engine.wire.Reply;
+import tessera.engine.wire.Request;
 import tessera.engine.wire.Wire;
 
 /**
@@ -32,10 +32,7 @@ import tessera.engine.wire.Wire;
 final class LiveRounds implements Rounds {
   /** What the rounds tell and ask the loop. Never called once the epoch has ended. */
   interface Listener {
-    void takeCalls(CompletableFuture<List<Calls.Call>> calls);
-
-    /** A round is about to change the tables, and waits until it is allowed to. */
-    void leavingBarrier(CompletableFuture<Boolean> allowed);
+    void takeCalls(CompletableFuture<List<Request.Call>> calls);
 
     /** The next step is a pass, which is where jobs write their output. */
     void aboutToPass();
@@ -85,12 +82,12 @@ final class LiveRounds implements Rounds {
 
   @Override
   public RoundReport.Outcome run(RoundOrder order, boolean numbered) {
-    List<Calls.Call> calls =
+    List<Request.Call> calls =
         order.kernel() == RoundOrder.SERVE ? scope.call(listener::takeCalls) : List.of();
     long startNanos = scope.nowNanos();
     Dispatch dispatch = new Dispatch(job, placement, calls);
     Map<Integer, byte[]> own = dispatch.orders();
-    scope.call(listener::leavingBarrier);
+
     if (!numbered && !staging.isEmpty()) {
       scope.post(listener::aboutToPass);
     }
@@ -142,7 +139,13 @@ final class LiveRounds implements Rounds {
 
   private Report runOnWorkers(RoundOrder order, Map<Integer, byte[]> own) {
     Work work = quietKernels.remove(order.kernel()) ? Work.QUIET_ROUND : Work.ROUND;
-    Report step = handles.barrier().run(work, 0, Wire.encode(RoundOrder.class, order), own);
+    String place =
+        "round "
+            + order.round()
+            + (order.kernel() == RoundOrder.SERVE
+                ? ", serving"
+                : ", kernel " + job.allKernels().get(order.kernel()).name());
+    Report step = handles.steps().run(place, work, 0, Wire.encode(RoundOrder.class, order), own);
     if (pollsPay && step.bytesSent() == 0) {
       quietKernels.add(order.kernel());
     }

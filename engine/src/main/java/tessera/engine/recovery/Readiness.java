@@ -24,6 +24,13 @@ final class Readiness {
     return record.job().serves() && record.spec().checkpoints().isEmpty() && hadCopies ? 2 : 1;
   }
 
+  /** How many workers its next epoch needs. */
+  static int neededWorkers(JobRecord record) {
+    return record.owners.get().isEmpty()
+        ? Math.max(1, record.spec().minWorkers())
+        : leastWorkers(record);
+  }
+
   /**
    * What the job is waiting for, if anything.
    *
@@ -31,7 +38,7 @@ final class Readiness {
    */
   static Optional<String> lack(JobRecord record, Roster roster, int eligible, boolean inherited) {
     Optional<JobRecord.Owners> before = record.owners.get();
-    int least = before.isEmpty() ? Math.max(1, record.spec().minWorkers()) : leastWorkers(record);
+    int least = neededWorkers(record);
     if (eligible < least) {
       return Optional.of("waiting for workers: it needs " + least + " and has " + eligible);
     }

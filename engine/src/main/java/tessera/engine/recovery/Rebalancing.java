@@ -287,7 +287,7 @@ final class Rebalancing {
   }
 
   private Optional<String> newcomers(List<Member> preferred) {
-    List<Member> newcomers = preferred.stream().filter(worker -> !epoch.has(worker)).toList();
+    List<Member> newcomers = preferred.stream().filter(epoch::couldTakeIn).toList();
     if (newcomers.size() * WORKERS_PER_NEWCOMER < epoch.plan.members().size()) {
       newcomersSinceTick = now();
       return Optional.empty();

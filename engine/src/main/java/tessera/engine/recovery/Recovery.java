@@ -16,6 +16,8 @@ import tessera.engine.wire.Event.Field;
 import tessera.engine.wire.Failure;
 import tessera.engine.wire.JobState;
 import tessera.engine.wire.Member;
+import tessera.engine.wire.ProcessExit;
+import tessera.engine.wire.Processes;
 
 /**
  * Keeps a job going: whenever its epoch ends early, begins another from the recorded checkpoint.
@@ -24,7 +26,7 @@ import tessera.engine.wire.Member;
  * <pre>
  * between epochs --ready--> setting up --restored--> running --the program returns--> over
  *       ^                        |                      |
- *       `---a death, a broken path, a storage failure, a missing piece, or a move
+ *       `---a death, an exit, a broken path, a storage failure, a missing piece, or a move
  * </pre>
  *
  * <p>A failure that another epoch would not cure, or a cancel, leads from any state to "over".
@@ -50,14 +52,12 @@ final class Recovery implements Epoch.Outcome {
   private final Calls calls;
   private final Outcome outcome;
   private final WorkerSelection selection;
-  private final Starvations starvations = new Starvations();
+  private final Allocation allocation;
+  private final RetryPolicy retries;
   private final Saving saving;
   private final Downtime downtime;
   private final MissingPieces missingPieces;
   private final StorageFailures storageFailures;
-
-  /** Lack of memory in an epoch up to this one was before this run, or has been dealt with. */
-  private long memoryExcusedStamp;
 
   private Map<Member, Double> computeTimes = Map.of();
 
@@ -84,8 +84,10 @@ final class Recovery implements Epoch.Outcome {
     downtime = new Downtime(cluster.ports().scheduler(), record);
     missingPieces = new MissingPieces(cluster, record, saving.checkpoints(), downtime);
     storageFailures = new StorageFailures(cluster);
+    allocation = new Allocation(cluster, record);
+    retries = new RetryPolicy(record.job().serves());
     fence();
-    memoryExcusedStamp = endedBefore;
+
     lastEpochsRound = record.lastRound();
     over = record.ending.get().isPresent();
     if (!over && record.owners.get().isPresent()) {
@@ -127,15 +129,19 @@ final class Recovery implements Epoch.Outcome {
     List<Member> eligible = cluster.exclusions().eligible();
     Optional<String> lack =
         Readiness.lack(record, cluster.roster(), eligible.size(), !hadEpoch)
-            .or(missingPieces::awaited);
+            .or(missingPieces::awaited)
+            .or(() -> allocation.lackOfMemory(eligible));
     if (lack.isPresent()) {
+      allocation.suspend();
       state = JobState.WAITING;
       if (!lack.get().equals(waitingFor)) {
         record.events.add("waiting", Field.of("message", lack.get()));
       }
       waitingFor = lack.get();
     } else if (cluster.roster().now() >= notBeforeTick) {
-      begin(eligible);
+      allocation
+          .acquire(eligible)
+          .ifPresentOrElse(this::begin, () -> waitingFor = allocation.describeWait(eligible));
     }
   }
 
@@ -157,7 +163,7 @@ final class Recovery implements Epoch.Outcome {
     state = downtime.isOn() ? JobState.RECOVERING : JobState.RUNNING;
     waitingFor = "";
     hadEpoch = true;
-    epoch = new Epoch(cluster, record, saving, calls, selection, this);
+    epoch = new Epoch(cluster, record, saving, calls, selection, allocation, this);
     endedBefore = epoch.stamp;
     saving.checkpoints().beginRestore();
     epoch.start();
@@ -208,20 +214,26 @@ final class Recovery implements Epoch.Outcome {
 
   /** A worker's failure counts if it is of this epoch, or is of a kind that outlasts its own. */
   void reported(Member worker, long failedEpoch, Failure failure) {
-    boolean counts =
-        (epoch != null && epoch.stamp == failedEpoch)
-            || failure.kind() == Failure.Kind.VIOLATION
-            || (failure.kind() == Failure.Kind.MEMORY && failedEpoch > memoryExcusedStamp);
+    boolean counts = (epoch != null && epoch.stamp == failedEpoch) || failure.isViolation();
     if (counts && !storageFailures.gather(worker, failure)) {
       failed(failure);
     }
   }
 
-  /** A worker has started afresh for lack of memory. A job that serves keeps trying. */
-  void starved(String worker) {
-    if (hadEpoch && !record.job().serves() && starvations.add(worker, round())) {
-      failed(starvations.failureOf(worker));
+  @Override
+  public void processExited(String description, ProcessExit exit) {
+    if (retries.mayRetry(exit.cause(), round())) {
+      broken(description);
+    } else {
+      failed(RetryPolicy.failure(description, exit));
     }
+  }
+
+  /**
+   * What every worker is to be asked for. A job that is publishing its output keeps what it has.
+   */
+  Optional<Processes.Request> executorRequest() {
+    return allocation.request();
   }
 
   /** Storage may recover, so its failures are retried for a while. Any other stops the job. */
@@ -236,8 +248,7 @@ final class Recovery implements Epoch.Outcome {
       pause(storageFailures.pauseTicks());
       broken(failure.message());
     } else if (failure.kind() == Failure.Kind.MEMORY && selection.takeBackSlowWorkers()) {
-      endEpoch();
-      memoryExcusedStamp = endedBefore;
+
       evenOut = true;
       broken(failure.message() + "; taking the slow workers back");
     } else {
@@ -247,8 +258,8 @@ final class Recovery implements Epoch.Outcome {
 
   /** Ends the epoch, and begins no other. */
   void end() {
-    endEpoch();
     over = true;
+    endEpoch();
     waitingFor = "";
   }
 
@@ -305,7 +316,7 @@ final class Recovery implements Epoch.Outcome {
       lastEpochsRound = epoch.round();
       computeTimes = epoch.relativeComputeTimes();
       storageFailures.leaveOutCulprits(epoch.plan.members().size());
-      epoch.close();
+      epoch.close(over);
       epoch = null;
       fence();
     }

@@ -15,7 +15,6 @@ import tessera.engine.output.Publication;
 import tessera.engine.port.Ports;
 import tessera.engine.program.ProgramRun;
 import tessera.engine.record.JobRecord;
-import tessera.engine.round.Barrier;
 import tessera.engine.step.InputTable;
 import tessera.engine.step.Placement;
 import tessera.engine.step.Steps;
@@ -26,7 +25,7 @@ import tessera.engine.wire.Plan;
 import tessera.engine.wire.Wire;
 
 /**
- * What an epoch does if nothing goes wrong, as one task on the controller: gather the workers, load
+ * What an epoch does if nothing goes wrong, as one task in the driver: gather the workers, load
  * what they lack, restore the checkpoint, run the program, and stage its output. If the epoch ends
  * first, the task unwinds at its next wait.
  */
@@ -41,8 +40,17 @@ final class Script {
     void finished(Optional<Publication> publication);
   }
 
+  /** Runs steps on the executors. Each call waits until all of them have done their part. */
+  interface StepRunner {
+    /** Has them leave earlier epochs and join this one. */
+    void begin();
+
+    /** The place, such as a round and its kernel, is named if an executor ends during the step. */
+    Report run(String place, Work work, int input, byte[] common, Map<Integer, byte[]> own);
+  }
+
   /** The parts of an epoch that its task may use. */
-  record Handles(long epoch, Plan plan, Scope scope, Barrier barrier) {}
+  record Handles(long epoch, Plan plan, Scope scope, StepRunner steps) {}
 
   /**
    * What the epoch starts from, copied on the loop.
@@ -76,7 +84,7 @@ final class Script {
   }
 
   void run(Start start) throws IOException {
-    handles.barrier.begin();
+    handles.steps.begin();
 
     List<InputTable.Loaded> inputs = load(start.inputs);
     handles.scope.post(() -> progress.loaded(inputs));
@@ -123,7 +131,7 @@ final class Script {
 
       @Override
       public byte[] run(byte[] common, Map<Integer, byte[]> own) {
-        return handles.barrier.run(Work.LOAD, input, common, own).report();
+        return handles.steps.run("loading", Work.LOAD, input, common, own).report();
       }
     };
   }
@@ -135,7 +143,7 @@ final class Script {
             .checkpoint
             .map(manifest -> Restoration.orders(manifest, placement, start.addresses))
             .orElse(Map.of());
-    Report step = handles.barrier.run(Work.RESTORE, 0, new byte[0], orders);
+    Report step = handles.steps.run("restoring", Work.RESTORE, 0, new byte[0], orders);
     return Wire.decode(Restoration.Result.class, step.report());
   }
 

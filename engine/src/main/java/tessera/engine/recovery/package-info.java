@@ -5,10 +5,10 @@
  * <ol>
  *   <li>{@link tessera.engine.recovery.JobRun} is the job, and ends in a {@code Conclusion}.
  *   <li>{@code Recovery} replaces an epoch that has ended. It asks {@code Readiness}, {@code
- *       MissingPieces}, {@code StorageFailures} and {@code Starvations} whether to, and when.
+ *       MissingPieces}, {@code StorageFailures} and {@code Allocation} whether to, and when.
  *   <li>{@code Epoch} watches its members for faults, and for {@code Rebalancing}.
- *   <li>{@code Script} is its work: load, restore, and run {@code LiveRounds}. {@code Saving} takes
- *       checkpoints between those.
+ *   <li>{@code Script} is its work, done in a driver: load, restore, and run {@code LiveRounds}.
+ *       {@code Saving} takes checkpoints between those.
  * </ol>
  */
 package tessera.engine.recovery;

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -20,7 +19,6 @@ import tessera.engine.transport.Peers;
 import tessera.engine.transport.Streams;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.EpochMessage.Report;
-import tessera.engine.wire.Frames;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Payload;
@@ -29,8 +27,7 @@ import tessera.engine.wire.Status;
 
 /**
  * The controller's end of one epoch. It talks to the root of the tree alone, so its work for a step
- * is the same for any number of workers. Lives on the loop, but for {@link #begin} and {@link
- * #run}.
+ * is the same for any number of workers. Lives on the loop.
  */
 public final class Barrier {
   private final Scope scope;
@@ -41,7 +38,7 @@ public final class Barrier {
   private final Map<Integer, Long> slowestMicros = new TreeMap<>();
   private long step = -1;
   private long startedNanos;
-  private @Nullable CompletableFuture<Report> open;
+  private @Nullable Consumer<Report> open;
 
   public Barrier(
       Scope scope,
@@ -57,24 +54,28 @@ public final class Barrier {
     streams = new Streams(peers, plan, epoch, Plan.CONTROLLER, (_, message, _) -> receive(message));
   }
 
-  /** From a task: returns once every worker has left earlier epochs and is in this one. */
-  public void begin() {
-    issue(_ -> new EpochMessage.Begin(plan));
+  /** Calls back once every worker has left earlier epochs and is in this one. */
+  public void begin(Consumer<Report> done) {
+    issue(_ -> new EpochMessage.Begin(plan), done);
   }
 
-  /** From a task: runs one step. */
-  public Report run(EpochMessage.Work work, int input, byte[] common, Map<Integer, byte[]> own) {
-    long bytes = common.length + own.values().stream().mapToLong(each -> each.length).sum();
-    Frames.checkSize("a round's argument and shared values", bytes);
+  /** Runs one step. */
+  public void run(
+      EpochMessage.Work work,
+      int input,
+      byte[] common,
+      Map<Integer, byte[]> own,
+      Consumer<Report> done) {
     // Loading is heavy, or else over in a few steps.
-    boolean round = work == EpochMessage.Work.ROUND || work == EpochMessage.Work.QUIET_ROUND;
-    int columns = round ? hops.columns() : plan.columns();
-    Report done =
-        issue(number -> new EpochMessage.Order(number, columns, work, input, common, own));
-    if (round) {
-      hops.measured(done.bytesSent());
-    }
-    return done;
+    int columns = work.isRound() ? hops.columns() : plan.columns();
+    issue(
+        number -> new EpochMessage.Order(number, columns, work, input, common, own),
+        report -> {
+          if (work.isRound()) {
+            hops.measured(report.bytesSent());
+          }
+          done.accept(report);
+        });
   }
 
   /** Has every worker save its frozen version. Only between steps. */
@@ -137,25 +138,21 @@ public final class Barrier {
     return causes.isEmpty() ? waiting : causes;
   }
 
-  /** From a task: has the loop number the next step and order it, and waits for the report. */
-  private Report issue(LongFunction<EpochMessage> orderOfStep) {
-    return scope.call(
-        report -> {
-          step++;
-          open = report;
-          startedNanos = scope.nowNanos();
-          streams.send(Tree.ROOT, orderOfStep.apply(step));
-        });
+  private void issue(LongFunction<EpochMessage> orderOfStep, Consumer<Report> done) {
+    step++;
+    open = done;
+    startedNanos = scope.nowNanos();
+    streams.send(Tree.ROOT, orderOfStep.apply(step));
   }
 
   private void receive(EpochMessage message) {
-    CompletableFuture<Report> waiter = open;
+    Consumer<Report> waiter = open;
     if (message instanceof EpochMessage.Saved saved) {
       onSaved.accept(saved);
     } else if (message instanceof Report report && report.step() == step && waiter != null) {
       open = null;
       slowestMicros.merge(report.slowest(), report.computeMicros(), Long::sum);
-      waiter.complete(report);
+      waiter.accept(report);
     } else {
       scope.fail(
           new Violation(

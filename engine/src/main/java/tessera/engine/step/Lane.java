@@ -35,6 +35,9 @@ public interface Lane {
   /** The worker's monotonic time. */
   long nowNanos();
 
+  /** Says where this thread is, such as a round and partition, should its process end there. */
+  default void at(String place) {}
+
   /** Long loops call this every few milliseconds: a recovery waits for them to stop. */
   void checkAborted();
 }

@@ -44,6 +44,11 @@ public final class Scope {
     return scheduler.nowNanos();
   }
 
+  /** From a task: see {@link Scheduler#renameTask}. */
+  public void renameTask(String name) {
+    scheduler.renameTask(name);
+  }
+
   /** Starts a task, unless the scope has been aborted. */
   public void start(String name, Body body) {
     Running started = new Running();
@@ -133,9 +138,7 @@ public final class Scope {
     return ended;
   }
 
-  /**
-   * Reports what a task threw. After an abort, all but violations and lack of memory is fallout.
-   */
+  /** Reports what a task threw. After an abort, all but violations is fallout. */
   public void fail(Throwable thrown) {
     if (thrown instanceof Aborted) {
       return;
@@ -143,9 +146,7 @@ public final class Scope {
     Failure failure = Failure.of(thrown);
     scheduler.post(
         () -> {
-          if (!aborted
-              || failure.kind() == Failure.Kind.VIOLATION
-              || failure.kind() == Failure.Kind.MEMORY) {
+          if (!aborted || failure.kind() == Failure.Kind.VIOLATION) {
             onFailure.accept(failure);
           }
         });

@@ -27,7 +27,11 @@ public sealed interface EpochMessage {
     RESTORE,
     ROUND,
     /** A round that is expected to send no parcels, and ends sooner if it does not. */
-    QUIET_ROUND
+    QUIET_ROUND;
+
+    public boolean isRound() {
+      return this == ROUND || this == QUIET_ROUND;
+    }
   }
 
   /** Up the tree, in a quiet round: a subtree's sending is over, and whether it sent anything. */

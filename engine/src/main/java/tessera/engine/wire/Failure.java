@@ -32,15 +32,9 @@ public record Failure(Kind kind, String message, String stack) {
     ERROR,
     /** The job stops and cannot be resumed. */
     VIOLATION,
-    /**
-     * A disk or store failed, or a stopped job still had the memory. The job recovers, and stops
-     * only if this keeps happening.
-     */
+    /** A disk or store failed. The job recovers, and stops only if this keeps happening. */
     STORAGE,
-    /**
-     * As an error, but it counts even if its epoch has ended: a filling heap silences its worker,
-     * so the epoch often ends first, and so would every later one.
-     */
+    /** As an error: the job outgrew its memory. */
     MEMORY
   }
 
@@ -62,6 +56,10 @@ public record Failure(Kind kind, String message, String stack) {
     }
   }
 
+  public boolean isViolation() {
+    return kind == Kind.VIOLATION;
+  }
+
   public static Failure of(Throwable thrown) {
     if (thrown.getCause() != null && thrown instanceof CompletionException) {
       return of(thrown.getCause());
@@ -74,10 +72,6 @@ public record Failure(Kind kind, String message, String stack) {
     }
     StringWriter stack = new StringWriter();
     thrown.printStackTrace(new PrintWriter(stack));
-    if (thrown instanceof OutOfMemoryError && thrown.getStackTrace().length == 0) {
-      stack.append(
-          "(A JVM keeps stacks for its first four of these. Restart the worker for more.)");
-    }
     String message = String.valueOf(thrown.getMessage());
     return switch (thrown) {
       case BadInputException _ -> new Failure(Kind.BAD_INPUT, message, "");

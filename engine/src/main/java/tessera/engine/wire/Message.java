@@ -31,7 +31,6 @@ public sealed interface Message {
    * often.
    *
    * @param beat counts this process's heartbeats, so that copies and late ones can be told
-   * @param starved whether it began because its previous incarnation ran out of memory
    */
   record Heartbeat(
       Member worker,
@@ -39,7 +38,7 @@ public sealed interface Message {
       long beat,
       long pid,
       String stateDirectory,
-      boolean starved,
+      Processes processes,
       Mark seen,
       List<JobProgress> jobs,
       List<ReplicaReport> replicaReports)
@@ -57,7 +56,8 @@ public sealed interface Message {
       int heartbeatTicks,
       Route route,
       List<JobDirective> jobs,
-      List<ReplicaTask> replicaTasks)
+      List<ReplicaTask> replicaTasks,
+      Processes.Requests executors)
       implements Message {
     public Optional<JobDirective> about(long job) {
       return jobs.stream().filter(each -> each.job() == job).findFirst();
@@ -79,7 +79,11 @@ public sealed interface Message {
   record Summons(String controller) implements Message {}
 
   /** A controller's sign of life: to the others, and from a standby in answer to a heartbeat. */
-  record Presence(Status.Controller controller) implements Message {}
+  record Presence(Status.Controller controller, Optional<SidecarJobs> sidecars)
+      implements Message {}
+
+  /** From the leader of a term: the jobs that have a process beside every controller. */
+  record SidecarJobs(long term, List<JobSpec> jobs) {}
 
   /**
    * Asks any worker for part of a piece.

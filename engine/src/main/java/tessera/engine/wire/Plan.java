@@ -1,6 +1,7 @@
 package tessera.engine.wire;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import tessera.engine.step.Placement;
 
 /**
@@ -8,6 +9,7 @@ import tessera.engine.step.Placement;
  *
  * @param staging what the directory that output is staged in is named by
  * @param controller the leader's address
+ * @param executors the job's executor on each member
  * @param owners each partition's owner, as a place in {@code members}
  * @param loadEpoch the epoch that settled how the input is cut; input loaded otherwise is useless
  * @param columns the width of the grid; with more than one, parcels take two hops
@@ -19,6 +21,7 @@ public record Plan(
     long staging,
     String controller,
     List<Member> members,
+    List<Executor> executors,
     int[] owners,
     long loadEpoch,
     int fanOut,
@@ -27,16 +30,29 @@ public record Plan(
   /** The controller's number among an epoch's members. */
   public static final int CONTROLLER = -1;
 
+  /**
+   * The process that does a member's work.
+   *
+   * @param id tells it from its worker's earlier executors, which may have had the same address
+   */
+  public record Executor(long id, String address, long heapBytes) {}
+
   public Placement placement() {
     return new Placement(
         owners,
-        members.stream()
-            .map(member -> new Placement.Machine(member.host(), member.lanes(), member.heapBytes()))
+        IntStream.range(0, members.size())
+            .mapToObj(
+                member ->
+                    new Placement.Machine(
+                        members.get(member).host(),
+                        members.get(member).lanes(),
+                        executors.get(member).heapBytes()))
             .toList());
   }
 
+  /** Where a member's executor listens, or the controller. */
   public String addressOf(int member) {
-    return member == CONTROLLER ? controller : members.get(member).address();
+    return member == CONTROLLER ? controller : executors.get(member).address();
   }
 
   /** A member's name; the controller's is empty. */

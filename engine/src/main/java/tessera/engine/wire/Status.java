@@ -26,12 +26,14 @@ public record Status(List<Controller> controllers, List<Worker> workers, List<Jo
       String address,
       Identity identity,
       long pid,
+      List<Long> childPids,
       String stateDirectory,
       String dashboard,
       boolean leader,
       String problem) {
     public Controller standingBy() {
-      return new Controller(id, address, identity, pid, stateDirectory, dashboard, false, problem);
+      return new Controller(
+          id, address, identity, pid, childPids, stateDirectory, dashboard, false, problem);
     }
   }
 
@@ -46,6 +48,7 @@ public record Status(List<Controller> controllers, List<Worker> workers, List<Jo
       Member member,
       Identity identity,
       long pid,
+      Processes processes,
       String stateDirectory,
       int partitions,
       String excluded,

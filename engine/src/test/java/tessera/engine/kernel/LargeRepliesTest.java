@@ -61,7 +61,7 @@ class LargeRepliesTest {
       serve(nextRound());
     }
     ask(1);
-    CompletableFuture<List<Calls.Call>> third = nextRound();
+    CompletableFuture<List<Request.Call>> third = nextRound();
     assertThat(third).isNotDone();
     save();
     assertThat(third).isCompleted();
@@ -72,13 +72,13 @@ class LargeRepliesTest {
     calls.add(new Request.Call("job", "bulk", requests), reply -> answers.add(reply.getClass()));
   }
 
-  private CompletableFuture<List<Calls.Call>> nextRound() {
-    CompletableFuture<List<Calls.Call>> taken = new CompletableFuture<>();
+  private CompletableFuture<List<Request.Call>> nextRound() {
+    CompletableFuture<List<Request.Call>> taken = new CompletableFuture<>();
     calls.take(taken);
     return taken;
   }
 
-  private void serve(CompletableFuture<List<Calls.Call>> taken) {
+  private void serve(CompletableFuture<List<Request.Call>> taken) {
     Dispatch dispatch = new Dispatch(workers.job, workers.placement, taken.resultNow());
     RoundReport report =
         workers.serve(

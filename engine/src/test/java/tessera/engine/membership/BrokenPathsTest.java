@@ -13,6 +13,7 @@ import tessera.engine.wire.Health;
 import tessera.engine.wire.Identity;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
+import tessera.engine.wire.Processes;
 
 class BrokenPathsTest {
   private static final long EPOCH = 7;
@@ -58,7 +59,7 @@ class BrokenPathsTest {
             1,
             1,
             "",
-            false,
+            Processes.NONE,
             new Message.Mark(1, 1, 1),
             List.of(progress),
             List.of()));

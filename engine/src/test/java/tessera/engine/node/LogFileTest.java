@@ -10,9 +10,9 @@ class LogFileTest {
       of an entry that was cut
       2027-01-01T00:00:01Z INFO WorkerProcess: worker-0 listens at host:1
       2027-01-01T00:00:02Z INFO WorkerJob: night: epoch 1
-      2027-01-01T00:00:03Z INFO printed: day: is only a word here
+      2027-01-01T00:00:03Z INFO printed: night: day: is only a word here
       2027-01-01T00:00:04Z INFO WorkerJob: day: epoch 2
-      2027-01-01T00:00:05Z INFO printed: hello
+      2027-01-01T00:00:05Z INFO printed: day: hello
       2027-01-01T00:00:06Z WARNING WorkerJob: night: it broke
         at Night.java:7
       """;
@@ -22,7 +22,9 @@ class LogFileTest {
     assertThat(LogFile.select(LOG, "night", 10))
         .map(entry -> entry.substring(entry.indexOf(": ") + 2))
         .containsExactly(
-            "night: epoch 1", "day: is only a word here", "night: it broke\n  at Night.java:7");
+            "night: epoch 1",
+            "night: day: is only a word here",
+            "night: it broke\n  at Night.java:7");
   }
 
   @Test

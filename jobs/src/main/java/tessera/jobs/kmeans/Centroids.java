@@ -40,7 +40,7 @@ final class Centroids {
     if (screen == null) {
       if (ModuleLayer.boot().findModule("jdk.incubator.vector").isEmpty()) {
         throw new IllegalStateException(
-            "k-means needs the Vector API: start the workers without TESSERA_VECTOR_API=off");
+            "k-means needs the Vector API: start this JVM with --add-modules=jdk.incubator.vector");
       }
       screen = new Screen(this);
     }

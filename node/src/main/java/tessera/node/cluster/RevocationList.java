@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -50,10 +52,31 @@ public final class RevocationList {
    * refuses a revoked one even before it has heard from any other.
    */
   public void keepIn(Path file) throws IOException {
+    read(file);
+    addListener(_ -> Thread.ofPlatform().name("save-revoked").daemon().start(() -> save(file)));
+  }
+
+  /** Reads the file that another process keeps, now and once a second from now on. */
+  public void follow(Path file) throws IOException {
+    read(file);
+    Thread.ofPlatform().name("follow-revoked").daemon().start(() -> reread(file));
+  }
+
+  private void reread(Path file) {
+    while (true) {
+      LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+      try {
+        read(file);
+      } catch (IOException _) {
+        // Every node that this process talks to tells it of revocations too.
+      }
+    }
+  }
+
+  private void read(Path file) throws IOException {
     DurableFiles.readSealed(file)
         .map(line -> Stream.of(line.split(" ")).map(HexFormat::fromHexDigitsToLong).toList())
         .ifPresent(this::addAll);
-    addListener(_ -> Thread.ofPlatform().name("save-revoked").daemon().start(() -> save(file)));
   }
 
   private synchronized void save(Path file) {

@@ -2,6 +2,7 @@ package tessera.node.net;
 
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
@@ -25,12 +26,10 @@ import tessera.engine.port.Scheduler;
  */
 public final class LoopScheduler implements Scheduler, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LoopScheduler.class);
-  private static final int MOST_RESERVE_BYTES = 31 << 20;
 
   private final EventLoop loop = Transport.threads("loop", 1).next();
-  private final ExecutorService tasks =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("idle").factory());
-  private final @Nullable HeapReserve reserve;
+  private final ExecutorService tasks = Executors.newCachedThreadPool(TaskThread::new);
+
   private final Consumer<Throwable> broken;
   private final Set<Thread> taskThreads = ConcurrentHashMap.newKeySet();
 
@@ -45,19 +44,14 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
    *     cannot be trusted
    */
   public LoopScheduler(Consumer<Throwable> broken) {
-    this(broken, null);
-  }
-
-  private LoopScheduler(Consumer<Throwable> broken, @Nullable HeapReserve reserve) {
     this.broken = broken;
-    this.reserve = reserve;
+
     watch(loop);
   }
 
-  /** For a process that runs users' code: the loop pauses while a task has the heap full. */
-  public static LoopScheduler sheltered(Consumer<Throwable> broken) {
-    long bytes = Math.min(MOST_RESERVE_BYTES, Runtime.getRuntime().maxMemory() / 8);
-    return new LoopScheduler(broken, new HeapReserve((int) bytes));
+  /** Whether a thread is a loop's, a network's or a task's. */
+  public static boolean isEngineThread(Thread thread) {
+    return thread instanceof TaskThread || thread instanceof FastThreadLocalThread;
   }
 
   /** Netty's own code can run out of memory too, and its thread then ends with only a warning. */
@@ -102,9 +96,7 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
 
   private void run(Runnable action) {
     try {
-      if (reserve != null) {
-        reserve.restore();
-      }
+
       action.run();
     } catch (Throwable e) {
       broken.accept(e);
@@ -131,6 +123,11 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
+  public void renameTask(String name) {
+    Thread.currentThread().setName(name);
+  }
+
+  @Override
   public void releaseMemory() {
     start("release", SpareHeap::release);
   }
@@ -153,6 +150,13 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   public void close() {
     tasks.shutdown();
     var _ = loop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);
+  }
+
+  private static final class TaskThread extends Thread {
+    TaskThread(Runnable work) {
+      super(work, "idle");
+      setDaemon(true);
+    }
   }
 
   /** Holds its thread only while it runs, so that a late interrupt cannot hit the next task. */

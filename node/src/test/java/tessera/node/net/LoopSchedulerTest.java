@@ -8,7 +8,6 @@ import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import tessera.node.Jvm;
 
 @Timeout(120)
 class LoopSchedulerTest {
@@ -39,67 +38,5 @@ class LoopSchedulerTest {
         };
     scheduler.start("blocking", blocking).interrupt();
     interrupted.get();
-  }
-
-  @Test
-  void actionsThatFallDueWhileTheHeapIsFullWaitForRoom() throws Exception {
-    Jvm.runWithSmallHeap(Greedy.class);
-  }
-
-  /** Again and again fills the heap to the last byte, and only then lets an action fall due. */
-  static final class Greedy {
-    static volatile Object garbage;
-    static volatile Object[] hoard;
-    static volatile Thread loop;
-    static volatile boolean full;
-
-    public static void main(String[] arguments) {
-      LoopScheduler scheduler = LoopScheduler.sheltered(_ -> Runtime.getRuntime().halt(1));
-      Thread.State waiting = Thread.State.TIMED_WAITING;
-      for (int i = 0; i < 10; i++) {
-        CompletableFuture<Void> done = new CompletableFuture<>();
-        loop = null;
-        full = false;
-        scheduler.post(Greedy::holdLoopUntilFull);
-        scheduler.post(() -> allocate(done));
-        while (loop == null || loop.getState() == waiting) {
-          Thread.onSpinWait();
-        }
-        fill(1_000);
-        fill(1);
-        full = true;
-        while (loop.getState() != waiting) {
-          Thread.onSpinWait();
-        }
-        hoard = null;
-        done.join();
-      }
-    }
-
-    private static void holdLoopUntilFull() {
-      do {
-        Thread.onSpinWait();
-        loop = Thread.currentThread();
-      } while (!full);
-    }
-
-    private static void fill(int slots) {
-      try {
-        while (true) {
-          Object[] link = new Object[slots];
-          link[0] = hoard;
-          hoard = link;
-        }
-      } catch (OutOfMemoryError expected) {
-        // The hoard is kept.
-      }
-    }
-
-    private static void allocate(CompletableFuture<Void> done) {
-      for (int i = 0; i < 100; i++) {
-        garbage = new byte[1_000];
-      }
-      done.complete(null);
-    }
   }
 }

@@ -12,15 +12,20 @@ import tessera.api.Job;
 import tessera.api.Kernel;
 import tessera.engine.node.controller.ControllerNode;
 import tessera.engine.node.controller.ControllerSettings;
+import tessera.engine.node.driver.DriverNode;
+import tessera.engine.node.executor.ExecutorNode;
 import tessera.engine.node.worker.WorkerNode;
 import tessera.engine.node.worker.WorkerSettings;
-import tessera.engine.port.FileStore;
+import tessera.engine.port.JobLoader;
+import tessera.engine.port.Launcher;
+import tessera.engine.port.Parent;
 import tessera.engine.port.Ports;
 import tessera.engine.wire.JobState;
 import tessera.engine.wire.Member;
 import tessera.simulation.world.Ensemble;
 import tessera.simulation.world.Life;
 import tessera.simulation.world.Machine;
+import tessera.simulation.world.SimulatedLauncher;
 import tessera.simulation.world.World;
 import tessera.storage.Storage;
 
@@ -31,6 +36,9 @@ public final class Cluster {
 
   /** Where jobs that do not use the workers' disks keep their checkpoints. */
   public static final String CHECKPOINTS = World.SHARED + "/checkpoints";
+
+  /** What each worker has for its jobs. */
+  public static final long MEMORY_BYTES = 5L << 30;
 
   private final World world;
   private final Shape shape;
@@ -149,9 +157,16 @@ public final class Cluster {
   public void start(Machine machine) {
     machine.disk().makeDirectory(STATE);
     Life life = machine.boot();
-    FileStore files = life.files();
-    Ports ports = new Ports(life, life.network(), files, Storage.output(), this::load);
+    Ports ports =
+        portsOf(
+            life,
+            (code, _) -> {
+              throw new AssertionError("a node loaded the code of " + code);
+            });
     List<String> addresses = controllers.stream().map(Machine::address).toList();
+    Launcher launcher =
+        new SimulatedLauncher(
+            world, life, (options, child, parent) -> startChild(options, child, parent, addresses));
     if (isWorker(machine)) {
       Identity identity = identityOf(machine);
       Member member =
@@ -162,19 +177,39 @@ public final class Cluster {
               identity.rack(),
               identity.lanes(),
               4L << 30);
-      WorkerSettings settings = new WorkerSettings(member, 1, STATE, false, addresses);
-      life.post(() -> new WorkerNode(ports, settings).start());
+      WorkerSettings settings = new WorkerSettings(member, 1, STATE, MEMORY_BYTES, addresses);
+      life.post(() -> new WorkerNode(ports, launcher, settings).start());
     } else {
       ControllerSettings settings =
           new ControllerSettings(
               machine.name(), ++controllersStarted << 32, 1, STATE, "", addresses);
       life.post(
           () -> {
-            ControllerNode node = new ControllerNode(ports, settings, shape.tuning(), () -> true);
+            ControllerNode node =
+                new ControllerNode(ports, launcher, settings, shape.tuning(), () -> true);
             node.start();
             ensemble.stand(life, node::lead, node::standBy);
           });
     }
+  }
+
+  private void startChild(
+      Launcher.Options options, Life life, Parent parent, List<String> controllerAddresses) {
+    Ports ports = portsOf(life, this::load);
+    switch (options.role()) {
+      case DRIVER -> new DriverNode(ports, parent).start();
+      case EXECUTOR ->
+          new ExecutorNode(
+                  ports,
+                  parent,
+                  new ExecutorNode.Settings(STATE, controllerAddresses, options.heapBytes()))
+              .start();
+      case SIDECAR -> throw new AssertionError("no simulated job has a sidecar");
+    }
+  }
+
+  private static Ports portsOf(Life life, JobLoader loader) {
+    return new Ports(life, life.network(), life.files(), Storage.output(), loader);
   }
 
   private Job load(String code, byte[] jar) {

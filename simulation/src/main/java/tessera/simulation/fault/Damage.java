@@ -13,6 +13,8 @@ public final class Damage {
   final Set<Machine> drained = new HashSet<>();
   final Set<Machine> stopped = new HashSet<>();
   final Map<Machine, String> slowForLong = new HashMap<>();
+  int childrenStruck;
+  int childrenCrashed;
   boolean answersDelayed;
   boolean storeFailed;
   boolean pathBrokenForGood;

@@ -39,7 +39,10 @@ final class NetworkFaults {
   private static void befall(Strike strike, Consumer<Socket> fate) {
     int oneIn = strike.chance().between(1, 3);
     for (Socket socket :
-        strike.victim().life().map(life -> life.network().sockets()).orElse(List.of())) {
+        strike.victim().life().stream()
+            .flatMap(node -> node.withChildren().stream())
+            .flatMap(life -> life.network().sockets().stream())
+            .toList()) {
       if (strike.chance().oneIn(oneIn)) {
         fate.accept(socket);
       }

@@ -3,13 +3,23 @@ package tessera.simulation.fault;
 import static tessera.simulation.world.Timeline.SECOND;
 
 import java.util.List;
+import java.util.function.Consumer;
+import tessera.engine.wire.ProcessExit;
+import tessera.engine.wire.ProcessExit.Cause;
 import tessera.engine.wire.Reply;
 import tessera.engine.wire.Request;
 import tessera.simulation.cluster.Client;
+import tessera.simulation.world.Life;
 import tessera.simulation.world.Machine;
+import tessera.simulation.world.SimulatedLauncher.SimulatedChild;
 
 /** Deaths, pauses, slow machines, changes of leader, and workers that come and go. */
 final class ProcessFaults {
+  /** One more of either, with no round between, would rightly fail a job. */
+  private static final int MOST_CHILDREN_STRUCK = 5;
+
+  private static final int MOST_CHILDREN_CRASHED = 2;
+
   static final Fault LEADER_PAUSE =
       new Fault("pause of the leader", strike -> pause(strike, List.of(strike.leader())));
   static final Fault PAUSE_OF_ALL =
@@ -25,6 +35,11 @@ final class ProcessFaults {
           PAUSE_OF_ALL,
           new Fault("pause", strike -> pause(strike, List.of(strike.victim()))),
           new Fault("pause of a worker", strike -> pause(strike, List.of(strike.worker()))),
+          new Fault("pause of a node without its children", ProcessFaults::pauseNodeAlone),
+          new Fault(
+              "pause of a child",
+              strike -> strikeChild(strike, child -> pauseAlone(strike, child.life()))),
+          new Fault("death of a child", strike -> strikeChild(strike, child -> end(strike, child))),
           new Fault("restart at once", ProcessFaults::restartAtOnce),
           new Fault("power loss everywhere", ProcessFaults::blackOut),
           new Fault("silent death for good", ProcessFaults::vanish),
@@ -56,6 +71,38 @@ final class ProcessFaults {
                     });
               });
     }
+  }
+
+  private static void pauseNodeAlone(Strike strike) {
+    strike.damage().stopped.add(strike.victim());
+    strike.victim().life().ifPresent(life -> pauseAlone(strike, life));
+  }
+
+  private static void pauseAlone(Strike strike, Life life) {
+    life.pauseAlone();
+    strike.afterwards(life::resumeAlone);
+  }
+
+  /** Picks a driver or an executor, busy or idle. A standby's driver is of little interest. */
+  private static void strikeChild(Strike strike, Consumer<SimulatedChild> fate) {
+    Machine machine =
+        strike.cluster().isWorker(strike.victim()) ? strike.victim() : strike.leader();
+    List<SimulatedChild> children = machine.life().map(Life::children).orElse(List.of());
+    if (!children.isEmpty() && strike.damage().childrenStruck++ < MOST_CHILDREN_STRUCK) {
+      SimulatedChild child = strike.chance().among(children);
+      strike.world().log("  the " + child.role() + " of \"" + child.job() + "\" on " + machine);
+      strike.damage().stopped.add(machine);
+      fate.accept(child);
+    }
+  }
+
+  private static void end(Strike strike, SimulatedChild child) {
+    boolean crash =
+        strike.chance().oneIn(2) && strike.damage().childrenCrashed++ < MOST_CHILDREN_CRASHED;
+    child.end(
+        crash
+            ? new ProcessExit(Cause.CRASHED, "crashed")
+            : new ProcessExit(Cause.KILLED, "was killed"));
   }
 
   private static void restartAtOnce(Strike strike) {

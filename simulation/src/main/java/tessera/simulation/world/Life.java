@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import tessera.engine.port.FileStore;
 import tessera.engine.port.MachineCounters;
 import tessera.engine.port.Scheduler;
@@ -17,7 +18,9 @@ public final class Life implements Scheduler {
 
   private final World world;
   private final Machine machine;
+  private final int port;
   private final SimulatedNetwork network;
+  private final List<SimulatedLauncher.SimulatedChild> children = new ArrayList<>();
   private final Queue<Runnable> loop = new ArrayDeque<>();
   private final List<Runnable> overdue = new ArrayList<>();
   private boolean alive = true;
@@ -33,7 +36,8 @@ public final class Life implements Scheduler {
   private long processorNanos;
   private long diskWaitNanos;
 
-  Life(World world, Machine machine) {
+  Life(World world, Machine machine, int port) {
+    this.port = port;
     this.world = world;
     this.machine = machine;
     network = new SimulatedNetwork(world, this);
@@ -42,6 +46,20 @@ public final class Life implements Scheduler {
 
   public Machine machine() {
     return machine;
+  }
+
+  int port() {
+    return port;
+  }
+
+  /** Its child processes, oldest first. */
+  public List<SimulatedLauncher.SimulatedChild> children() {
+    return children;
+  }
+
+  /** This process, and then its children. */
+  public List<Life> withChildren() {
+    return Stream.concat(Stream.of(this), children.stream().map(child -> child.life())).toList();
   }
 
   public SimulatedNetwork network() {
@@ -60,8 +78,13 @@ public final class Life implements Scheduler {
     return alive && pauses == 0;
   }
 
-  /** Freezes every thread. Pauses may overlap. */
+  /** Freezes this process and its children, as a suspended machine would. Pauses may overlap. */
   public void pause() {
+    withChildren().forEach(Life::pauseAlone);
+  }
+
+  /** Freezes every thread of this one process. */
+  public void pauseAlone() {
     count();
     pauses++;
   }
@@ -73,8 +96,12 @@ public final class Life implements Scheduler {
     }
   }
 
-  /** Ends one pause. Timers, tasks and frames that came due meanwhile then race each other. */
   public void resume() {
+    withChildren().forEach(Life::resumeAlone);
+  }
+
+  /** Ends one pause. Timers, tasks and frames that came due meanwhile then race each other. */
+  public void resumeAlone() {
     count();
     if (--pauses == 0) {
       overdue.forEach(action -> after(world.chance().around(Timeline.MILLISECOND), action));
@@ -85,6 +112,7 @@ public final class Life implements Scheduler {
   void end(boolean closingConnections) {
     alive = false;
     network.end(closingConnections);
+    children.forEach(child -> child.life().end(closingConnections));
   }
 
   /** Runs an action of this process after a delay, or once a pause ends, or never if it dies. */
@@ -107,8 +135,10 @@ public final class Life implements Scheduler {
 
   @Override
   public void post(Runnable action) {
-    loop.add(action);
-    wakeLoop();
+    if (alive) {
+      loop.add(action);
+      wakeLoop();
+    }
   }
 
   @Override

@@ -3,9 +3,10 @@ package tessera.simulation.world;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A host with a disk and a clock, on which one process runs at a time. */
+/** A host with a disk and a clock, on which one node runs at a time, with its children. */
 public final class Machine {
   private static final long LONGEST_QUEUE = Timeline.SECOND;
+  static final int NODE_PORT = 7000;
 
   private final World world;
   private final String name;
@@ -32,7 +33,7 @@ public final class Machine {
   }
 
   public String address() {
-    return name + ":7000";
+    return name + ":" + NODE_PORT;
   }
 
   public Disk disk() {
@@ -52,7 +53,7 @@ public final class Machine {
     powered = true;
     boots++;
     clockOffset = world.chance().bits() >> 2;
-    life = new Life(world, this);
+    life = new Life(world, this, NODE_PORT);
     return life;
   }
 
@@ -77,6 +78,22 @@ public final class Machine {
     }
     powered = false;
     disk.losePower();
+  }
+
+  /** The lowest that no child has, so that a new process often takes the address of a dead one. */
+  int nextPort() {
+    int port = NODE_PORT + 1;
+    while (processAt(port).isPresent()) {
+      port++;
+    }
+    return port;
+  }
+
+  Optional<Life> processAt(int port) {
+    return life().stream()
+        .flatMap(node -> node.withChildren().stream())
+        .filter(each -> each.port() == port)
+        .findFirst();
   }
 
   boolean powered() {

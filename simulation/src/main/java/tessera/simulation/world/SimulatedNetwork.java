@@ -23,7 +23,7 @@ public final class SimulatedNetwork implements Network {
 
   @Override
   public String address() {
-    return life.machine().address();
+    return life.machine().name() + ":" + life.port();
   }
 
   @Override
@@ -40,26 +40,27 @@ public final class SimulatedNetwork implements Network {
     if (target == null) {
       throw new IllegalArgumentException("no machine ever had the address \"" + address + "\"");
     }
+    int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
     Socket socket = open(target, receiver);
     life.after(
         world.chance().around(3 * world.pace().network()),
-        () -> handshake(socket, target, CONNECT_TRIES));
+        () -> handshake(socket, target, port, CONNECT_TRIES));
     return socket;
   }
 
-  private void handshake(Socket socket, Machine target, int tries) {
+  private void handshake(Socket socket, Machine target, int port, int tries) {
     if (!sockets.contains(socket)) {
       return;
     }
     if (world.carries(life.machine(), target) && world.carries(target, life.machine())) {
-      SimulatedNetwork other = target.life().map(Life::network).orElse(null);
+      SimulatedNetwork other = target.processAt(port).map(Life::network).orElse(null);
       if (other == null || other.listener == null) {
         socket.drop();
       } else {
         Socket.join(socket, other.open(life.machine(), other.listener));
       }
     } else if (tries > 1) {
-      life.after(CONNECT_RETRY, () -> handshake(socket, target, tries - 1));
+      life.after(CONNECT_RETRY, () -> handshake(socket, target, port, tries - 1));
     } else {
       socket.drop();
     }

@@ -54,7 +54,7 @@ public final class World implements AutoCloseable {
 
   public Machine addMachine(String name) {
     Machine machine = new Machine(this, name);
-    machines.put(machine.address(), machine);
+    machines.put(name, machine);
     return machine;
   }
 
@@ -63,7 +63,7 @@ public final class World implements AutoCloseable {
   }
 
   @Nullable Machine machineAt(String address) {
-    return machines.get(address);
+    return machines.get(address.substring(0, Math.max(0, address.lastIndexOf(':'))));
   }
 
   /** Blocks every path, from one machine to another, that matches. Returns what heals them. */

@@ -47,6 +47,11 @@ public final class OptionalLibraries {
         type.getClassLoader(), new Class<?>[] {type}, withContextLoader(instance));
   }
 
+  /** Whether the libraries started this thread, which then has their class loader. */
+  public static boolean started(Thread thread) {
+    return thread.getContextClassLoader() instanceof Isolated;
+  }
+
   /** These libraries find their plug-ins through the calling thread's class loader. */
   private static InvocationHandler withContextLoader(Object instance) {
     return (_, method, arguments) -> {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,11 +14,14 @@ import tessera.engine.membership.Exclusions;
 import tessera.engine.membership.Roster;
 import tessera.engine.membership.SlowMachines;
 import tessera.engine.node.LogFile;
+import tessera.engine.port.Launcher;
 import tessera.engine.port.Network.Connection;
 import tessera.engine.port.Ports;
 import tessera.engine.port.Records;
+import tessera.engine.process.ProcessPool;
 import tessera.engine.record.Term;
 import tessera.engine.recovery.Cluster;
+import tessera.engine.recovery.DriverMessage;
 import tessera.engine.recovery.Leftovers;
 import tessera.engine.task.Ticks;
 import tessera.engine.transport.Peers;
@@ -28,14 +32,17 @@ import tessera.engine.wire.Payload;
 import tessera.engine.wire.Permissions;
 import tessera.engine.wire.Reply;
 import tessera.engine.wire.Request;
-import tessera.engine.wire.Status;
 
 /**
  * A controller. It always listens to workers, so that it knows them if it is elected, and has a
- * {@link Leader} while it leads. Lives on the loop.
+ * {@link Leader} while it leads. It runs no job's code: that is for its drivers and sidecars. Lives
+ * on the loop.
  */
 public final class ControllerNode {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerNode.class);
+
+  /** One for the job that is running, and one for the next to be admitted. */
+  private static final int IDLE_DRIVERS = 2;
 
   private final Ports ports;
   private final ControllerSettings settings;
@@ -45,6 +52,8 @@ public final class ControllerNode {
   private final Forwarder forwarder;
   private final Roster roster = new Roster();
   private final Controllers controllers;
+  private final ProcessPool drivers;
+  private final Sidecars sidecars;
   private @Nullable Leader leader;
   private OpenRequests open = new OpenRequests();
   private long termsLed;
@@ -55,17 +64,25 @@ public final class ControllerNode {
    * @param voter until this first votes, the others do not list the controller, because whoever
    *     restarts controllers in turn takes that as leave to go on
    */
-  public ControllerNode(Ports ports, ControllerSettings settings, Tuning tuning, Voter voter) {
+  public ControllerNode(
+      Ports ports, Launcher launcher, ControllerSettings settings, Tuning tuning, Voter voter) {
     this.ports = ports;
     this.settings = settings;
     this.tuning = tuning;
     peers = new Peers(ports.scheduler(), ports.network(), new Listener());
     log = new LogFile(ports, settings.stateDirectory());
     forwarder = new Forwarder(ports.scheduler(), peers);
-    controllers = new Controllers(settings, ports.network(), peers, voter);
+    drivers = new ProcessPool(launcher, Optional.of(DriverMessage.OPTIONS), IDLE_DRIVERS);
+    sidecars = new Sidecars(launcher);
+    controllers = new Controllers(settings, ports.network(), peers, voter, this::childPids);
+  }
+
+  private List<Long> childPids() {
+    return Stream.concat(drivers.pids().stream(), sidecars.pids().stream()).toList();
   }
 
   public void start() {
+    drivers.startSpare();
     peers.listen();
     Ticks.every(ports.scheduler(), this::tick);
   }
@@ -79,6 +96,7 @@ public final class ControllerNode {
         new Cluster(
             ports,
             peers,
+            drivers,
             roster,
             new Exclusions(roster),
             new SlowMachines(roster),
@@ -114,14 +132,19 @@ public final class ControllerNode {
     }
     Message summons = new Message.Summons(ports.network().address());
     roster.summon().forEach(worker -> peers.send(worker, summons));
-    controllers.tick(leader != null);
+    Optional<Message.SidecarJobs> sidecarJobs =
+        Optional.ofNullable(leader).flatMap(Leader::sidecarJobs);
+    controllers.tick(leader != null, sidecarJobs);
+    sidecarJobs.ifPresent(sidecars::follow);
+    sidecars.tick();
+    drivers.tick();
     if (leader != null) {
       leader.tick();
     }
   }
 
   private Message.Presence presence() {
-    return controllers.presence(leader != null);
+    return new Message.Presence(controllers.self(leader != null), Optional.empty());
   }
 
   private void heard(Connection from, Message.Heartbeat heartbeat) {
@@ -169,7 +192,10 @@ public final class ControllerNode {
         case Message.Heartbeats bundle -> heard(from, bundle);
         case Message.Ask ask -> from.peer().ifPresent(asker -> asked(from, asker, ask));
         case Message.Answer answer -> forwarder.answered(answer);
-        case Message.Presence(Status.Controller other) -> controllers.heard(other);
+        case Message.Presence presence -> {
+          controllers.heard(presence.controller());
+          presence.sidecars().ifPresent(sidecars::follow);
+        }
         case Message.Envelope envelope -> {
           if (leader != null) {
             leader.received(from, envelope);

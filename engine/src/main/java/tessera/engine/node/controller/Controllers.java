@@ -3,7 +3,9 @@ package tessera.engine.node.controller;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.engine.port.Network;
 import tessera.engine.task.Ticks;
@@ -28,18 +30,25 @@ final class Controllers {
   private final Network network;
   private final Peers peers;
   private final Voter voter;
+  private final Supplier<List<Long>> childPids;
   private final Map<String, Heard> others = new TreeMap<>();
   private boolean joined;
   private long tick;
 
-  Controllers(ControllerSettings settings, Network network, Peers peers, Voter voter) {
+  Controllers(
+      ControllerSettings settings,
+      Network network,
+      Peers peers,
+      Voter voter,
+      Supplier<List<Long>> childPids) {
+    this.childPids = childPids;
     this.settings = settings;
     this.network = network;
     this.peers = peers;
     this.voter = voter;
   }
 
-  void tick(boolean leading) {
+  void tick(boolean leading, Optional<Message.SidecarJobs> sidecars) {
     tick++;
     others.values().removeIf(heard -> tick - heard.tick > ABSENT_TICKS);
     joined = joined || voter.isVoting();
@@ -51,7 +60,7 @@ final class Controllers {
         if (!others.containsKey(address) && tick % RECONNECT_TICKS == 1) {
           peers.reset(address);
         }
-        peers.send(address, presence(leading));
+        peers.send(address, new Message.Presence(self(leading), sidecars));
       }
     }
   }
@@ -74,23 +83,23 @@ final class Controllers {
     return !others.isEmpty();
   }
 
-  Message.Presence presence(boolean leading) {
-    return new Message.Presence(
-        new Status.Controller(
-            settings.name(),
-            network.address(),
-            network.identity(),
-            settings.pid(),
-            settings.stateDirectory(),
-            settings.dashboard(),
-            leading,
-            voter.problem()));
+  Status.Controller self(boolean leading) {
+    return new Status.Controller(
+        settings.name(),
+        network.address(),
+        network.identity(),
+        settings.pid(),
+        childPids.get(),
+        settings.stateDirectory(),
+        settings.dashboard(),
+        leading,
+        voter.problem());
   }
 
   /** All of them by name, in the leader's own view, in which nobody else leads. */
   List<Status.Controller> asLeaderSees() {
     return Stream.concat(
-            Stream.of(presence(true).controller()),
+            Stream.of(self(true)),
             others.values().stream().map(heard -> heard.controller.standingBy()))
         .sorted(Comparator.comparing(Status.Controller::id))
         .toList();

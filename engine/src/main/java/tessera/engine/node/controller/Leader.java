@@ -1,10 +1,11 @@
 package tessera.engine.node.controller;
 
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,8 +17,11 @@ import tessera.engine.record.Term;
 import tessera.engine.recovery.Cluster;
 import tessera.engine.recovery.JobRun;
 import tessera.engine.task.Ticks;
+import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.JobState;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
+import tessera.engine.wire.Processes;
 import tessera.engine.wire.Reply;
 import tessera.engine.wire.Request;
 
@@ -38,13 +42,14 @@ final class Leader {
   private final Requests requests;
   private final Appointments appointments;
 
-  /** Every heartbeat of such a process says that it starved, and the jobs must hear that once. */
-  private final Set<Member> starved = new HashSet<>();
+  private List<Processes.Request> requested = List.of();
+  private long requestedStamp;
 
   Leader(Cluster cluster, Controllers controllers, Forwarder forwarder) {
     this.cluster = cluster;
+    requestedStamp = cluster.term().nextStamp();
     jobs = new Jobs(cluster);
-    submissions = new Submissions(cluster, jobs);
+    submissions = new Submissions(cluster, jobs, this::updateRequests);
     vetting = new Vetting(cluster.term(), controllers);
     Drains drains = new Drains(cluster);
     requests = new Requests(cluster, jobs, submissions, drains, vetting, controllers, forwarder);
@@ -75,6 +80,18 @@ final class Leader {
         cluster.term().write(events.flush(new Term.Changes()));
       }
     }
+    updateRequests();
+  }
+
+  /** Nothing while it is halted, since it then knows no jobs. */
+  Optional<Message.SidecarJobs> sidecarJobs() {
+    List<JobSpec> specs =
+        jobs.underWay()
+            .filter(job -> job.record().job().needs().sidecar())
+            .map(job -> job.record().spec().withoutJar())
+            .toList();
+    return Optional.of(new Message.SidecarJobs(cluster.term().mark().term(), specs))
+        .filter(_ -> vetting.halt().isEmpty());
   }
 
   Optional<Message.Directive> heard(Message.Heartbeat heartbeat) {
@@ -83,21 +100,60 @@ final class Leader {
       return Optional.empty();
     }
     passOnFailures(heartbeat);
-    Member worker = heartbeat.worker();
     for (Message.ReplicaReport report : heartbeat.replicaReports()) {
-      jobs.all().forEach(job -> job.rereplication().received(worker, report));
+      jobs.all().forEach(job -> job.rereplication().received(heartbeat.worker(), report));
     }
-    return Optional.of(
-        new Message.Directive(
-            cluster.ports().network().address(),
-            cluster.term().mark(),
-            jobs.horizon(),
-            cluster.roster().heartbeatTicks(),
-            appointments.routeFor(heartbeat),
-            jobs.all().stream().flatMap(job -> job.directiveFor(worker).stream()).toList(),
-            jobs.all().stream()
-                .flatMap(job -> job.rereplication().tasksFor(worker).stream())
+    // On a large cluster the jobs wait for their tick: each look costs a pass over the workers.
+    if (cluster.roster().names().size() <= cluster.tuning().mostHeardDirectly()) {
+      jobs.all().forEach(JobRun::executorsChanged);
+    }
+    updateRequests();
+    return Optional.of(directiveFor(heartbeat));
+  }
+
+  private Message.Directive directiveFor(Message.Heartbeat heartbeat) {
+    return new Message.Directive(
+        cluster.ports().network().address(),
+        cluster.term().mark(),
+        jobs.horizon(),
+        cluster.roster().heartbeatTicks(),
+        appointments.routeFor(heartbeat),
+        jobs.all().stream().flatMap(job -> job.directiveFor(heartbeat.worker()).stream()).toList(),
+        jobs.all().stream()
+            .flatMap(job -> job.rereplication().tasksFor(heartbeat.worker()).stream())
+            .toList(),
+        new Processes.Requests(
+            requestedStamp,
+            requested,
+            heartbeat.processes().executors().stream()
+                .map(Processes.Report::job)
+                .filter(
+                    id -> jobs.withId(id).filter(job -> job.state() == JobState.DONE).isPresent())
                 .toList()));
+  }
+
+  /** A new request for executors is sent at once, without waiting for the next heartbeats. */
+  private void updateRequests() {
+    List<Processes.Request> before = requested;
+    requested = jobs.all().stream().flatMap(job -> job.executorRequest().stream()).toList();
+    if (!requested.equals(before)) {
+      requestedStamp = cluster.term().nextStamp();
+    }
+    if (before.containsAll(requested)) {
+      return;
+    }
+    Map<String, List<Message.Directive>> byGoBetween = new TreeMap<>();
+    for (Message.Heartbeat heartbeat : cluster.roster().heartbeats()) {
+      Message.Directive directive = directiveFor(heartbeat);
+      List<String> goBetweens = directive.route().working();
+      if (goBetweens.isEmpty()) {
+        cluster.peers().send(heartbeat.worker().address(), directive);
+      } else {
+        byGoBetween.computeIfAbsent(goBetweens.getFirst(), _ -> new ArrayList<>()).add(directive);
+      }
+    }
+    byGoBetween.forEach(
+        (address, all) -> cluster.peers().send(address, new Message.Directives(all)));
   }
 
   void received(Connection from, Message.Envelope envelope) {
@@ -130,9 +186,6 @@ final class Leader {
 
   private void passOnFailures(Message.Heartbeat heartbeat) {
     Member worker = heartbeat.worker();
-    if (heartbeat.starved() && starved.add(worker)) {
-      jobs.all().forEach(job -> job.starved(worker.name()));
-    }
     for (Message.JobProgress progress : heartbeat.jobs()) {
       if (progress.failure().isPresent()) {
         jobs.withId(progress.job())

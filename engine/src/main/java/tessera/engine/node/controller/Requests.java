@@ -1,7 +1,9 @@
 package tessera.engine.node.controller;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tessera.engine.recovery.Cluster;
 import tessera.engine.recovery.JobRun;
 import tessera.engine.wire.Failure;
@@ -59,7 +61,7 @@ final class Requests {
       case Request.Submit(JobSpec spec) -> submissions.submit(spec, client);
       case Request.Watch watch ->
           withJob(watch.job(), client, job -> watchers.add(job, watch.afterSerial(), client));
-      case Request.Cancel(String name) -> withJob(name, client, job -> cancel(job, client));
+      case Request.Cancel(String name) -> cancel(name, client);
       case Request.Resume(String name) ->
           withJob(name, client, job -> submissions.resume(job, client));
       case Request.Specify(String name) ->
@@ -96,6 +98,15 @@ final class Requests {
       client.accept(Reply.badInput("there is no job named " + name + "; status lists them"));
     } else {
       action.accept(job.get());
+    }
+  }
+
+  private void cancel(String name, Consumer<Reply> client) {
+    submissions.admissions().cancel(name);
+    if (jobs.named(name).isEmpty() && submissions.admissions().wasAborted(name)) {
+      client.accept(new Reply.Accepted());
+    } else {
+      withJob(name, client, job -> cancel(job, client));
     }
   }
 
@@ -150,7 +161,17 @@ final class Requests {
     return new Status(
         controllers.asLeaderSees(),
         cluster.roster().heartbeats().stream().map(this::statusOf).toList(),
-        jobs.all().stream().map(JobRun::status).toList());
+        jobStatus());
+  }
+
+  /** One entry for each name. A job in admission hides the stopped one that it is to replace. */
+  private List<Status.Job> jobStatus() {
+    Admissions admissions = submissions.admissions();
+    return Stream.concat(
+            jobs.all().stream().filter(job -> !admissions.isOpen(job.name())).map(JobRun::status),
+            admissions.status().stream()
+                .filter(job -> admissions.isOpen(job.name()) || jobs.named(job.name()).isEmpty()))
+        .toList();
   }
 
   private Status.Worker statusOf(Message.Heartbeat heartbeat) {
@@ -161,6 +182,7 @@ final class Requests {
         worker,
         heartbeat.identity(),
         heartbeat.pid(),
+        heartbeat.processes(),
         heartbeat.stateDirectory(),
         jobs.all().stream().mapToInt(job -> job.partitionsOf(worker)).sum(),
         excluded.orElse(""),

@@ -4,16 +4,18 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
+import tessera.engine.node.driver.Admission;
 import tessera.engine.output.Claims;
-import tessera.engine.output.Publication;
 import tessera.engine.record.JobRecord;
 import tessera.engine.record.Term;
 import tessera.engine.recovery.Cluster;
+import tessera.engine.recovery.DriverMessage;
 import tessera.engine.recovery.JobRun;
 import tessera.engine.task.Scope;
 import tessera.engine.wire.Failure;
@@ -25,7 +27,7 @@ import tessera.engine.wire.Reply;
  * Takes in new jobs and resumes failed ones. Lives on the loop.
  *
  * <pre>
- * asked --name reserved--> checking, on a task --> recording --> listed, and the client is told
+ * asked --name reserved--> checking, in a driver --> recording --> listed, and the client is told
  *                              `--> refused
  * </pre>
  *
@@ -36,13 +38,23 @@ final class Submissions {
 
   private final Cluster cluster;
   private final Jobs jobs;
+  private final Admissions admissions;
+  private final Runnable onStarted;
   private final Scope scope;
+  private final Map<String, Consumer<Reply>> submitters = new HashMap<>();
   private final Set<String> reserved = new HashSet<>();
 
-  Submissions(Cluster cluster, Jobs jobs) {
+  Submissions(Cluster cluster, Jobs jobs, Runnable onStarted) {
+    this.onStarted = onStarted;
+    admissions = new Admissions(cluster);
     this.cluster = cluster;
     this.jobs = jobs;
     scope = new Scope(cluster.ports().scheduler(), _ -> {});
+  }
+
+  /** The jobs whose {@code declare} is running, or never returned. */
+  Admissions admissions() {
+    return admissions;
   }
 
   /** Whether a job is about to be added, resumed or forgotten, and its name must be left alone. */
@@ -52,8 +64,19 @@ final class Submissions {
 
   void submit(JobSpec spec, Consumer<Reply> client) {
     Optional<JobRun> namesake = jobs.named(spec.name());
-    if (isReserved(spec.name())) {
+    if (admissions.hasNamesake(spec)) {
+      client.accept(
+          Reply.badInput(
+              "a job named "
+                  + spec.name()
+                  + " is being submitted already; cancel it, or choose another --name"));
+    } else if (submitters.containsKey(spec.name()) && admissions.isOpen(spec.name())) {
+      // The outcome goes to the latest copy of the request: earlier connections may have closed.
+      Objects.requireNonNull(submitters.put(spec.name(), client)).accept(new Reply.Busy());
+    } else if (isReserved(spec.name())) {
       client.accept(new Reply.Busy());
+    } else if (admissions.abortOf(spec).isPresent()) {
+      client.accept(new Reply.Refused(admissions.abortOf(spec).get()));
     } else if (namesake
         .filter(job -> job.record().spec().submission() == spec.submission())
         .isPresent()) {
@@ -66,7 +89,10 @@ final class Submissions {
                   + spec.name()
                   + " already, running or with saved updates; resume it, cancel it, or choose another --name"));
     } else {
-      check(spec, admission(spec), client, job -> recordNew(job, client));
+      submitters.put(spec.name(), client);
+      Consumer<Reply> latest =
+          reply -> Objects.requireNonNull(submitters.remove(spec.name())).accept(reply);
+      admit(spec, Optional.empty(), latest, job -> recordNew(job, latest));
     }
   }
 
@@ -80,41 +106,38 @@ final class Submissions {
     if (job.isStopping()) {
       client.accept(new Reply.Busy());
     } else if (job.state() == JobState.DONE && !submitted.output().isEmpty()) {
-      check(
-          record.spec(),
-          () -> Admission.requirePublished(submitted, cluster.ports()),
-          client,
-          _ -> answer(record.spec(), new Reply.Accepted(), client));
+      requirePublished(submitted, client);
     } else if (job.failure().filter(why -> why.kind() != Failure.Kind.VIOLATION).isEmpty()) {
       client.accept(new Reply.Accepted());
     } else {
-      check(record.spec(), readmission(job), client, again -> recordAgain(record, again, client));
+      // A staging directory that was given up is never used again: its removal may come late.
+      Optional<DriverMessage.Resumed> resumed =
+          Optional.of(new DriverMessage.Resumed(submitted, record.publication.get()))
+              .filter(_ -> job.needsStaging());
+      admit(record.spec(), resumed, client, again -> recordAgain(record, again, client));
     }
   }
 
   void close() {
     scope.abort();
+    admissions.close();
   }
 
-  private Supplier<JobRecord.Submitted> admission(JobSpec spec) {
-    long stamp = cluster.term().nextStamp();
-    Claims claims = claims();
-    return () -> Admission.admit(spec, stamp, claims, cluster.ports());
+  private void admit(
+      JobSpec spec,
+      Optional<DriverMessage.Resumed> resumed,
+      Consumer<Reply> client,
+      Consumer<JobRecord.Submitted> then) {
+    reserved.add(spec.name());
+    admissions.admit(
+        spec,
+        () -> new DriverMessage.Admit(spec, cluster.term().nextStamp(), knownClaims(), resumed),
+        then,
+        why -> answer(spec, new Reply.Refused(why), client));
   }
 
-  /** A staging directory that was given up is never used again: its removal may come late. */
-  private Supplier<JobRecord.Submitted> readmission(JobRun job) {
-    JobRecord.Submitted submitted = job.record().job();
-    if (!job.needsStaging()) {
-      return admission(submitted.spec());
-    }
-    Optional<Publication> publication = job.record().publication.get();
-    Claims claims = claims();
-    return () -> Admission.readmit(submitted, publication, claims, cluster.ports());
-  }
-
-  private Claims claims() {
-    Claims.Known known = new Claims.Known(new HashMap<>(), new HashSet<>());
+  private Claims.Known knownClaims() {
+    Claims.Known known = new Claims.Known(new HashMap<>(), new ArrayList<>());
     for (JobRun job : jobs.all()) {
       if (job.state().stopped()) {
         known.stopped().add(job.record().job().staging());
@@ -122,24 +145,19 @@ final class Submissions {
         known.running().put(job.record().job().staging(), job.name());
       }
     }
-    return new Claims(cluster.ports().files(), known, scope::sleep);
+    return known;
   }
 
-  private void check(
-      JobSpec spec,
-      Supplier<JobRecord.Submitted> checks,
-      Consumer<Reply> client,
-      Consumer<JobRecord.Submitted> then) {
-    reserved.add(spec.name());
+  private void requirePublished(JobRecord.Submitted job, Consumer<Reply> client) {
+    reserved.add(job.spec().name());
     scope.start(
-        "admit",
+        "check-output",
         () -> {
           try {
-            JobRecord.Submitted job = checks.get();
-            scope.post(() -> then.accept(job));
-          } catch (Throwable thrown) {
-            // The job's own code ran. Whatever it threw, the client is told and the name is freed.
-            scope.post(() -> answer(spec, new Reply.Refused(Failure.of(thrown)), client));
+            Admission.requirePublished(job, cluster.ports());
+            scope.post(() -> answer(job.spec(), new Reply.Accepted(), client));
+          } catch (RuntimeException thrown) {
+            scope.post(() -> answer(job.spec(), new Reply.Refused(Failure.of(thrown)), client));
           }
         });
   }
@@ -186,6 +204,7 @@ final class Submissions {
     reserved.remove(job.name());
     client.accept(new Reply.Accepted());
     job.tick();
+    onStarted.run();
   }
 
   /** The stopped jobs that are too many, and the one that had the name. */

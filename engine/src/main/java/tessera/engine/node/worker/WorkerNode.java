@@ -1,29 +1,25 @@
 package tessera.engine.node.worker;
 
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.engine.checkpoint.PieceStore;
 import tessera.engine.checkpoint.Replicator;
 import tessera.engine.membership.HighWaterMark;
 import tessera.engine.node.LogFile;
+import tessera.engine.port.Launcher;
 import tessera.engine.port.Network.Connection;
 import tessera.engine.port.Ports;
-import tessera.engine.record.Term;
 import tessera.engine.task.Ticks;
 import tessera.engine.transport.Peers;
-import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Payload;
-import tessera.engine.wire.Plan;
 import tessera.engine.wire.Request;
 
 /**
- * A worker. It tells every controller that it is alive, and takes part in whatever epoch names it.
- * It never has to join or rejoin: a heartbeat is enough. Lives on the loop.
+ * A worker. It tells every controller that it is alive, and keeps the checkpoint files on its disk,
+ * and starts an executor for each job. It runs no job's code. It never has to join or rejoin: a
+ * heartbeat is enough. Lives on the loop.
  */
 public final class WorkerNode {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
@@ -35,12 +31,12 @@ public final class WorkerNode {
   private final Replicator replicator;
   private final HighWaterMark mark;
   private final LogFile log;
-  private final Map<Long, WorkerJob> jobs = new TreeMap<>();
+  private final Executors executors;
   private final Uplink uplink;
   private final GoBetween goBetween;
   private long beats;
 
-  public WorkerNode(Ports ports, WorkerSettings settings) {
+  public WorkerNode(Ports ports, Launcher launcher, WorkerSettings settings) {
     this.ports = ports;
     this.settings = settings;
     peers = new Peers(ports.scheduler(), ports.network(), new Listener());
@@ -51,9 +47,11 @@ public final class WorkerNode {
     Peers side = new Peers(ports.scheduler(), new SideNetwork(ports.network()), new SideListener());
     uplink = new Uplink(peers, side, settings.member(), settings.controllers());
     goBetween = new GoBetween(ports, uplink::sendDirectly);
+    executors = new Executors(launcher, settings, this::heartbeat);
   }
 
   public void start() {
+    executors.startSpare();
     mark.load(
         () -> {
           peers.listen();
@@ -64,10 +62,7 @@ public final class WorkerNode {
 
   private void tick() {
     peers.tick(settings.controllers());
-    jobs.values().forEach(WorkerJob::tick);
-    if (jobs.values().stream().anyMatch(WorkerJob::isRoot)) {
-      uplink.keepLines();
-    }
+    executors.tick();
     goBetween.tick();
     if (uplink.tick()) {
       heartbeat();
@@ -82,9 +77,9 @@ public final class WorkerNode {
             ++beats,
             settings.pid(),
             settings.stateDirectory(),
-            settings.starved(),
+            executors.processes(),
             mark.seen(),
-            jobs.values().stream().map(WorkerJob::progress).toList(),
+            executors.progress(),
             replicator.reports()));
   }
 
@@ -93,46 +88,15 @@ public final class WorkerNode {
       return;
     }
     uplink.follow(directive);
-    for (long id : List.copyOf(jobs.keySet())) {
-      WorkerJob job = Objects.requireNonNull(jobs.get(id));
-      directive.about(id).ifPresent(job::directed);
-      if (directive.about(id).isEmpty() && id < directive.horizon()) {
-        job.leave();
-        jobs.remove(id);
-      }
-    }
+    executors.directed(directive);
     store.sweep(directive);
     replicator.follow(directive.replicaTasks());
-  }
-
-  private void received(Connection from, Message.Envelope envelope, Payload payload) {
-    if (envelope.body().orElse(null) instanceof EpochMessage.Begin(Plan plan)) {
-      int self = plan.members().indexOf(settings.member());
-      // The plan is for an earlier process at this address, or from a deposed leader.
-      if (self < 0 || Term.of(envelope.epoch()) < mark.seen().term()) {
-        return;
-      }
-      begin(plan, envelope.epoch(), self);
-    }
-    WorkerJob job = jobs.get(envelope.job());
-    if (job != null) {
-      job.received(from, envelope, payload);
-    }
-  }
-
-  private void begin(Plan plan, long epoch, int self) {
-    boolean crowded =
-        jobs.entrySet().stream()
-            .anyMatch(other -> other.getKey() != plan.job() && other.getValue().lingers());
-    jobs.computeIfAbsent(plan.job(), id -> new WorkerJob(ports, peers, store, id, this::heartbeat))
-        .begin(plan, epoch, self, crowded);
   }
 
   private final class Listener implements Peers.Listener {
     @Override
     public void received(Connection from, Message message, Payload payload) {
       switch (message) {
-        case Message.Envelope envelope -> WorkerNode.this.received(from, envelope, payload);
         case Message.Directive directive -> {
           uplink.heardFrom(directive.leader());
           directed(directive);
@@ -152,6 +116,7 @@ public final class WorkerNode {
           log.answer(request, reply -> Peers.reply(from, new Message.Answer(id, reply)));
         }
         case Message.Hello _,
+            Message.Envelope _,
             Message.Detour _,
             Message.Seek _,
             Message.Offer _,
@@ -164,7 +129,7 @@ public final class WorkerNode {
 
     @Override
     public void lost(String address, boolean refused) {
-      jobs.values().forEach(job -> job.lost(address));
+
       store.lost(address);
     }
 

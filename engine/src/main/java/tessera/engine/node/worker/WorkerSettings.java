@@ -8,8 +8,8 @@ import tessera.engine.wire.Member;
  * Who a worker is.
  *
  * @param stateDirectory a location in the worker's own {@link FileStore} that no other node uses
- * @param starved whether it begins because its previous incarnation ran out of memory
+ * @param memoryBytes what all of its executors may take together
  * @param controllers every controller's address
  */
 public record WorkerSettings(
-    Member member, long pid, String stateDirectory, boolean starved, List<String> controllers) {}
+    Member member, long pid, String stateDirectory, long memoryBytes, List<String> controllers) {}

@@ -1,4 +1,4 @@
-package tessera.engine.node.worker;
+package tessera.engine.node.executor;
 
 import java.util.List;
 import java.util.Map;
@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.engine.checkpoint.PieceStore;
-import tessera.engine.exchange.Tree;
 import tessera.engine.port.Network.Connection;
 import tessera.engine.port.Ports;
 import tessera.engine.round.Holdings;
@@ -21,9 +20,9 @@ import tessera.engine.wire.Message;
 import tessera.engine.wire.Payload;
 import tessera.engine.wire.Plan;
 
-/** One job on one worker, through its epochs. Lives on the loop. */
-final class WorkerJob {
-  private static final Logger LOG = LoggerFactory.getLogger(WorkerJob.class);
+/** One job in its executor, through its epochs. Lives on the loop. */
+final class ExecutorJob {
+  private static final Logger LOG = LoggerFactory.getLogger(ExecutorJob.class);
 
   private final Ports ports;
   private final Peers peers;
@@ -32,14 +31,14 @@ final class WorkerJob {
   private final Runnable onFailure;
   private String name = "";
   private long epoch;
-  private boolean root;
+
   private @Nullable WorkerEpoch current;
   private CompletableFuture<Optional<Holdings>> holdings =
       CompletableFuture.completedFuture(Optional.empty());
   private CompletableFuture<?> tasksEnded = holdings.thenRun(() -> {});
   private Optional<Failure> failure = Optional.empty();
 
-  WorkerJob(Ports ports, Peers peers, PieceStore store, long id, Runnable onFailure) {
+  ExecutorJob(Ports ports, Peers peers, PieceStore store, long id, Runnable onFailure) {
     this.ports = ports;
     this.peers = peers;
     this.store = store;
@@ -47,12 +46,8 @@ final class WorkerJob {
     this.onFailure = onFailure;
   }
 
-  /**
-   * Leaves the present epoch for a higher one.
-   *
-   * @param crowded whether another job {@link #lingers}, and so may be to blame for a full heap
-   */
-  void begin(Plan plan, long nextEpoch, int self, boolean crowded) {
+  /** Leaves the present epoch for a higher one. */
+  void begin(Plan plan, long nextEpoch, int self) {
     if (nextEpoch <= epoch) {
       return;
     }
@@ -61,32 +56,13 @@ final class WorkerJob {
     LOG.info(
         "{}: epoch {} with {} workers", name, Long.toHexString(nextEpoch), plan.members().size());
     epoch = nextEpoch;
-    root = self == Tree.ROOT;
-    failure = failure.filter(WorkerJob::isViolation);
-    current =
-        new WorkerEpoch(
-            ports,
-            peers,
-            store,
-            plan,
-            epoch,
-            self,
-            holdings,
-            cause -> failed(crowded ? excused(cause) : cause));
-  }
 
-  /** Whether this is the worker that the controller sends the epoch's orders to. */
-  boolean isRoot() {
-    return current != null && root;
-  }
-
-  /** Whether it has left its epoch, but a kernel, which nothing can stop, is still running. */
-  boolean lingers() {
-    return current == null && !tasksEnded.isDone();
+    failure = failure.filter(Failure::isViolation);
+    current = new WorkerEpoch(ports, peers, store, plan, epoch, self, holdings, this::failed);
   }
 
   /** Stops work that the leader has given up, and frees the job's memory if it is not wanted. */
-  void directed(Message.JobDirective directive) {
+  void directed(ExecutorMessage.Directed directive) {
     ports.files().avoid(directive.slowHosts());
     if (directive.epoch() > epoch) {
       leave();
@@ -96,10 +72,16 @@ final class WorkerJob {
     }
   }
 
-  void leave() {
+  /** Stops for good. The future completes once the job's last task has ended. */
+  CompletableFuture<?> close() {
+    leave();
+    return tasksEnded;
+  }
+
+  private void leave() {
     if (current != null) {
       holdings = current.close();
-      tasksEnded = holdings.thenRun(() -> {});
+      tasksEnded = CompletableFuture.allOf(tasksEnded, holdings);
       current = null;
     }
   }
@@ -141,23 +123,10 @@ final class WorkerJob {
 
   private void failed(Failure cause) {
     LOG.warn("{}: {}\n{}", name, cause.message(), cause.stack());
-    if (failure.isEmpty() || isViolation(cause)) {
+    if (failure.isEmpty() || cause.isViolation()) {
       failure = Optional.of(cause);
     }
     leave();
     onFailure.run();
-  }
-
-  private static Failure excused(Failure cause) {
-    return cause.kind() == Failure.Kind.MEMORY
-        ? new Failure(
-            Failure.Kind.STORAGE,
-            cause.message() + ", beside the kernels of a job that has stopped",
-            cause.stack())
-        : cause;
-  }
-
-  private static boolean isViolation(Failure failure) {
-    return failure.kind() == Failure.Kind.VIOLATION;
   }
 }

@@ -1,4 +1,4 @@
-package tessera.engine.node.controller;
+package tessera.engine.node.driver;
 
 import java.io.IOException;
 import java.util.Optional;
@@ -19,8 +19,10 @@ import tessera.engine.wire.Failure;
 import tessera.engine.wire.Frames;
 import tessera.engine.wire.JobSpec;
 
-/** The checks that a job passes before it is recorded. They run on a task. */
-final class Admission {
+/** The checks that a job passes before it is recorded. They run on a task of its driver. */
+public final class Admission {
+  private static final long LEAST_MEMORY_BYTES = 32 << 20;
+
   private Admission() {}
 
   /**
@@ -42,7 +44,11 @@ final class Admission {
       }
     }
     return new JobRecord.Submitted(
-        spec, output.map(Output::location).orElse(""), claim, !job.allServices().isEmpty());
+        spec,
+        output.map(Output::location).orElse(""),
+        claim,
+        !job.allServices().isEmpty(),
+        ports.jobs().needs(spec.code(), spec.jar()));
   }
 
   /** Checks that a failed job can go on with the files that it has staged, or has published. */
@@ -64,8 +70,8 @@ final class Admission {
     return job;
   }
 
-  /** Checks that the job's output is there, and has not been replaced. */
-  static JobRecord.Submitted requirePublished(JobRecord.Submitted job, Ports ports) {
+  /** Checks that the job's output is there, and has not been replaced. Runs none of its code. */
+  public static JobRecord.Submitted requirePublished(JobRecord.Submitted job, Ports ports) {
     try {
       Optional<String> problem =
           new OutputDirectory(ports.files(), job.output(), job.staging()).whyNotPublished();
@@ -97,6 +103,9 @@ final class Admission {
         || spec.checkpointEvery() < JobSpec.AUTOMATIC) {
       throw new BadInputException(
           "--partitions takes 1 to 65536, and --checkpoint-every 0 or more");
+    }
+    if (spec.memoryBytes() != JobSpec.DEFAULT_MEMORY && spec.memoryBytes() < LEAST_MEMORY_BYTES) {
+      throw new BadInputException("--memory takes at least " + (LEAST_MEMORY_BYTES >> 20) + "m");
     }
     Declarations job = Declarations.of(spec, ports.jobs());
     try {

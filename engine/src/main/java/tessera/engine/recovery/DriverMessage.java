@@ -1,0 +1,102 @@
+package tessera.engine.recovery;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tessera.engine.checkpoint.Restoration;
+import tessera.engine.output.Claims;
+import tessera.engine.output.Publication;
+import tessera.engine.port.Launcher;
+import tessera.engine.process.ProcessPool;
+import tessera.engine.program.History;
+import tessera.engine.record.JobRecord;
+import tessera.engine.step.InputTable;
+import tessera.engine.wire.EpochMessage;
+import tessera.engine.wire.Failure;
+import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.Plan;
+import tessera.engine.wire.Request;
+
+/**
+ * What the leader and a job's driver send each other. A lease of a driver is for one admission or
+ * one epoch, so no message needs to say which.
+ *
+ * <pre>
+ * Admit    is answered by Admitted.
+ * RunEpoch is answered by Begin, Step..., Loaded, Step, Restored, then for each round
+ *          [TakeCalls,] [AboutToPass,] Step, Reached, and at last Finished.
+ * </pre>
+ *
+ * <p>The driver waits for a {@link StepDone} after Begin and each Step, and for {@link Calls} after
+ * TakeCalls. It may send a Note or Failed at any time.
+ */
+public final class DriverMessage {
+  /** How every driver is started. */
+  public static final Launcher.Options OPTIONS =
+      new Launcher.Options(Launcher.Role.DRIVER, 0, false);
+
+  /** Above the largest heap that a driver is given, so only memory off the heap reaches it. */
+  private static final long LIMIT_BYTES = 5L << 30;
+
+  private DriverMessage() {}
+
+  public static ProcessPool.Demand demand(JobSpec spec, long codeId) {
+    return new ProcessPool.Demand(spec.name(), OPTIONS, codeId, LIMIT_BYTES);
+  }
+
+  /** From the leader. */
+  public sealed interface ToDriver {}
+
+  /** From the driver. */
+  public sealed interface ToLeader {}
+
+  /**
+   * Check a job, and claim its output.
+   *
+   * @param resumed present if it has failed, and goes on with the files that it has staged
+   */
+  public record Admit(JobSpec spec, long stamp, Claims.Known claims, Optional<Resumed> resumed)
+      implements ToDriver {}
+
+  /** What the record has of a failed job. */
+  public record Resumed(JobRecord.Submitted job, Optional<Publication> publication) {}
+
+  /** Run an epoch's {@link Script}. */
+  public record RunEpoch(long epoch, Plan plan, Script.Start start) implements ToDriver {}
+
+  /** The workers' combined report on the open step. */
+  public record StepDone(EpochMessage.Report report) implements ToDriver {}
+
+  /** The outside requests that the next round is to handle. */
+  public record Calls(List<Request.Call> calls) implements ToDriver {}
+
+  /** The job may be recorded. */
+  public record Admitted(JobRecord.Submitted job) implements ToLeader {}
+
+  /** The admission or the script threw. */
+  public record Failed(Failure failure) implements ToLeader {}
+
+  /** Have every executor join the epoch. */
+  record Begin() implements ToLeader {}
+
+  /** Run a step. The place, such as "round 7, kernel rank", is for messages about it. */
+  record Step(
+      String place, EpochMessage.Work work, int input, byte[] common, Map<Integer, byte[]> own)
+      implements ToLeader {}
+
+  record Loaded(List<InputTable.Loaded> inputs) implements ToLeader {}
+
+  record Restored(Restoration.Result result) implements ToLeader {}
+
+  record TakeCalls() implements ToLeader {}
+
+  record AboutToPass() implements ToLeader {}
+
+  /** A barrier. The history is given as its change since the last such message. */
+  record Reached(long round, boolean numbered, History.Delta history, LiveRounds.Results results)
+      implements ToLeader {}
+
+  record Note(String message) implements ToLeader {}
+
+  record Finished(Optional<Publication> publication) implements ToLeader {}
+}

@@ -1,0 +1,135 @@
+package tessera.simulation.world;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.engine.port.Launcher;
+import tessera.engine.port.Parent;
+import tessera.engine.wire.ProcessExit;
+import tessera.engine.wire.ProcessExit.Cause;
+
+/** Starts one node's child processes, each a {@link Life} of its own on the node's machine. */
+public final class SimulatedLauncher implements Launcher {
+  private static final long START = 200 * Timeline.MILLISECOND;
+
+  /** What a child process runs, on its loop. */
+  @FunctionalInterface
+  public interface Main {
+    void run(Options options, Life process, Parent parent);
+  }
+
+  private final World world;
+  private final Life node;
+  private final Main main;
+
+  public SimulatedLauncher(World world, Life node, Main main) {
+    this.world = world;
+    this.node = node;
+    this.main = main;
+  }
+
+  @Override
+  public Child launch(Options options, Listener listener) {
+    SimulatedChild child = new SimulatedChild(options.role(), listener);
+    node.children().add(child);
+    child.life.after(
+        world.chance().around(START), () -> main.run(options, child.life, child.new ParentEnd()));
+    return child;
+  }
+
+  /** A child process that has not ended. */
+  public final class SimulatedChild implements Child {
+    private final Role role;
+    private final Listener listener;
+    private final Life life = new Life(world, node.machine(), node.machine().nextPort());
+    private final Queue<byte[]> unread = new ArrayDeque<>();
+    private @Nullable Consumer<byte[]> receiver;
+    private String job = "";
+    private long residentBytes;
+
+    private SimulatedChild(Role role, Listener listener) {
+      this.role = role;
+      this.listener = listener;
+    }
+
+    public Role role() {
+      return role;
+    }
+
+    public Life life() {
+      return life;
+    }
+
+    /** The job that it was last given, or empty. */
+    public String job() {
+      return job;
+    }
+
+    public void setResidentBytes(long bytes) {
+      residentBytes = bytes;
+    }
+
+    /** Ends the process, and tells its node. */
+    public void end(ProcessExit exit) {
+      if (node.children().remove(this)) {
+        life.end(true);
+        node.post(() -> listener.exited(exit));
+      }
+    }
+
+    @Override
+    public long pid() {
+      return life.port();
+    }
+
+    @Override
+    public void send(byte[] message) {
+      Consumer<byte[]> to = receiver;
+      if (to == null) {
+        unread.add(message);
+      } else {
+        life.post(() -> to.accept(message));
+      }
+    }
+
+    @Override
+    public void logAs(String job) {
+      this.job = job;
+    }
+
+    @Override
+    public long residentBytes() {
+      return residentBytes;
+    }
+
+    @Override
+    public long cpuNanos() {
+      return 0;
+    }
+
+    @Override
+    public void kill() {
+      end(new ProcessExit(Cause.KILLED, "was killed"));
+    }
+
+    private final class ParentEnd implements Parent {
+      @Override
+      public void listen(Consumer<byte[]> to) {
+        receiver = to;
+        unread.forEach(SimulatedChild.this::send);
+        unread.clear();
+      }
+
+      @Override
+      public void send(byte[] message) {
+        node.post(() -> listener.received(message));
+      }
+
+      @Override
+      public boolean hasForeignThreads() {
+        return false;
+      }
+    }
+  }
+}
