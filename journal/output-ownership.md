@@ -34,5 +34,6 @@ there is no wait for them. The comparison of names is gone.
 - Without `--overwrite`, it replaced a finished output whose files had the same names as its own. The listing now comes before the check
   of the bin, so that anything listed is known not to be the job's own.
 
-**Evidence.** `RivalJobsIT` interleaves three jobs' calls to the store at random, with every lease expired. `SharedClusterIT` has the
+**Evidence.** `RivalJobsIT` interleaves three jobs' calls to the store at random, with every lease expired. It passed 1,500 seeds on a
+local disk, and fails within its usual 200 if a job revokes higher claims too, or does not read its marker back. `SharedClusterIT` has the
 symbolic link and the second cluster, and failed before this change.
