@@ -130,17 +130,31 @@ class RecoveryIT {
     Command run = start(job, job.roundKernel, 10);
     long victim = run.awaitTrap(bait);
     awaitSavedRound(5);
-    // The others write their pieces of round 10, while a file is in the way of the victim's.
-    Path pieces = cluster.stateOf(victim).resolve("pieces");
-    Files.move(pieces, pieces.resolveSibling(name + "-pieces"));
-    Files.createFile(pieces);
+    // Round 10 reaches two disks of the three that it needs. With only the victim's disk
+    // blocked, the other three workers would save it.
+    long bystander =
+        cluster.client().status().workers().stream()
+            .mapToLong(Status.Worker::pid)
+            .filter(pid -> pid != victim)
+            .findFirst()
+            .orElseThrow();
+    Path pieces = blockPiecesOf(victim);
+    Path otherPieces = blockPiecesOf(bystander);
     Files.writeString(bait, "");
     eventually().until(() -> !cluster.job(name).orElseThrow().detail().isEmpty());
     TestCluster.kill(victim);
+    Files.delete(otherPieces);
     Files.delete(bait);
     finishesUndisturbed(job, run);
     Files.delete(pieces);
     assertThat(recoveredFrom()).containsExactly(5L);
+  }
+
+  /** Takes a worker's pieces away, and puts a file in the place of their directory. */
+  private Path blockPiecesOf(long worker) throws Exception {
+    Path pieces = cluster.stateOf(worker).resolve("pieces");
+    Files.move(pieces, pieces.resolveSibling(name + "-pieces"));
+    return Files.createFile(pieces);
   }
 
   @ParameterizedTest

@@ -165,7 +165,7 @@ class SavedDataTest {
 
   @Test
   void hungDiskHoldsUpNeitherUpdatesNorARestore() {
-    start(4);
+    start(5);
     worker(1).disk().health().stall(10 * PATIENCE);
     updateEveryKey(SECOND);
     assertThat(job.events()).noneMatch(event -> event.kind().equals("fault"));

@@ -101,6 +101,11 @@ final class FilesByScheme implements FileStore {
   }
 
   @Override
+  public Writer createUncached(String location) throws IOException {
+    return storeOf(location).createUncached(location);
+  }
+
+  @Override
   public Reader open(String location) throws IOException {
     return storeOf(location).open(location);
   }

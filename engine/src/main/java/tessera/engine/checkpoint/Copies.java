@@ -117,7 +117,7 @@ final class Copies {
         directoryMade = true;
       }
       location = directory.locationOf(piece);
-      file = directory.files().create(location);
+      file = directory.files().createUncached(location);
       problem = "";
     }
 

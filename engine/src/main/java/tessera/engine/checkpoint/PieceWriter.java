@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.engine.port.Scheduler;
 import tessera.engine.step.Snapshot;
 import tessera.engine.task.Scope;
@@ -33,8 +35,17 @@ import tessera.engine.wire.Plan;
  * faults/model/backups.pml} checks these rules.
  */
 final class PieceWriter {
-  /** A holder is slow once it has doubled the write's time, and added at least this much. */
+  private static final Logger LOG = LoggerFactory.getLogger(PieceWriter.class);
+
+  /**
+   * A holder is slow once it has held the write up for this many times as long as the rest took.
+   */
+  private static final int PATIENCE_FACTOR = 2;
+
+  /** But never before this long, and the time that its bytes would take at 25 MB/s. */
   private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final int PATIENCE_NANOS_PER_BYTE = 40;
 
   private static final Duration POLL = Duration.ofMillis(20);
 
@@ -229,13 +240,20 @@ final class PieceWriter {
   }
 
   private long patienceWith(Upload upload) {
-    return Math.max(LEAST_PATIENCE_NANOS, scope.nowNanos() - begunNanos - upload.heldUpNanos());
+    return Math.max(
+        LEAST_PATIENCE_NANOS + PATIENCE_NANOS_PER_BYTE * upload.sentBytes(),
+        PATIENCE_FACTOR * (scope.nowNanos() - begunNanos - upload.heldUpNanos()));
   }
 
   /** Returns whether a backup was planned. An upload that has had all its bytes may still win. */
   private boolean replace(Slot slot) throws Restart {
     Upload upload = slot.latest();
     spares.avoid(upload);
+    LOG.info(
+        "{} {} piece {}; looking for another holder",
+        context.plan.nameOf(upload.holder()),
+        upload.hasFailed() ? "cannot write" : "is slow to write",
+        piece.fileName());
     // No holder gets two slots, since both would be the same file.
     List<Integer> used =
         slots.stream().flatMap(each -> each.uploads.stream()).map(Upload::holder).toList();

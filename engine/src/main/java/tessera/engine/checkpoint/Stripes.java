@@ -2,6 +2,7 @@ package tessera.engine.checkpoint;
 
 import java.util.Arrays;
 import java.util.List;
+import tessera.engine.table.primitive.Bytes;
 import tessera.engine.wire.Payload;
 
 /**
@@ -46,7 +47,12 @@ record Stripes(int width, int cellBytes) {
   }
 
   static void addInto(byte[] sum, byte[] cells, int from, int bytes) {
-    for (int i = 0; i < bytes; i++) {
+    // By words: the compiler does not vectorise a loop over two arrays at different offsets.
+    int i = 0;
+    for (; i <= bytes - Long.BYTES; i += Long.BYTES) {
+      Bytes.putLong(sum, i, Bytes.getLong(sum, i) ^ Bytes.getLong(cells, from + i));
+    }
+    for (; i < bytes; i++) {
       sum[i] ^= cells[from + i];
     }
   }

@@ -16,6 +16,7 @@ final class Upload {
   private volatile long answeredNanos;
 
   // Only the saving task uses these.
+  private long sentBytes;
   private long heldUpNanos;
   private boolean late;
 
@@ -28,6 +29,7 @@ final class Upload {
   /** Sends the next bytes. The action runs on the loop once they are answered. */
   void append(Copies copies, PieceName piece, PieceEncoder.Chunk chunk, Runnable onAnswer) {
     boolean last = chunk.last();
+    sentBytes += chunk.bytes().length();
     unanswered.incrementAndGet();
     copies.append(
         holder,
@@ -44,6 +46,10 @@ final class Upload {
 
   int holder() {
     return holder;
+  }
+
+  long sentBytes() {
+    return sentBytes;
   }
 
   int unanswered() {

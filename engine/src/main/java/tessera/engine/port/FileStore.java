@@ -65,6 +65,11 @@ public interface FileStore {
    */
   Writer create(String location) throws IOException;
 
+  /** As {@link #create}, for a file that will be committed soon and will probably not be read. */
+  default Writer createUncached(String location) throws IOException {
+    return create(location);
+  }
+
   /** Opens a file, or throws {@link java.nio.file.NoSuchFileException}. */
   Reader open(String location) throws IOException;
 

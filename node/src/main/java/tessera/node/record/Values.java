@@ -79,7 +79,7 @@ final class Values {
       }
       if (change.getValue().isPresent()) {
         byte[] value = change.getValue().get();
-        boolean inline = value.length <= Math.clamp(room, ALWAYS_INLINE_BYTES, Layout.CHUNK_BYTES);
+        boolean inline = value.length <= Math.clamp(room, ALWAYS_INLINE_BYTES, INLINE_BYTES);
         Layout.Stored stored = inline ? new Layout.Inline(value) : chunk(value, requests);
         byte[] node = stored.encode();
         room -= node.length;

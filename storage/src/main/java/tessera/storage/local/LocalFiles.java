@@ -134,6 +134,16 @@ public final class LocalFiles implements FileStore {
   }
 
   @Override
+  public Writer createUncached(String location) throws IOException {
+    Path path = path(location);
+    return new DirectWriter(path, FileChannel.open(path, CREATE, WRITE, TRUNCATE_EXISTING));
+  }
+
+  static void syncDirectoryOf(Path file) throws IOException {
+    sync(parent(file));
+  }
+
+  @Override
   public Reader open(String location) throws IOException {
     FileChannel channel = FileChannel.open(path(location), READ);
     return new Reader() {
