@@ -16,8 +16,8 @@ final class OpenRequests {
   /** Counted for each call, so that their number is bounded too. */
   private static final int CALL_BYTES = 4 << 10;
 
-  /** Less than a job takes, which leaves room for its gateway. */
-  private final FairQuota callBytes = new FairQuota(64 << 20);
+  /** A job takes calls in order, so one client's share is about what one round can handle. */
+  private final FairQuota callBytes = new FairQuota(16 << 20);
 
   private final FairQuota submissions = new FairQuota(8);
   private final FairQuota watchers = new FairQuota(256);

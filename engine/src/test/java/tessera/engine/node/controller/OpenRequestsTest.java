@@ -25,10 +25,10 @@ class OpenRequestsTest {
   @Test
   void oneCertificateTakesHalfHoweverManyConnectionsItOpens() {
     assertThat(admitted(HOSTILE, WATCH, 10_000)).isEqualTo(128);
-    assertThat(admitted(HOSTILE, CALL, 1000)).isEqualTo(31);
+    assertThat(admitted(HOSTILE, CALL, 1000)).isEqualTo(7);
     assertThat(admitted(HOSTILE, new Request.Log("worker", "", 1), 1000)).isEqualTo(8);
     assertThat(admitted(OTHER, WATCH, 50)).isEqualTo(50);
-    assertThat(admitted(OTHER, CALL, 10)).isEqualTo(10);
+    assertThat(admitted(OTHER, CALL, 4)).isEqualTo(4);
   }
 
   @Test
