@@ -1,3 +1,6 @@
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import tessera.client.Client;
 import tessera.engine.wire.Frames;
 import tessera.engine.wire.Message;
@@ -5,9 +8,6 @@ import tessera.engine.wire.Request;
 import tessera.node.cluster.ClusterDirectory;
 import tessera.node.net.ClusterKey;
 import tessera.node.net.ClusterTrust;
-import javax.net.ssl.KeyManager;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManager;
 
 /**
  * Times one client's updates to the job "counters" on a cluster with one controller: alone, and
@@ -54,7 +54,8 @@ String update(Client client, long key, Duration time) {
 
 void flood(ClusterDirectory cluster, Request request) {
   ByteBuffer head = Frames.head(new Message.Ask(1, request));
-  byte[] frame = ByteBuffer.allocate(4 + head.remaining()).putInt(head.remaining()).put(head).array();
+  byte[] frame =
+      ByteBuffer.allocate(4 + head.remaining()).putInt(head.remaining()).put(head).array();
   var address = cluster.portsOf(0).engine();
   while (true) {
     try {
