@@ -1,0 +1,67 @@
+# A job's code in processes of its own
+
+**The problem.** A careless job could stop every other. `System.exit` in a kernel killed each worker in turn, and in a program
+each controller. A cancelled kernel that spun kept its core. A job that outgrew the heap failed the `counters` job beside it in 5
+of 8 tries, in spite of [five mechanisms](full-heap.md) against that. Nothing inside a JVM stops a thread or keeps memory for another.
+
+So, as in Spark, a job has a driver and executors. The choices below were made by reasoning unless they come with numbers.
+
+## Where the processes are cut
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Shuffle | Executors listen on ports of their own, and talk directly | Through the worker: one port and shared connections, but every byte is copied twice more on a machine with one core |
+| Checkpoint files | The executor reads and writes the worker's directory; the worker serves, repairs and removes the files | Through the worker: the same copies |
+| The barrier | Stays in the controller. The driver asks for each step through a pipe | In the driver: it would need a port and credentials, and checkpoints and moves, which are decided between steps, would become a second protocol |
+| A driver's life | One lease for an admission or an epoch, from a pool that resets it | One for the job: every message would need an epoch number, and a program that spins after its epoch has ended could not be killed |
+| Finding executors | The leader asks at once, and heartbeats bring the addresses | Idle executors listed in heartbeats and bound by the first order: one round trip less, but two parties would hand out the same process |
+| Executors' ports | Any free one, or `--executor-ports` | The ports after the worker's own: they would take those of other workers on the same host |
+
+The program's history grows with each round and the leader needs it for checkpoints, so the driver sends only what has changed.
+
+## Memory
+
+A JVM's heap is fixed when it starts, and by default one job must be able to use nearly a whole machine. Fixed default budgets
+cannot also let two jobs run: the second would wait behind the first, for ever if that one serves or hangs. So there are two kinds,
+like Kubernetes' guaranteed and burstable pods. `--memory` is reserved and enforced. Without it a job reserves little and may
+take what is left.
+
+When those jobs take too much together, one must go. Killing the largest would let any small job kill the main one. Killing the
+youngest would let an old leak kill every new job. The worker kills the one that has grown most against a ten-second average, and
+one that serves last. That can still be the wrong one: a large job that is loading beside a leak that has stopped growing.
+`--memory` is the remedy, and the docs say so.
+
+A job that waits for memory holds none, because the leader asks for executors only once all workers show room. Two jobs that ask
+at once are granted in the same order everywhere.
+
+## Saying where a process died
+
+The old reserves existed because reporting a full heap needs heap. HotSpot's fatal error log needs none, and has the thread's name
+and Java frames, so children run with `-XX:+CrashOnOutOfMemoryError`, and a kernel's thread is named by its round and partition.
+Real crashes are read the same way. A shutdown hook finds the thread that called `System.exit`. `Runtime.halt` leaves nothing,
+and the leader names the round and kernel.
+
+We expected the failing thread to be the kernel. In the first run of the five full-heap cases, it was once the event loop, with
+a stack that said nothing. A sampler now takes the kernels' stacks each time that a heap over half full grows by a sixteenth.
+
+An exit or a full heap fails the job at once: they would happen again, and three reloads of a large input would take longer than
+the 30 s allowed. Crashes and kills are retried.
+
+## Ending with the node
+
+A child halts when its pipe closes, but a paused child reads no pipe. A shell that watches the pipe and kills a process group was
+considered: it is one more process, and whoever pauses all of a node's pids pauses it too. The launcher uses
+`setpriv --pdeathsig KILL` instead. Linux ties that signal to the parent's *thread*, so children are started from one that never ends.
+Processes that a job starts are found by a variable in their environment, as Jenkins does.
+
+A paused or silent executor is judged by its worker, not by the leader. Otherwise its peers would report it unreachable, the
+leader would suspend the worker, and every other job there would move.
+
+## What the simulator found
+
+- **A late directive killed an executor that a newer one had asked for**, and a new leader began an epoch on executors that it had
+  itself just released (5 of 2,500 seeds, as false faults). Requests now carry a stamp, and a worker's report counts only once it echoes that.
+- **A refusal was lost** if the client's connection closed during a long admission; the client's retry was then a new admission.
+  The outcome now goes to the latest copy of the request.
+- Reporting to the worker at every second tick delayed the slow-machine detector enough to change which workers a job left out.
+  Executors report at every tick.
