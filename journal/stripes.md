@@ -67,6 +67,8 @@ The first four are in eead07e, and e3754ad removes them.
 
 ## What is left
 
+[slow-holders](slow-holders.md) continues from here.
+
 Even with the core to itself a checkpoint takes 0.85 of a round, since it must send each machine's 24 MB at least once,
 and a round there sends 12 MB. Half a round needs fewer bits in a rank, or a network that costs less processor.
 

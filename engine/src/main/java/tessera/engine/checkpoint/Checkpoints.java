@@ -9,10 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.engine.task.Scope;
 import tessera.engine.wire.EpochMessage;
+import tessera.engine.wire.EpochMessage.PieceReport;
 import tessera.engine.wire.JobSpec;
 import tessera.engine.wire.PieceName;
+import tessera.engine.wire.Wire;
 
 /**
  * One job's checkpoints, as the leader sees them. One is in flight at a time. Lives on the loop.
@@ -51,7 +54,12 @@ public final class Checkpoints {
 
   private Optional<Begun> saving = Optional.empty();
   private Manifest base = Manifest.EMPTY;
-  private Map<String, List<PieceName>> needed = Map.of();
+
+  /**
+   * By holder. It is worked out when a worker asks, which keeps that out of a checkpoint's time.
+   */
+  private @Nullable Map<String, List<PieceName>> needed;
+
   private long settled;
   private long begunNanos;
   private long lastTookNanos;
@@ -61,7 +69,6 @@ public final class Checkpoints {
     this.every = every;
     this.recorded = recorded;
     settled = recorded.map(manifest -> manifest.id() + 1).orElse(0L);
-    index();
   }
 
   /** The checkpoint that a recovery resumes from. */
@@ -97,7 +104,7 @@ public final class Checkpoints {
 
   private void endRestore() {
     restoring = Optional.empty();
-    index();
+    needed = null;
   }
 
   /** What the next checkpoint builds on. */
@@ -135,9 +142,11 @@ public final class Checkpoints {
   public Manifest saved(EpochMessage.Saved saved) {
     Begun cut = saving.filter(each -> each.id == saved.checkpoint()).orElseThrow();
     saving = Optional.empty();
-    base = base.next(cut.id, cut.round, cut.history, saved.pieces());
+    List<PieceReport> reports =
+        saved.reports().stream().map(each -> Wire.decode(PieceReport.class, each)).toList();
+    base = base.next(cut.id, cut.round, cut.history, reports);
     recording.add(base);
-    index();
+    needed = null;
     return base;
   }
 
@@ -147,7 +156,7 @@ public final class Checkpoints {
     settled = Math.max(settled, recorded.orElseThrow().id() + 1);
     lastTookNanos = nowNanos - begunNanos;
     factor = Math.min(2 * factor, USUAL_FACTOR);
-    index();
+    needed = null;
     return lastTookNanos;
   }
 
@@ -156,14 +165,14 @@ public final class Checkpoints {
     Manifest latest = recording.isEmpty() ? recorded.orElseThrow() : recording.getLast();
     recording.add(latest.relocated(relocations));
     base = base.relocated(relocations);
-    index();
+    needed = null;
     return recording.getLast();
   }
 
   /** The record has that manifest. */
   public void relocationWritten() {
     recorded = Optional.of(recording.remove());
-    index();
+    needed = null;
   }
 
   /** Lets unlisted pieces from before the stamp go, but for those of the checkpoint in flight. */
@@ -174,7 +183,7 @@ public final class Checkpoints {
   /** The record no longer has a checkpoint. */
   public void erased() {
     recorded = Optional.empty();
-    index();
+    needed = null;
   }
 
   /** Pieces of checkpoints before this one can go, unless {@link #neededFrom} lists them. */
@@ -184,6 +193,9 @@ public final class Checkpoints {
 
   /** The pieces that a worker must keep. */
   public List<PieceName> neededFrom(String holder) {
+    if (needed == null) {
+      needed = piecesByHolder();
+    }
     return needed.getOrDefault(holder, List.of());
   }
 
@@ -194,7 +206,7 @@ public final class Checkpoints {
     return () -> shared.sweep(before, keep);
   }
 
-  private void index() {
+  private Map<String, List<PieceName>> piecesByHolder() {
     Map<String, List<PieceName>> byHolder = new HashMap<>();
     Stream.of(recorded.stream(), recording.stream(), restoring.stream())
         .flatMap(manifests -> manifests)
@@ -206,6 +218,6 @@ public final class Checkpoints {
                 byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(piece.name());
               }
             });
-    needed = byHolder;
+    return byHolder;
   }
 }

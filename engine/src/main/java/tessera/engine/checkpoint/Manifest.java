@@ -114,15 +114,16 @@ public record Manifest(
     List<Piece> nextPieces = new ArrayList<>(pieces);
     long written = 0;
     for (EpochMessage.PieceReport report : saved) {
-      long pieceBytes = report.changes().stream().mapToLong(EpochMessage.ChainChange::bytes).sum();
-      nextPieces.add(new Piece(report.piece(), report.holders(), report.cellBytes(), pieceBytes));
-      written += pieceBytes;
+      long pieceBytes = 0;
       for (EpochMessage.ChainChange change : report.changes()) {
+        pieceBytes += change.bytes();
         nextChains.compute(
             key(change.table(), change.partition()),
             (_, chain) ->
                 changed(chain == null ? List.of() : chain.segments, report.piece(), change));
       }
+      nextPieces.add(new Piece(report.piece(), report.holders(), report.cellBytes(), pieceBytes));
+      written += pieceBytes;
     }
     nextChains.values().removeIf(chain -> chain.segments.isEmpty());
     List<Chain> kept = List.copyOf(nextChains.values());

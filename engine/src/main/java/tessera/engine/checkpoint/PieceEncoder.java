@@ -74,11 +74,17 @@ final class PieceEncoder extends OutputStream {
     row = ByteBuffer.allocate(Math.min(FIRST_BUFFER_BYTES, stripes.rowBytes()));
   }
 
-  /** Returns where each snapshot lies in the piece. An empty piece has no rows. */
+  /** Returns the changes to the chains that have any. An empty piece has no rows. */
   List<ChainChange> encode(List<Snapshot> snapshots) throws IOException {
     List<ChainChange> changes = new ArrayList<>();
     for (Snapshot snapshot : snapshots) {
-      changes.add(add(snapshot));
+      ChainChange change = add(snapshot);
+      if (change.bytes() > 0
+          || change.dropsOldest() > 0
+          || change.dropsNewest() > 0
+          || change.renews().isPresent()) {
+        changes.add(change);
+      }
     }
     if (length() > 0) {
       sendRow(true);

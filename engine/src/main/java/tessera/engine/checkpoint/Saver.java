@@ -18,6 +18,7 @@ import tessera.engine.wire.EpochMessage.PieceReport;
 import tessera.engine.wire.Failure;
 import tessera.engine.wire.Payload;
 import tessera.engine.wire.PieceName;
+import tessera.engine.wire.Wire;
 
 /**
  * One worker's part in an epoch's checkpoints: it writes its piece in the background, and reports
@@ -38,7 +39,7 @@ public final class Saver {
   private final Copies copies;
   private final Spares spares;
   private final TaskQueue packing;
-  private final List<PieceReport> reports = new ArrayList<>();
+  private final List<byte[]> reports = new ArrayList<>();
   private int reporters;
   private volatile String problem = "";
 
@@ -82,13 +83,14 @@ public final class Saver {
           PieceReport report =
               writeUntilDurable(new PieceName(checkpoint, seat.self()), replaceable, snapshots);
           snapshots.forEach(Snapshot::release);
-          scope.post(() -> received(new EpochMessage.Saved(checkpoint, List.of(report))));
+          byte[] encoded = Wire.encode(PieceReport.class, report);
+          scope.post(() -> received(new EpochMessage.Saved(checkpoint, List.of(encoded))));
         });
   }
 
   /** Takes the report of a child's subtree, or this worker's own. */
   public void received(EpochMessage.Saved saved) {
-    reports.addAll(saved.pieces());
+    reports.addAll(saved.reports());
     if (++reporters > seat.children().length) {
       seat.streams()
           .send(seat.parent(), new EpochMessage.Saved(saved.checkpoint(), List.copyOf(reports)));

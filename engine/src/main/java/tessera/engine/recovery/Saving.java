@@ -122,8 +122,8 @@ final class Saving {
         record
             .owners
             .get()
-            .filter(_ -> !saved.pieces().isEmpty())
-            .map(owners -> owners.members().get(saved.pieces().getLast().piece().writer()).name())
+            .filter(_ -> !saved.reports().isEmpty())
+            .map(owners -> owners.members().get(saved.lastWriter()).name())
             .map(EventFields::slowest);
     Runnable answerClients = calls.settle();
     Term.Changes changes = new Term.Changes();

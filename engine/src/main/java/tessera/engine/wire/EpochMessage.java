@@ -81,8 +81,17 @@ public sealed interface EpochMessage {
   /** A segment for its partition's owner to write again, counted from the chain's oldest. */
   record Renewal(int table, int partition, int position) {}
 
-  /** Up the tree: every copy of a subtree's pieces is durable. */
-  record Saved(long checkpoint, List<PieceReport> pieces) implements EpochMessage {}
+  /**
+   * Up the tree: every copy of a subtree's pieces is durable.
+   *
+   * @param reports each worker's {@link PieceReport}, encoded, so that no other worker need read it
+   */
+  record Saved(long checkpoint, List<byte[]> reports) implements EpochMessage {
+    /** The worker whose report came last. */
+    public int lastWriter() {
+      return Wire.decode(PieceReport.class, reports.getLast()).piece().writer();
+    }
+  }
 
   /** The next bytes of a copy or stripe of a piece, in the payload. Offset 0 starts it afresh. */
   record Append(long id, PieceName piece, long offset, boolean last) implements EpochMessage {}

@@ -1,0 +1,65 @@
+# Checkpoints that wait for no single disk
+
+**The problem.** A piece was saved only when every one of its three to six holders had synced. One full disk among six
+workers stopped a serving job for the 186 s until that worker was killed. On 90 machines, one disk at 5 MiB/s made a
+checkpoint take 7.2 s instead of 0.8. Besides, a checkpoint kept a third array of values for the rest of the job: 240 MB at
+30M vertices a worker. [stripes](stripes.md) has the earlier work on what a checkpoint costs.
+
+## Not waiting for the slowest holder
+
+| Option | Verdict |
+|---|---|
+| Take the worker out of the job | It costs an epoch, a full disk does not slow its rounds, and it cannot help when several disks fill. The detector of slow machines may still do it |
+| A quorum write: one more stripe, and wait for all but one | Every healthy checkpoint sends a fifth more, and bytes are its main cost. It needs Reed-Solomon, and a further full copy to cover the writer's own disk. Not built |
+| Start the piece again without the slow holder | A false alarm doubles the time, and among 600 writers there is one in every checkpoint. Kept only for when there is no spare holder |
+| **A backup write of that one stripe or copy, racing the first** | Nothing extra is sent while all is well. The first checkpoint after a fault pays for noticing, and later ones avoid the holder |
+
+A backup needs the stripe's bytes again. The writer makes a second pass over the snapshots, which give the same bytes, and
+checks that by their checksums. A spare must keep the piece on as many racks, unless a copy would otherwise not be written.
+With three workers there is no spare, and a checkpoint waits: it is not confirmed on fewer disks than the documents say.
+
+**Wrong guess: that a holder which doubles a write's time is sick.** The first version (0e964ce) sent a backup once a holder
+had held the writer up for as long as the rest had taken, and 0.1 s at least. With eight one-core workers on a quiet 32-core
+machine, its checkpoints took 0.33 to 0.35 s against 0.27 to 0.32 s for ce631d0. Traces on a busy machine showed healthy holders
+answering 0.1 to 0.2 s after the others, and backups that only added work; that these caused the whole loss was not shown.
+The rule is now twice as long as the rest took, and never less than 0.1 s plus the stripe's bytes at 25 MB/s.
+
+A test with a hung disk found a relative: a restore waited for ever on the worker's own disk, although other copies answered.
+That read now has a deadline too, and the own disk is waited for only when nothing else has the bytes.
+
+## Direct I/O
+
+Holders wrote to the page cache and then synced, so the kernel copied every byte and found fresh pages for it, and the disk stood
+idle until the end. Both forms were built, and took turns within one PageRank job of 41 checkpoints: six one-core workers, 240M
+`web` links, one shared disk, on a busy machine.
+
+| | The slowest writer: median, worst | Holders' processor time for one checkpoint, all six |
+|---|---|--:|
+| Through the page cache (0e964ce) | 255 ms, 399 | about 350 ms |
+| **`O_DIRECT`, in blocks of 1 MiB** | **167 ms, 262** | about 60 ms |
+
+The cost is that a survivor restores its own piece from the disk, not from memory. A file's last block, and so all of a small piece,
+still goes through the cache. So does everything on a file system that refuses direct I/O.
+
+## What a checkpoint pins
+
+A dense table is now packed straight from its live array, by whoever needs that first: the saver, one of several packing
+tasks, or a round that is about to overwrite the array. Only the packed bytes are kept, under 4 bytes a rank instead of 8, in
+the pool of message buffers, and only until the piece is durable. Packing and unpacking no longer branch on whether a word is
+full. The stored bytes are the same.
+
+## The record
+
+For 1,000 workers the root of the tree decoded and encoded every report, the leader did so again, and the manifest of 166 KB went
+to ZooKeeper in three requests, one after another. Reports now travel as opaque bytes and leave out chains that did not change.
+The index by holder is made when a worker asks for it, and a value of up to 256 KiB takes one request.
+
+**The leader's work still grows with the number of workers.** A record of constant size would name an index on the workers' disks.
+That index must be durable before the record is written, which adds a round of syncs to save about 20 ms. It was not built.
+
+## Not built
+
+- **Differences from the last checkpoint** need its values in memory again, for a gain that [stripes](stripes.md) measured at a tenth.
+- **Holding the next round** until the piece is sent would improve the ratio, and make nothing cheaper.
+- **Repairing instead of saving again after a recovery.** [Re-replication](re-replication.md) could copy only the dead worker's pieces.
+  It would first have to check every survivor's copies, which a new checkpoint makes unnecessary.
