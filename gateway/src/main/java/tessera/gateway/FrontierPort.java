@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
@@ -68,8 +67,9 @@ public final class FrontierPort {
         : new InetSocketAddress(InetAddress.getLoopbackAddress(), endpoint.port());
   }
 
+  /** Binds without listening, so that {@link #awaitOpen} cannot take this for the gateway. */
   static void checkFree(InetSocketAddress address) throws IOException {
-    try (ServerSocket socket = new ServerSocket()) {
+    try (Socket socket = new Socket()) {
       socket.setReuseAddress(true);
       socket.bind(address);
     } catch (IOException e) {
