@@ -116,6 +116,9 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <argLine>${test.jvm.options} --sun-misc-unsafe-memory-access=allow</argLine>
+          <environmentVariables>
+            <TESSERA_HADOOP_CLASSPATH>${project.basedir}/src/test/hadoop</TESSERA_HADOOP_CLASSPATH>
+          </environmentVariables>
           <systemPropertyVariables>
             <tessera.root>${project.basedir}/..</tessera.root>
             <tessera.home>${project.basedir}/../cli/${build.folder}/tessera</tessera.home>

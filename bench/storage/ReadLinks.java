@@ -9,6 +9,7 @@ import tessera.storage.records.Split;
 /**
  * Reads inputs on one thread, three times each, and prints the speed. The first pass includes the
  * JIT's warm-up. Run: {@code java -cp 'dist/current/lib/*' bench/storage/ReadLinks.java INPUT...}
+ * With {@code -Dids=text}, ids are read as text.
  */
 public final class ReadLinks {
   private ReadLinks() {}
@@ -29,6 +30,18 @@ public final class ReadLinks {
     long startNanos = System.nanoTime();
     long startCpuNanos = threads.getCurrentThreadCpuTime();
     for (Split split : splits) {
+      if ("text".equals(System.getProperty("ids"))) {
+        source.readText(
+            split,
+            LinkSource.Columns.LINKS,
+            edges -> {
+              linksAndChecksum[0] += edges.count();
+              for (int i = 0; i < edges.count(); i++) {
+                linksAndChecksum[1] += edges.targetEnds()[i] - edges.targetStarts()[i];
+              }
+            });
+        continue;
+      }
       source.read(
           split,
           LinkSource.Columns.LINKS,

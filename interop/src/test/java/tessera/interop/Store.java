@@ -14,7 +14,9 @@ import tessera.storage.records.Split;
 enum Store {
   LOCAL,
   HDFS,
-  S3;
+  S3,
+  /** Stands for the file systems that are reached through Hadoop's general interface. */
+  HADOOP;
 
   static final FileStore FILES = Storage.files();
 
@@ -23,6 +25,7 @@ enum Store {
     return switch (this) {
       case LOCAL -> Machine.TARGET + "/files/" + UUID.randomUUID();
       case HDFS -> HdfsCluster.freshLocation();
+      case HADOOP -> "viewfs://fallback" + LOCAL.freshLocation();
       case S3 -> S3Server.freshLocation();
     };
   }

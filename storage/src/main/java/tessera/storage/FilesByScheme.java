@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import tessera.api.BadInputException;
 import tessera.engine.port.Company;
 import tessera.engine.port.FileStore;
 import tessera.storage.generate.GeneratedVectors;
@@ -34,9 +33,13 @@ final class FilesByScheme implements FileStore {
       case "file" -> local;
       case "hdfs" -> hdfs();
       case "s3", "s3a" -> OptionalLibraries.instance(FileStore.class, "tessera.storage.s3.S3Files");
-      default ->
-          throw new BadInputException(location + ": expected a path, hdfs://... or s3://...");
+      case "viewfs" -> new MountedFiles(hadoop(), this);
+      default -> hadoop();
     };
+  }
+
+  private static FileStore hadoop() {
+    return OptionalLibraries.instance(FileStore.class, "tessera.storage.hdfs.HadoopFiles");
   }
 
   /** It hears of the company only when it is used, because its libraries load slowly. */
@@ -79,6 +82,15 @@ final class FilesByScheme implements FileStore {
 
   @Override
   public boolean liesIn(String location, String directory) throws IOException {
+    return FileStore.super.liesIn(location, directory)
+        || liesInUnmounted(unmounted(location), unmounted(directory));
+  }
+
+  private static String unmounted(String location) throws IOException {
+    return scheme(location).equals("viewfs") ? hadoop().resolveLinks(location) : location;
+  }
+
+  private boolean liesInUnmounted(String location, String directory) throws IOException {
     boolean oneStore = scheme(location).equals(scheme(directory)) && !Recipes.isRecipe(location);
     return oneStore
         ? storeOf(location).liesIn(location, directory)

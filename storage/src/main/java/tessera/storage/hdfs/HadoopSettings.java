@@ -45,13 +45,22 @@ final class HadoopSettings {
 
   private HadoopSettings() {}
 
+  /** For HDFS. Hadoop's own XML files repeat the defaults in its code, so only a site's need them. */
   static Configuration load() throws IOException {
+    return load(siteDirectory().isPresent());
+  }
+
+  /** For other file systems, some of whose classes only Hadoop's own XML files name. */
+  static Configuration loadWithAllDefaults() throws IOException {
+    return load(true);
+  }
+
+  private static Configuration load(boolean withHadoopsFiles) throws IOException {
     NATIVE_CODE.setLevel(Level.SEVERE);
     Configuration defaults = new Configuration(false);
     DEFAULTS.forEach(defaults::set);
     Optional<Path> site = siteDirectory();
-    // Hadoop's own XML files repeat the defaults in its code, so only a site's files need them.
-    Configuration settings = new HdfsConfiguration(site.isPresent());
+    Configuration settings = new HdfsConfiguration(withHadoopsFiles);
     settings.setClassLoader(HadoopSettings.class.getClassLoader());
     settings.addResource(defaults);
     for (String name : List.of("core-site.xml", "hdfs-site.xml")) {

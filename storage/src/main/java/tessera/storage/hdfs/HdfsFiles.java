@@ -1,9 +1,6 @@
 package tessera.storage.hdfs;
 
-import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,7 +15,6 @@ import org.apache.hadoop.hdfs.protocol.DirectoryListing;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
-import org.apache.hadoop.security.AccessControlException;
 import tessera.engine.port.Company;
 import tessera.engine.port.FileStore;
 import tessera.storage.remote.Address;
@@ -166,14 +162,8 @@ public final class HdfsFiles implements FileStore {
       return Call.await(
           () -> operation.run(connection(authority), path(location)),
           () -> checkNameNode(startNanos));
-    } catch (FileNotFoundException e) {
-      throw new NoSuchFileException(location, null, firstLine(e));
-    } catch (AccessControlException e) {
-      throw new AccessDeniedException(location, null, firstLine(e));
-    } catch (InterruptedIOException e) {
-      throw e;
     } catch (IOException e) {
-      throw new IOException(location + ": " + firstLine(e), e);
+      throw Failures.translate(location, e);
     }
   }
 
@@ -203,11 +193,6 @@ public final class HdfsFiles implements FileStore {
 
   private static String path(String location) {
     return "/" + Address.of(location).path();
-  }
-
-  /** Without the server's stack trace. */
-  private static String firstLine(IOException e) {
-    return String.valueOf(e.getMessage()).lines().findFirst().orElse("");
   }
 
   private static Entry entry(String location, HdfsFileStatus status) {

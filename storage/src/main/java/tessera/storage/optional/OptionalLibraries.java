@@ -1,5 +1,6 @@
 package tessera.storage.optional;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
@@ -8,11 +9,9 @@ import java.lang.reflect.Proxy;
 import java.net.URISyntaxException;
 import java.net.URL;
 import java.net.URLClassLoader;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * the libraries in users' jobs.
  */
 public final class OptionalLibraries {
+  /** Names more jars for them to see, such as a connector's, in the form of a Java class path. */
+  public static final String CLASS_PATH_VARIABLE = "TESSERA_HADOOP_CLASSPATH";
+
   private static final String OWN_PACKAGES = "tessera\\.storage\\.(codecs|hdfs|s3|parquet)\\..*";
   private static final Map<String, Object> INSTANCES = new ConcurrentHashMap<>();
   private static @Nullable ClassLoader loader;
@@ -77,17 +79,31 @@ public final class OptionalLibraries {
     return loader;
   }
 
+  /** Tessera's own come first, so a connector cannot replace Hadoop's client. */
   private static URL[] jars() {
     List<URL> jars = new ArrayList<>(List.of(ownCode()));
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder(), "*.jar")) {
-      for (Path jar : files) {
-        jars.add(jar.toUri().toURL());
+    try {
+      addJarsIn(folder(), jars);
+      for (String entry : System.getenv().getOrDefault(CLASS_PATH_VARIABLE, "").split(":", -1)) {
+        Path path = Path.of(entry.replaceFirst("/\\*$", ""));
+        if (entry.endsWith("/*") && Files.isDirectory(path)) {
+          addJarsIn(path, jars);
+        } else if (!entry.isEmpty()) {
+          jars.add(path.toUri().toURL());
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    jars.sort(Comparator.comparing(URL::toString));
     return jars.toArray(URL[]::new);
+  }
+
+  private static void addJarsIn(Path directory, List<URL> jars) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path jar : files.filter(file -> file.toString().endsWith(".jar")).sorted().toList()) {
+        jars.add(jar.toUri().toURL());
+      }
+    }
   }
 
   private static Path folder() {
