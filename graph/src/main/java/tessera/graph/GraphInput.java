@@ -96,7 +96,9 @@ public record GraphInput(
     }
     // Whether the ids are signed is known only once the files have been read.
     boolean negative = id.matches("-[1-9][0-9]*") && new BigInteger(id).bitLength() < Long.SIZE;
-    return negative ? id : Long.toUnsignedString(options.id(name));
+    // So is whether the vertices have host names.
+    boolean hostName = id.matches("(?s)[\\p{L}_].*\\..*");
+    return negative || hostName ? id : Long.toUnsignedString(options.id(name));
   }
 
   /** The same edges with their weights. */

@@ -3,6 +3,7 @@ package tessera.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Collections;
@@ -106,6 +107,45 @@ class InputFormatsTest {
             () -> tester.run(Components::new, "--input=crawl", "--header", "--max-bad-records=4"))
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining("has 5 bad records, and --max-bad-records allows 4");
+  }
+
+  @Test
+  void commonCrawlsLayoutGivesHostNamesInTheOutput(JobTester tester) {
+    // Chains of 100 hosts, and a last host with no edges.
+    Map<String, String> expected = new HashMap<>();
+    StringBuilder[] vertices = {new StringBuilder(), new StringBuilder()};
+    StringBuilder edges = new StringBuilder();
+    for (int host = 0; host <= 300; host++) {
+      vertices[host / 200].append(host + "\tcom.host" + host + "\t7\n");
+      edges.append(host % 100 == 0 ? "" : host - 1 + "\t" + host + "\n");
+      expected.put("com.host" + host, "com.host" + host / 100 * 100);
+    }
+    tester
+        .file("host/vertices/part-0.txt", vertices[0].toString())
+        .file("host/vertices/part-1.txt", vertices[1].toString())
+        .file("host/edges/part-0.txt", edges.toString())
+        .file("host/cc-main-host.stats", "not a part of the graph");
+    assertThat(tester.run(Components::new, "--input=host").byKey()).isEqualTo(expected);
+
+    tester.crashRuns(0);
+    assertThat(tester.run(Components::new, "--input=host", "--ids=text").byKey()).isEqualTo(expected);
+    JobResult distances =
+        tester.run(
+            Paths::new, "--input=host/edges", "--vertices=host/vertices", "--source=com.host290");
+    assertThat(distances.byKey())
+        .hasSize(301)
+        .containsEntry("com.host299", "9.0")
+        .containsEntry("com.host300", "Infinity");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2 org.c, has no name for the vertex 1", "0 org.c, names the vertex 0 twice"})
+  void everyVertexNeedsExactlyOneName(String line, String message, JobTester tester) {
+    tester.partitions(1).file("cc/domain-edges.txt", "0 1\n");
+    tester.file("cc/domain-vertices.txt", "0 org.a\n" + line);
+    assertThatThrownBy(() -> tester.run(Components::new, "--input=cc"))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining(message);
   }
 
   /** Two columns, given row by row. */

@@ -1,5 +1,6 @@
 package tessera.engine.kernel;
 
+import java.util.function.Function;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Optional;
@@ -40,6 +41,27 @@ public interface KernelInput extends InputTable {
     /** Answers a {@link KernelInput#question}. Called on several threads at once. */
     default byte[] answer(ByteBuffer question) {
       throw new WireException("this input table has no remote reads");
+    }
+
+    /** The same views, with other answers to questions. */
+    default Views answering(Function<ByteBuffer, byte[]> answers) {
+      Views views = this;
+      return new Views() {
+        @Override
+        public Object view(KernelRun run) {
+          return views.view(run);
+        }
+
+        @Override
+        public Optional<PreparedExchange> exchange() {
+          return views.exchange();
+        }
+
+        @Override
+        public byte[] answer(ByteBuffer question) {
+          return answers.apply(question);
+        }
+      };
     }
 
     /** Carries the values that kernels send through their views, if they can send any. */

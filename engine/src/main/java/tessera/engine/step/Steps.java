@@ -1,5 +1,6 @@
 package tessera.engine.step;
 
+import java.nio.ByteBuffer;
 import java.util.Map;
 
 /** How the controller's task runs steps. Each call throws {@link Aborted} if the epoch ends. */
@@ -16,4 +17,25 @@ public interface Steps {
 
   /** Tells the user something about the input, as a {@code note} event. */
   default void note(String message) {}
+
+  /** For a table that is made of several: the same steps, with a byte before each command. */
+  default Steps tagged(byte tag) {
+    Steps all = this;
+    return new Steps() {
+      @Override
+      public Placement placement() {
+        return all.placement();
+      }
+
+      @Override
+      public byte[] run(byte[] common, Map<Integer, byte[]> own) {
+        return all.run(ByteBuffer.allocate(1 + common.length).put(tag).put(common).array(), own);
+      }
+
+      @Override
+      public void note(String message) {
+        all.note(message);
+      }
+    };
+  }
 }

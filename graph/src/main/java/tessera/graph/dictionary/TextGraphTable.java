@@ -54,7 +54,7 @@ public final class TextGraphTable implements KernelInput {
 
   @Override
   public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
-    DictionaryLoader loader = new DictionaryLoader(input, tagged(steps, DICTIONARY));
+    DictionaryLoader loader = new DictionaryLoader(input, steps.tagged(DICTIONARY));
     Optional<Layout> earlier = recorded.map(each -> Wire.decode(Layout.class, each.layout()));
     DictionaryLoader.Recorded names =
         earlier.isEmpty() ? loader.load() : loader.reload(earlier.get().dictionary);
@@ -62,7 +62,7 @@ public final class TextGraphTable implements KernelInput {
     numbered.describe(names, loader.splitHolders());
     Loaded loaded =
         edges.load(
-            tagged(steps, EDGES),
+            steps.tagged(EDGES),
             recorded.map(
                 each -> new Loaded(each.counts(), earlier.orElseThrow().edges, each.sizes())));
 
@@ -95,22 +95,7 @@ public final class TextGraphTable implements KernelInput {
   public Views attach(HeldTables tables, Placement placement, int worker) {
     Dictionary names = dictionary.dictionary();
     Views numeric = edges.attach(tables, placement, worker, run -> new TextIds(names, graph, run));
-    return new Views() {
-      @Override
-      public Object view(KernelRun run) {
-        return numeric.view(run);
-      }
-
-      @Override
-      public Optional<PreparedExchange> exchange() {
-        return numeric.exchange();
-      }
-
-      @Override
-      public byte[] answer(ByteBuffer question) {
-        return names.answer(question);
-      }
-    };
+    return numeric.answering(names::answer);
   }
 
   @Override
@@ -129,25 +114,6 @@ public final class TextGraphTable implements KernelInput {
   @Override
   public long bytes() {
     return dictionary.bytes() + edges.bytes();
-  }
-
-  private static Steps tagged(Steps steps, byte tag) {
-    return new Steps() {
-      @Override
-      public Placement placement() {
-        return steps.placement();
-      }
-
-      @Override
-      public byte[] run(byte[] common, Map<Integer, byte[]> own) {
-        return steps.run(ByteBuffer.allocate(1 + common.length).put(tag).put(common).array(), own);
-      }
-
-      @Override
-      public void note(String message) {
-        steps.note(message);
-      }
-    };
   }
 
   /** The splits as numbers, each in the memory of the worker that read it. */

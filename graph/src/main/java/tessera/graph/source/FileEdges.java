@@ -1,5 +1,7 @@
 package tessera.graph.source;
 
+import java.util.Optional;
+import tessera.api.FileInput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,14 +29,22 @@ public final class FileEdges implements EdgeSource {
   private static final long LEAST_SPLIT_BYTES = 1 << 20;
   private static final int SPLITS_PER_THREAD = 8;
 
-  private final GraphInput input;
+  private final FileInput edgeFiles;
+  private final Optional<FileInput> vertexFiles;
+  private final boolean weighted;
   private final LinkSource files;
 
   /** Of the last listing. */
   private List<SplitLocation> locations = List.of();
 
   public FileEdges(GraphInput input, LinkSource files) {
-    this.input = input;
+    this(input.files(), input.vertexFiles(), input.weighted(), files);
+  }
+
+  public FileEdges(FileInput edgeFiles, Optional<FileInput> vertexFiles, boolean weighted, LinkSource files) {
+    this.edgeFiles = edgeFiles;
+    this.vertexFiles = vertexFiles;
+    this.weighted = weighted;
     this.files = files;
   }
 
@@ -76,7 +86,7 @@ public final class FileEdges implements EdgeSource {
 
   @Override
   public ReadSummary read(Split split, Lane lane, Sink sink) throws IOException {
-    Columns ofEdges = input.weighted() ? Columns.WEIGHTED_LINKS : Columns.LINKS;
+    Columns ofEdges = weighted ? Columns.WEIGHTED_LINKS : Columns.LINKS;
     tessera.storage.records.Split part =
         Wire.decode(tessera.storage.records.Split.class, split.address());
     ReadSummary found =
@@ -97,9 +107,9 @@ public final class FileEdges implements EdgeSource {
 
   private Cut cut(long splitBytes) throws IOException {
     return new Cut(
-        files.split(input.files(), splitBytes),
-        input.vertexFiles().isPresent()
-            ? files.split(input.vertexFiles().get(), splitBytes)
+        files.split(edgeFiles, splitBytes),
+        vertexFiles.isPresent()
+            ? files.split(vertexFiles.get(), splitBytes)
             : List.of());
   }
 

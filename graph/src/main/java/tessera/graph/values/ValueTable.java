@@ -1,5 +1,6 @@
 package tessera.graph.values;
 
+import tessera.graph.names.NamedIds;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,6 +47,11 @@ public final class ValueTable implements KernelInput {
 
   private VertexValues.View view(int partition, Lane lane) {
     return (graphIds, visitor) -> {
+      if (graphIds instanceof NamedIds) {
+        throw new BadInputException(
+            values.location()
+                + ": earlier results cannot be read when the list of vertices gives them names");
+      }
       for (Split split : dealt.splits.getOrDefault(partition, List.of())) {
         try {
           if (graphIds instanceof TextIds text) {

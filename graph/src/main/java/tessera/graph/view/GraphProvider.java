@@ -1,5 +1,8 @@
 package tessera.graph.view;
 
+import java.util.function.Function;
+import tessera.graph.source.EdgeSource;
+import tessera.graph.names.NamedGraphTable;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;
@@ -33,10 +36,11 @@ public final class GraphProvider implements InputProvider {
         Function<EdgeSource, GraphTable> numeric =
             edges ->
                 new GraphTable(graph, edges, BlockSizes.DEFAULT, ports.scheduler()::releaseMemory);
-        yield Optional.of(
+        KernelInput unnamed =
             graph.input().ids() == GraphInput.Ids.TEXT
                 ? new TextGraphTable(graph, source, numeric)
-                : numeric.apply(new FileEdges(graph.input(), source)));
+                : numeric.apply(new FileEdges(graph.input(), source));
+        yield Optional.of(new NamedGraphTable(graph, ports.files(), unnamed, numeric));
       }
       case VertexValues values -> Optional.of(new ValueTable(values, source));
       default -> Optional.empty();
@@ -48,7 +52,7 @@ public final class GraphProvider implements InputProvider {
     if (!(handle instanceof Graph graph)) {
       return Optional.empty();
     }
-    GraphInput input = graph.input();
+    GraphInput input = NamedGraphTable.edgesOf(graph.input(), files);
     if (input.ids() == GraphInput.Ids.NUMBERS) {
       return Optional.of(new GraphEstimate(input, Census.take(Storage.links(files), input)));
     }

@@ -40,7 +40,10 @@ final class NumericLines implements LineParser {
   public void parse(byte[] text, int start, int limit, long base) {
     int position = start;
     while (position < limit) {
-      int next = tryPlainLines ? parsePlainLines(text, position, limit) : position;
+      int next =
+          tryPlainLines
+              ? parsePlainLines(text, position, limit)
+              : columns.areEdges() ? parseWeightedLines(text, position, limit) : position;
       position = next > position ? next : parseAnyLine(text, position, base);
       if (count == sources.length) {
         flush();
@@ -55,20 +58,9 @@ final class NumericLines implements LineParser {
 
   private void flush() {
     if (count > 0) {
-      if (columns.areEdges()) {
-        seen.addUnsignedText(bitsOf(sources, count) | bitsOf(targets, count));
-      }
       sink.accept(sources, targets, weights, count);
       count = 0;
     }
-  }
-
-  private static long bitsOf(long[] ids, int count) {
-    long bits = 0;
-    for (int i = 0; i < count; i++) {
-      bits |= ids[i];
-    }
-    return bits;
   }
 
   /**
@@ -78,6 +70,7 @@ final class NumericLines implements LineParser {
   private int parsePlainLines(byte[] text, int start, int limit) {
     int position = start;
     int link = count;
+    long bits = 0;
     for (int most = Math.min(sources.length, link + RUN_LINKS); link < most && position < limit; ) {
       int sourceDigits = Digits.length(text, position);
       byte gap = text[position + sourceDigits];
@@ -92,23 +85,56 @@ final class NumericLines implements LineParser {
         break;
       }
       sources[link] = Digits.plainId(text, position, sourceDigits);
-      targets[link++] = Digits.plainId(text, target, targetDigits);
+      targets[link] = Digits.plainId(text, target, targetDigits);
+      bits |= sources[link] | targets[link];
+      link++;
       position = end + 1;
     }
     if (columns == Columns.WEIGHTED_LINKS) {
       Arrays.fill(weights, count, link, 1);
     }
+    seen.addUnsignedText(bits);
     count = link;
     return position;
+  }
+
+  /** As {@link #parsePlainLines}, for lines that have a weight. */
+  private int parseWeightedLines(byte[] text, int start, int limit) {
+    int position = start;
+    for (int most = Math.min(sources.length, count + RUN_LINKS); count < most && position < limit; ) {
+      int target = readIdAndBlank(text, position, sources);
+      int weight = target < 0 ? target : readIdAndBlank(text, target, targets);
+      if (weight < 0) {
+        break;
+      }
+      fields.begin(text, weight);
+      weights[count] = fields.weight();
+      if (fields.fault() != Fields.Fault.NONE || fields.hasNext()) {
+        break;
+      }
+      seen.addUnsignedText(sources[count] | targets[count]);
+      count++;
+      position = fields.nextLine();
+    }
+    return position;
+  }
+
+  /** Returns where the next field begins, or -1 if this is not a plain id with a blank after it. */
+  private int readIdAndBlank(byte[] text, int start, long[] ids) {
+    int digits = Digits.length(text, start);
+    byte gap = text[start + digits];
+    if ((gap != ' ' && gap != '\t') || !Digits.isPlainId(text, start, digits)) {
+      return -1;
+    }
+    ids[count] = Digits.plainId(text, start, digits);
+    return start + digits + 1;
   }
 
   private int parseAnyLine(byte[] text, int start, long base) {
     fields.begin(text, start);
     if (fields.hasNext()) {
       if (readFields() && !fields.hasNext()) {
-        if (!columns.areEdges()) {
-          fields.noteAccepted(sources[count]);
-        }
+        fields.noteAccepted(columns.areEdges() ? sources[count] | targets[count] : sources[count]);
         count++;
       } else {
         log.addText(base + start, expected(), text, start, fields.nextLine());

@@ -30,7 +30,7 @@ record Estimate(Density density) {
     if (samples.isEmpty()) {
       return 0;
     }
-    boolean scattered = samples.getFirst().location().startsWith("hdfs:");
+    boolean scattered = samples.getFirst().location().matches("(hdfs|viewfs):.*");
     return Math.round(totalBytes * (scattered ? meanOfThePrompt(samples) : meanOfAll(samples)));
   }
 
