@@ -56,7 +56,8 @@ class HadoopFileSystemsIT {
     Files.writeString(scratch.resolve("core-site.xml"), SITE.formatted(hdfs, scratch));
     Path source = Files.writeString(scratch.resolve("Connector.java"), CONNECTOR);
     String hadoop = HOME.resolve("lib/optional/hadoop-client-api.jar").toString();
-    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-cp", hadoop, source + ""))
+    assertThat(
+            ToolProvider.getSystemJavaCompiler().run(null, null, null, "-cp", hadoop, source + ""))
         .isZero();
     FILES.makeDirectory(hdfs + "/day=1");
     Store.write(hdfs + "/day=1/edges", "1 2\n".getBytes(UTF_8));
@@ -80,13 +81,15 @@ class HadoopFileSystemsIT {
     job.environment().put("TESSERA_HADOOP_CLASSPATH", scratch.toString());
     Machine.run(job);
     assertThat(FILES.describe(hdfs + "/out/_SUCCESS")).isPresent();
-    assertThat(new String(Store.read(FILES.list(hdfs + "/out").getLast().location()), UTF_8).lines())
+    assertThat(
+            new String(Store.read(FILES.list(hdfs + "/out").getLast().location()), UTF_8).lines())
         .containsExactlyInAnyOrder("1 1", "2 1", "3 1", "4 1");
   }
 
   @Test
   void aSchemeWithoutItsConnectorIsRefusedWithTheWayToAddOne() {
-    for (String location : new String[] {"gs://bucket/edges", "abfs://a@b.example/edges", "x://y"}) {
+    for (String location :
+        new String[] {"gs://bucket/edges", "abfs://a@b.example/edges", "x://y"}) {
       assertThatThrownBy(() -> FILES.describe(location))
           .isInstanceOf(BadInputException.class)
           .hasMessageContaining("TESSERA_HADOOP_CLASSPATH");

@@ -47,7 +47,8 @@ record MountedFiles(FileStore hadoop, FileStore stores) implements FileStore {
         .forEach(
             (file, its) -> {
               String name = file.substring(file.lastIndexOf('/') + 1);
-              blocks.put(file.equals(target.location) ? location : Address.child(location, name), its);
+              blocks.put(
+                  file.equals(target.location) ? location : Address.child(location, name), its);
             });
     return blocks;
   }
@@ -68,6 +69,12 @@ record MountedFiles(FileStore hadoop, FileStore stores) implements FileStore {
   public Writer create(String location) throws IOException {
     Target target = targetOf(location);
     return target.store.create(target.location);
+  }
+
+  @Override
+  public Writer createUncached(String location) throws IOException {
+    Target target = targetOf(location);
+    return target.store.createUncached(target.location);
   }
 
   @Override

@@ -3,7 +3,6 @@ package tessera.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Collections;
@@ -21,6 +20,7 @@ import org.jgrapht.graph.Pseudograph;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
 import tessera.engine.port.ColumnFormat;
@@ -128,7 +128,8 @@ class InputFormatsTest {
     assertThat(tester.run(Components::new, "--input=host").byKey()).isEqualTo(expected);
 
     tester.crashRuns(0);
-    assertThat(tester.run(Components::new, "--input=host", "--ids=text").byKey()).isEqualTo(expected);
+    assertThat(tester.run(Components::new, "--input=host", "--ids=text").byKey())
+        .isEqualTo(expected);
     JobResult distances =
         tester.run(
             Paths::new, "--input=host/edges", "--vertices=host/vertices", "--source=com.host290");

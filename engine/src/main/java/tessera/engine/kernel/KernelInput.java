@@ -1,9 +1,9 @@
 package tessera.engine.kernel;
 
-import java.util.function.Function;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Optional;
+import java.util.function.Function;
 import tessera.api.Input;
 import tessera.engine.kernel.view.KernelRun;
 import tessera.engine.step.InputTable;

@@ -1,7 +1,6 @@
 package tessera.graph.dictionary;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,8 +10,6 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import tessera.engine.kernel.KernelInput;
-import tessera.engine.kernel.PreparedExchange;
-import tessera.engine.kernel.view.KernelRun;
 import tessera.engine.step.HotKey;
 import tessera.engine.step.Lane;
 import tessera.engine.step.Placement;

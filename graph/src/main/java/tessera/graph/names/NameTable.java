@@ -29,7 +29,8 @@ import tessera.storage.records.Split;
  *   <li>{@link Command.Survey}: each worker keeps the names that are still its own, and reports the
  *       partitions that lack theirs.
  *   <li>{@link Command.Fill}, if any do: the workers read the whole list of vertices between them,
- *       and send those partitions' names to their owners. An owner keeps them only if the step ends.
+ *       and send those partitions' names to their owners. An owner keeps them only if the step
+ *       ends.
  * </ol>
  */
 final class NameTable {

@@ -26,8 +26,8 @@ import tessera.storage.links.NamedVertexFiles;
 
 /**
  * A graph whose files may turn out to give its vertices names. No option says so, and only the node
- * that directs the load looks. If they do, the graph is a numeric {@link GraphTable} beside a {@link
- * NameTable}. If not, every call goes to the table that the job's options describe.
+ * that directs the load looks. If they do, the graph is a numeric {@link GraphTable} beside a
+ * {@link NameTable}. If not, every call goes to the table that the job's options describe.
  */
 public final class NamedGraphTable implements KernelInput {
   /** In a load's counts, how many vertices have names. It is absent if none do. */
@@ -93,7 +93,9 @@ public final class NamedGraphTable implements KernelInput {
     NamedVertexFiles.Layout parts = layout.get();
     Loaded loaded =
         numeric
-            .apply(new FileEdges(parts.edges(), Optional.of(parts.vertices()), input.weighted(), source))
+            .apply(
+                new FileEdges(
+                    parts.edges(), Optional.of(parts.vertices()), input.weighted(), source))
             .load(steps.tagged(NAMED_GRAPH), recorded);
     NameTable.load(
         steps.tagged(NAME_TABLE),

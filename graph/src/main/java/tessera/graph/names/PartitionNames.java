@@ -1,11 +1,11 @@
 package tessera.graph.names;
 
-import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.engine.table.dense.DenseKeys;
 

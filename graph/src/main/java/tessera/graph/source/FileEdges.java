@@ -1,7 +1,5 @@
 package tessera.graph.source;
 
-import java.util.Optional;
-import tessera.api.FileInput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,9 +7,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
+import tessera.api.FileInput;
 import tessera.engine.step.Lane;
 import tessera.engine.step.Placement;
 import tessera.engine.wire.Wire;
@@ -41,7 +41,8 @@ public final class FileEdges implements EdgeSource {
     this(input.files(), input.vertexFiles(), input.weighted(), files);
   }
 
-  public FileEdges(FileInput edgeFiles, Optional<FileInput> vertexFiles, boolean weighted, LinkSource files) {
+  public FileEdges(
+      FileInput edgeFiles, Optional<FileInput> vertexFiles, boolean weighted, LinkSource files) {
     this.edgeFiles = edgeFiles;
     this.vertexFiles = vertexFiles;
     this.weighted = weighted;
@@ -108,9 +109,7 @@ public final class FileEdges implements EdgeSource {
   private Cut cut(long splitBytes) throws IOException {
     return new Cut(
         files.split(edgeFiles, splitBytes),
-        vertexFiles.isPresent()
-            ? files.split(vertexFiles.get(), splitBytes)
-            : List.of());
+        vertexFiles.isPresent() ? files.split(vertexFiles.get(), splitBytes) : List.of());
   }
 
   private Listing listing(long splitBytes, boolean estimate, Cut cut) throws IOException {

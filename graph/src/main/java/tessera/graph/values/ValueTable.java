@@ -1,6 +1,5 @@
 package tessera.graph.values;
 
-import tessera.graph.names.NamedIds;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +20,7 @@ import tessera.engine.wire.Failure;
 import tessera.engine.wire.Wire;
 import tessera.graph.VertexValues;
 import tessera.graph.dictionary.TextIds;
+import tessera.graph.names.NamedIds;
 import tessera.storage.links.LinkSource;
 import tessera.storage.records.Split;
 

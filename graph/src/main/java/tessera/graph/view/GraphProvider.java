@@ -1,8 +1,5 @@
 package tessera.graph.view;
 
-import java.util.function.Function;
-import tessera.graph.source.EdgeSource;
-import tessera.graph.names.NamedGraphTable;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;
@@ -20,6 +17,7 @@ import tessera.graph.dictionary.TextGraphTable;
 import tessera.graph.forecast.Census;
 import tessera.graph.forecast.GraphEstimate;
 import tessera.graph.layout.BlockSizes;
+import tessera.graph.names.NamedGraphTable;
 import tessera.graph.source.EdgeSource;
 import tessera.graph.source.FileEdges;
 import tessera.graph.values.ValueTable;

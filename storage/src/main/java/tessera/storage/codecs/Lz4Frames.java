@@ -10,7 +10,7 @@ import tessera.storage.compression.BulkInput;
 
 /**
  * The content of one or more lz4 frames. Each goes to a library by itself: lz4-java is the faster,
- * but cannot read linked blocks, and does not notice a file that ends within a magic number.
+ * but cannot read linked blocks, and Commons Compress can miss that a later frame is cut short.
  */
 final class Lz4Frames extends BulkInput {
   /** Enough for the magic number and the flags, or for a skippable frame's length. */

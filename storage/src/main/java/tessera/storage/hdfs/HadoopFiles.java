@@ -55,7 +55,8 @@ public final class HadoopFiles implements FileStore {
     List<Entry> entries = new ArrayList<>();
     for (FileStatus child : children(directory)) {
       String location = Address.child(directory, child.getPath().getName());
-      entries.add(entry(location, child.isSymlink() ? at(location, FileSystem::getFileStatus) : child));
+      entries.add(
+          entry(location, child.isSymlink() ? at(location, FileSystem::getFileStatus) : child));
     }
     entries.sort(Comparator.comparing(Entry::location));
     return entries;

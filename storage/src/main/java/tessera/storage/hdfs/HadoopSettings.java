@@ -45,7 +45,9 @@ final class HadoopSettings {
 
   private HadoopSettings() {}
 
-  /** For HDFS. Hadoop's own XML files repeat the defaults in its code, so only a site's need them. */
+  /**
+   * For HDFS. Hadoop's own XML files repeat the defaults in its code, so only a site's need them.
+   */
   static Configuration load() throws IOException {
     return load(siteDirectory().isPresent());
   }

@@ -18,8 +18,8 @@ import tessera.storage.records.Selection;
 import tessera.storage.records.Split;
 
 /**
- * Recognises and reads graphs in the layout of Common Crawl's web graphs: edges between numbers, and
- * a list of vertices whose lines are {@code number name}, perhaps with more fields after those.
+ * Recognises and reads graphs in the layout of Common Crawl's web graphs: edges between numbers,
+ * and a list of vertices whose lines are {@code number name}, perhaps with more fields after those.
  */
 public final class NamedVertexFiles {
   private static final Pattern EDGES = Pattern.compile("(.*-)?edges(\\.txt(\\.[a-z0-9]+)?)?");

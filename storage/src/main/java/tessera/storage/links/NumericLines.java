@@ -84,10 +84,11 @@ final class NumericLines implements LineParser {
           || !Digits.isPlainId(text, target, targetDigits)) {
         break;
       }
-      sources[link] = Digits.plainId(text, position, sourceDigits);
-      targets[link] = Digits.plainId(text, target, targetDigits);
-      bits |= sources[link] | targets[link];
-      link++;
+      long sourceId = Digits.plainId(text, position, sourceDigits);
+      long targetId = Digits.plainId(text, target, targetDigits);
+      bits |= sourceId | targetId;
+      sources[link] = sourceId;
+      targets[link++] = targetId;
       position = end + 1;
     }
     if (columns == Columns.WEIGHTED_LINKS) {
@@ -101,7 +102,8 @@ final class NumericLines implements LineParser {
   /** As {@link #parsePlainLines}, for lines that have a weight. */
   private int parseWeightedLines(byte[] text, int start, int limit) {
     int position = start;
-    for (int most = Math.min(sources.length, count + RUN_LINKS); count < most && position < limit; ) {
+    for (int most = Math.min(sources.length, count + RUN_LINKS);
+        count < most && position < limit; ) {
       int target = readIdAndBlank(text, position, sources);
       int weight = target < 0 ? target : readIdAndBlank(text, target, targets);
       if (weight < 0) {
