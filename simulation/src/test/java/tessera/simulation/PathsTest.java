@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -51,6 +52,38 @@ class PathsTest {
         .singleElement()
         .asString()
         .endsWith("stopped answering");
+  }
+
+  /**
+   * A worker's first open connection leads to its parent in the tree, and looks like a way round.
+   */
+  @Test
+  void noWorkerCollectsManyPeersWhenConnectionsAreSlowToOpen() {
+    List<UsedPaths> observed = new ArrayList<>();
+    new SoleJob(Ledger::new, size.options(), Map.of())
+        .run(
+            WORKERS + 1,
+            WORKERS,
+            1,
+            stage -> {
+              observed.add(new UsedPaths(stage.cluster()));
+              stage
+                  .cluster()
+                  .workers()
+                  .forEach(worker -> worker.setHandshakeDelay(1500 * Timeline.MILLISECOND));
+            })
+        .requireDone();
+
+    long[] peers =
+        observed.getFirst().lastUsed.keySet().stream()
+            .flatMap(Set::stream)
+            .collect(Collectors.groupingBy(Machine::name, Collectors.counting()))
+            .values()
+            .stream()
+            .mapToLong(Long::longValue)
+            .sorted()
+            .toArray();
+    assertThat(peers[peers.length - 1]).isLessThanOrEqualTo(2 * peers[peers.length / 2]);
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
 import tessera.engine.port.Scheduler;
 import tessera.engine.task.Ticks;
 import tessera.engine.transport.Peers;
@@ -37,6 +38,11 @@ final class Fetches {
   private final Peers peers;
   private final Map<Long, Asked> unanswered = new TreeMap<>();
   private final Set<String> toAskAgain = new HashSet<>();
+
+  /** For each address that owes an answer, the ticks since it last gave one. */
+  private final Map<String, Integer> stalledTicks = new TreeMap<>();
+
+  private boolean ticking;
   private long nextId;
 
   Fetches(Scheduler scheduler, Peers peers) {
@@ -54,6 +60,8 @@ final class Fetches {
           Message.Fetch fetch = new Message.Fetch(id, onward, job, piece, offset, length);
           unanswered.put(id, new Asked(route.first, fetch, outcome));
           peers.send(route.first, fetch);
+          stalledTicks.putIfAbsent(route.first, 0);
+          keepTicking();
           scheduler.schedule(TIMEOUT, () -> settle(id, new Outcome(false, Optional.empty())));
         });
     return outcome;
@@ -90,6 +98,10 @@ final class Fetches {
   }
 
   void received(Message.Fetched answer, Payload payload) {
+    Asked asked = unanswered.get(answer.id());
+    if (asked != null) {
+      stalledTicks.put(asked.address, 0);
+    }
     settle(
         answer.id(), new Outcome(true, answer.found() ? Optional.of(payload) : Optional.empty()));
   }
@@ -99,6 +111,23 @@ final class Fetches {
     if (!unanswered.isEmpty() && toAskAgain.add(address)) {
       scheduler.schedule(Ticks.LENGTH, () -> askAgain(address));
     }
+  }
+
+  private void keepTicking() {
+    if (!ticking && !stalledTicks.isEmpty()) {
+      ticking = true;
+      scheduler.schedule(Ticks.LENGTH, this::tick);
+    }
+  }
+
+  private void tick() {
+    ticking = false;
+    stalledTicks
+        .keySet()
+        .retainAll(unanswered.values().stream().map(Asked::address).collect(Collectors.toSet()));
+    stalledTicks.replaceAll((_, ticks) -> ticks + 1);
+    stalledTicks.forEach(peers::stalled);
+    keepTicking();
   }
 
   private void askAgain(String address) {

@@ -33,25 +33,14 @@ final class PieceSources {
   private static final int OWN_DISK_BYTES_PER_MILLI = 20_000;
 
   /**
-   * The ways to another worker, in the order in which they are tried. Detours would not do instead:
-   * they begin only once a dial has gone unanswered, and no stream is there to notice a connection
-   * that is open but silent.
-   */
-  enum Way {
-    /** Its paths are in use already. It goes straight to a holder that has no seat. */
-    ALONG_THE_GRID,
-    STRAIGHT,
-    THROUGH_THE_NEXT_SEAT,
-    /** The next seat may be the holder's own. */
-    THROUGH_THE_SEAT_AFTER
-  }
-
-  /**
    * The worker that reads, among those that can relay its requests.
    *
    * @param self its place in {@code relays}
    */
   private record Reader(List<String> relays, Grid grid, int self) {}
+
+  /** One that has timed out is not made again for other segments. */
+  private record Attempt(Fetches.Route route, boolean lastTry) {}
 
   private final Scope scope;
   private final Fetches fetches;
@@ -60,7 +49,7 @@ final class PieceSources {
   private final Reader reader;
   private final Map<String, String> addresses;
   private final Map<String, Integer> members = new HashMap<>();
-  private final Set<Fetches.Route> silent = ConcurrentHashMap.newKeySet();
+  private final Set<Attempt> unanswered = ConcurrentHashMap.newKeySet();
   private volatile boolean ownDiskIsSlow;
 
   private PieceSources(
@@ -115,42 +104,47 @@ final class PieceSources {
     return places;
   }
 
-  /** As much of a stretch as a holder has, or nothing if it does not answer by that way. */
-  Optional<List<Payload>> read(String holder, Way way, Stretch stretch) throws IOException {
+  /**
+   * As much of a stretch as a holder has, or nothing if it does not answer.
+   *
+   * @param lastTry whether every holder has been tried once already
+   */
+  Optional<List<Payload>> read(String holder, boolean lastTry, Stretch stretch) throws IOException {
     if (holder.equals(Manifest.Piece.SHARED)) {
       return Optional.of(readHere(stretch, true));
     }
     if (isSelf(holder)) {
-      return readOwnDisk(way, stretch);
+      return readOwnDisk(lastTry, stretch);
     }
     String address = addresses.get(holder);
     if (address == null) {
       return Optional.empty();
     }
-    int first = firstHop(holder, way);
+    // The grid's paths are open already. A holder that is not a member is asked directly.
+    int first =
+        lastTry
+            ? reader.self
+            : reader.grid.next(reader.self, members.getOrDefault(holder, reader.self));
     String via = first == reader.self ? holder : reader.relays.get(first);
     Fetches.Route route = new Fetches.Route(addresses.getOrDefault(via, address), address);
-    return silent.contains(route) ? Optional.empty() : fetch(route, stretch);
+    Attempt attempt = new Attempt(route, lastTry);
+    if (unanswered.contains(attempt)) {
+      return Optional.empty();
+    }
+    Optional<List<Payload>> chunks = fetch(route, stretch);
+    if (chunks.isEmpty()) {
+      unanswered.add(attempt);
+    }
+    return chunks;
   }
 
   private boolean isSelf(String holder) {
     return holder.equals(reader.relays.get(reader.self));
   }
 
-  /** The member to send a request to; this worker itself stands for going straight. */
-  private int firstHop(String holder, Way way) {
-    int self = reader.self;
-    return switch (way) {
-      case ALONG_THE_GRID -> reader.grid.next(self, members.getOrDefault(holder, self));
-      case STRAIGHT -> self;
-      case THROUGH_THE_NEXT_SEAT -> (self + 1) % members.size();
-      case THROUGH_THE_SEAT_AFTER -> (self + 2) % members.size();
-    };
-  }
-
   /** A disk that hangs or crawls is passed over like a silent holder, and waited for last. */
-  private Optional<List<Payload>> readOwnDisk(Way way, Stretch stretch) throws IOException {
-    if (way == Way.THROUGH_THE_SEAT_AFTER) {
+  private Optional<List<Payload>> readOwnDisk(boolean lastTry, Stretch stretch) throws IOException {
+    if (lastTry) {
       return Optional.of(readHere(stretch, false));
     }
     if (ownDiskIsSlow) {
@@ -192,7 +186,7 @@ final class PieceSources {
       }
       Fetches.Outcome outcome = scope.await(asked.remove());
       if (!outcome.answered()) {
-        silent.add(route);
+
         return Optional.empty();
       }
       outcome.bytes().ifPresent(chunks::add);

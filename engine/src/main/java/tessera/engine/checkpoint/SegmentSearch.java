@@ -43,13 +43,15 @@ final class SegmentSearch {
 
   /** The segment's bytes, which are valid until {@link #release}. */
   Optional<InputStream> find() throws IOException {
-    // The only good copy may lie beyond a broken path, and then another worker fetches it.
-    for (PieceSources.Way way : PieceSources.Way.values()) {
+    // The only good copy may lie beyond a path that is still being repaired, or on a slow disk.
+    for (boolean lastTry : List.of(false, true)) {
       for (String holder : List.copyOf(unheard)) {
         // The writer comes first, and has even a striped piece whole.
         int stripe = piece.holders().indexOf(holder) - 1;
         Optional<List<ByteBuffer>> bytes =
-            piece.isStriped() && stripe >= 0 ? askForStripe(stripe, way) : askForCopy(holder, way);
+            piece.isStriped() && stripe >= 0
+                ? askForStripe(stripe, lastTry)
+                : askForCopy(holder, lastTry);
         if (bytes.isPresent()) {
           return bytes.map(SegmentSearch::streamOf);
         }
@@ -67,26 +69,24 @@ final class SegmentSearch {
     held.forEach(Payload::recycle);
   }
 
-  private Optional<List<ByteBuffer>> askForCopy(String holder, PieceSources.Way way)
-      throws IOException {
-    return ask(holder, way, Stretch.of(segment), chunks -> segment.matches(contentsOf(chunks)))
+  private Optional<List<ByteBuffer>> askForCopy(String holder, boolean lastTry) throws IOException {
+    return ask(holder, lastTry, Stretch.of(segment), chunks -> segment.matches(contentsOf(chunks)))
         .map(SegmentSearch::contentsOf);
   }
 
   /** Returns the segment, if this stripe completes it. */
-  private Optional<List<ByteBuffer>> askForStripe(int stripe, PieceSources.Way way)
-      throws IOException {
+  private Optional<List<ByteBuffer>> askForStripe(int stripe, boolean lastTry) throws IOException {
     StripedSegment stripes = striped.orElseThrow();
     Stretch stretch = stripes.stretchOf(stripe);
-    return ask(holderOf(stripe), way, stretch, stretch::isAllOf)
+    return ask(holderOf(stripe), lastTry, stretch, stretch::isAllOf)
         .flatMap(cells -> stripes.add(stripe, cells, corrupt -> blame(holderOf(corrupt))));
   }
 
   /** Returns what a holder has, if it answers and that is sound. */
   private Optional<List<Payload>> ask(
-      String holder, PieceSources.Way way, Stretch stretch, Predicate<List<Payload>> isSound)
+      String holder, boolean lastTry, Stretch stretch, Predicate<List<Payload>> isSound)
       throws IOException {
-    Optional<List<Payload>> answer = sources.read(holder, way, stretch);
+    Optional<List<Payload>> answer = sources.read(holder, lastTry, stretch);
     if (answer.isEmpty()) {
       return answer;
     }

@@ -65,6 +65,11 @@ final class Connections {
     return addresses.get(connection);
   }
 
+  /** Whether there is a connection to send on, open or not. */
+  boolean has(String address) {
+    return byAddress.containsKey(address);
+  }
+
   boolean isOpen(String address) {
     Connection connection = byAddress.get(address);
     return connection != null && !unanswered.containsKey(connection);

@@ -1,7 +1,6 @@
 package tessera.engine.transport;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -18,18 +17,12 @@ import tessera.engine.wire.Payload;
 import tessera.engine.wire.WireException;
 
 /**
- * Sends and receives a node's messages, by address: over its {@link Connections}, or by {@link
- * Detours} while one between workers cannot be made. Any message may be lost, and the listener is
- * told when. Lives on the loop.
+ * Sends and receives a node's messages, by address: over its {@link Connections}, or as {@link
+ * PathRepair} directs while one between workers cannot be made. Any message may be lost, and the
+ * listener is told when. Lives on the loop.
  */
 public final class Peers {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
-
-  /** How long a dial goes unanswered before the neighbours are asked for a way round. */
-  private static final int SEEK_TICKS = 5;
-
-  /** How long before one is taken. Their offers have come by then. */
-  static final int DETOUR_TICKS = 8;
 
   /** Some networks forget an idle path, and take seconds to find it again, or never do. */
   private static final int KEEP_ALIVE_TICKS = 10 * Ticks.PER_SECOND;
@@ -53,7 +46,7 @@ public final class Peers {
   private final String self;
   private final Listener listener;
   private final Connections connections;
-  private final Detours detours;
+  private final PathRepair repair;
   private long ticks;
 
   public Peers(Scheduler scheduler, Network network, Listener listener) {
@@ -61,7 +54,7 @@ public final class Peers {
     this.listener = listener;
     self = network.address();
     connections = new Connections(network, new Decoder());
-    detours = new Detours(self, connections, listener);
+    repair = new PathRepair(self, connections, listener);
   }
 
   public void listen() {
@@ -74,9 +67,7 @@ public final class Peers {
 
   /** Sends a message, which may be lost. The caller keeps the payload. */
   public void send(String address, Message message, Payload payload) {
-    // Dialled even during a detour, which ends as soon as the direct path answers.
-    Connection direct = connections.to(address);
-    reply(detours.to(address).orElse(direct), message, payload);
+    reply(repair.routeTo(address), message, payload);
   }
 
   public static void reply(Connection connection, Message message) {
@@ -88,31 +79,20 @@ public final class Peers {
     connection.send(Frames.head(message), payload.contents());
   }
 
-  /**
-   * Keeps this node's paths alive, between jobs too, and looks for ways round those that are slow
-   * to open. No way is sought to a controller, and none is asked to carry one.
-   */
+  /** Keeps this node's paths alive, between jobs too, and repairs those that do not open. */
   public void tick(List<String> controllers) {
     ticks++;
     connections.tick();
-    List<String> sought = new ArrayList<>();
-    for (String address : connections.addresses()) {
-      if (isOpen(address)) {
-        keepAlive(address);
-      } else if (!controllers.contains(address)) {
-        long waitedTicks = connections.ticksUnanswered(address);
-        if (waitedTicks == SEEK_TICKS) {
-          sought.add(address);
-        } else if (waitedTicks >= DETOUR_TICKS && !isDetoured(address)) {
-          detour(address, List.of());
-        }
-      }
-    }
-    if (!sought.isEmpty()) {
-      connections.addresses().stream()
-          .filter(address -> isOpen(address) && !controllers.contains(address))
-          .forEach(neighbour -> send(neighbour, new Message.Seek(sought)));
-    }
+    connections.addresses().stream().filter(this::isOpen).forEach(this::keepAlive);
+    repair.tick(controllers);
+  }
+
+  /**
+   * Says, at every tick for as long as it lasts, that what was sent to an address has had no answer
+   * for so many ticks. The path is then repaired, and the listener told when to send again.
+   */
+  public void stalled(String address, int ticks) {
+    repair.stalled(address, ticks);
   }
 
   /** Whether there is a direct connection that the other end has answered on. */
@@ -122,8 +102,7 @@ public final class Peers {
 
   /** Gives up on a connection that has gone silent. The next message makes a new one. */
   public void reset(String address) {
-    connections.drop(address);
-    lost(address, false);
+    repair.reconnect(address);
   }
 
   /** Closes every connection with an address that is no longer needed, whichever end made it. */
@@ -131,23 +110,10 @@ public final class Peers {
     connections.closeAll(address);
   }
 
-  boolean isDetoured(String address) {
-    return detours.leadsTo(address);
-  }
-
-  /**
-   * Sends to an address by the next way round, until it can be reached directly.
-   *
-   * @param otherwise who is to try, should nobody have offered
-   */
-  void detour(String address, List<String> otherwise) {
-    detours.takeNext(address, otherwise);
-  }
-
   /** Each address has its own tick, so that they are not all greeted at once. */
   private void keepAlive(String address) {
     if ((ticks + address.hashCode()) % KEEP_ALIVE_TICKS == 0) {
-      send(address, new Message.Hello(self));
+      reply(connections.to(address), new Message.Hello(self));
     }
   }
 
@@ -155,14 +121,14 @@ public final class Peers {
     connections.received(connection, frame.message());
     switch (frame.message()) {
       case Message.Hello _ -> {}
-      case Message.Seek seek -> detours.received(connection, seek);
-      case Message.Offer offer -> detours.received(offer);
-      case Message.Detour detour -> detours.received(detour);
+      case Message.Seek seek -> repair.received(connection, seek);
+      case Message.Offer offer -> repair.received(offer);
+      case Message.Detour detour -> repair.received(detour);
       default -> listener.received(connection, frame.message(), frame.payload());
     }
     String address = connections.addressOf(connection);
     if (address != null && isOpen(address)) {
-      detours.end(address);
+      repair.opened(address);
     }
   }
 
@@ -173,16 +139,8 @@ public final class Peers {
     if (address == null) {
       listener.closed(connection);
     } else if (wasSentOn) {
-      lost(address, refused);
+      repair.lost(address, refused);
     }
-  }
-
-  /** A direct connection is gone, and with it whatever took a detour over it. */
-  private void lost(String address, boolean refused) {
-    if (!isDetoured(address)) {
-      listener.lost(address, refused);
-    }
-    detours.beyond(address).forEach(beyond -> listener.lost(beyond, false));
   }
 
   /** Decodes on the network's threads, so that the loop copies no incoming bytes. */

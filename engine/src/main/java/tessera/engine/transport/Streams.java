@@ -19,15 +19,11 @@ import tessera.engine.wire.Plan;
  *
  * <p>A message is kept until it is acknowledged, and sent again when its connection is lost. The
  * receiver takes only the next number in sequence, so each is delivered once and in order. A stream
- * that makes no progress gets a new connection, then goes through one neighbour after another, and
- * after that is reported as unreachable; only the controller can give up on it, by ending the
- * epoch. The numbers make a change of path safe, even for values that were combined.
+ * that makes no progress has its path repaired, and if that does not help is reported as
+ * unreachable; only the controller can give up on it, by ending the epoch. The numbers make a
+ * change of path safe, even for values that were combined.
  */
 public final class Streams {
-  private static final int FIRST_RESET_TICKS = 2 * Ticks.PER_SECOND;
-  private static final int LONGEST_RESET_TICKS = 16 * Ticks.PER_SECOND;
-
-  private static final int NEXT_DETOUR_TICKS = 15;
 
   /** Longer than the silence that evicts a worker, so that a death is not taken for a bad path. */
   private static final int UNREACHABLE_TICKS = 6 * Ticks.PER_SECOND;
@@ -133,14 +129,6 @@ public final class Streams {
     return streams.computeIfAbsent(member, _ -> new Stream(member));
   }
 
-  /** The neighbours that are answering, any of whom might carry a detour. */
-  private List<String> working() {
-    return streams.tailMap(0).values().stream()
-        .filter(other -> peers.isOpen(other.address) && other.stalledTicks < Peers.DETOUR_TICKS)
-        .map(other -> other.address)
-        .toList();
-  }
-
   /** Both directions between this node and one member. */
   private final class Stream {
     final int member;
@@ -151,8 +139,6 @@ public final class Streams {
     long sent;
     boolean broken;
     int stalledTicks;
-    int closedTicks;
-    int resetAtTicks = FIRST_RESET_TICKS;
 
     // Inwards. Every envelope that goes out tells how many have been received.
     long received;
@@ -183,7 +169,6 @@ public final class Streams {
       while (!unacknowledged.isEmpty() && unacknowledged.element().sequence <= sequence) {
         unacknowledged.remove().payload.recycle();
         stalledTicks = 0;
-        resetAtTicks = FIRST_RESET_TICKS;
       }
     }
 
@@ -192,29 +177,12 @@ public final class Streams {
         acknowledge(acknowledgeOn);
         sawResend = false;
       }
-      reconnectIfStalled();
-      detourIfShutOut();
+      if (!unacknowledged.isEmpty()) {
+        peers.stalled(address, ++stalledTicks);
+      }
       if (broken) {
         broken = false;
         unacknowledged.forEach(this::transmit);
-      }
-    }
-
-    /** Only a stream can tell that an open connection has fallen silent. */
-    private void reconnectIfStalled() {
-      if (!unacknowledged.isEmpty() && ++stalledTicks == resetAtTicks) {
-        resetAtTicks += Math.min(resetAtTicks, LONGEST_RESET_TICKS);
-        peers.reset(address);
-      }
-    }
-
-    /** Likewise that a detour leads nowhere, or is needed although nobody has offered one. */
-    private void detourIfShutOut() {
-      closedTicks = peers.isOpen(address) ? 0 : closedTicks + 1;
-      boolean shutOut = stalledTicks > 0 && closedTicks >= Peers.DETOUR_TICKS;
-      boolean timeForNext = !peers.isDetoured(address) || stalledTicks % NEXT_DETOUR_TICKS == 0;
-      if (member != Plan.CONTROLLER && shutOut && timeForNext) {
-        peers.detour(address, working());
       }
     }
   }

@@ -16,6 +16,7 @@ public final class Machine {
   private long clockOffset;
   private int slowness = 1;
   private long lagNanos;
+  private long handshakeNanos;
   private long nanosAByte;
   private long linkFreeAt;
   private int mostConnections;
@@ -121,6 +122,15 @@ public final class Machine {
   /** Delays what the machine sends and receives by about this much. */
   public void setLag(long nanos) {
     lagNanos = nanos;
+  }
+
+  /** Makes each connection that it dials take this much longer to open, as under heavy load. */
+  public void setHandshakeDelay(long nanos) {
+    handshakeNanos = nanos;
+  }
+
+  long handshakeNanos() {
+    return handshakeNanos;
   }
 
   /** Limits what the machine sends and receives together; 0 lifts the limit. */

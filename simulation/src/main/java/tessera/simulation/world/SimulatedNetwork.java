@@ -43,7 +43,7 @@ public final class SimulatedNetwork implements Network {
     int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
     Socket socket = open(target, receiver);
     life.after(
-        world.chance().around(3 * world.pace().network()),
+        life.machine().handshakeNanos() + world.chance().around(3 * world.pace().network()),
         () -> handshake(socket, target, port, CONNECT_TRIES));
     return socket;
   }
