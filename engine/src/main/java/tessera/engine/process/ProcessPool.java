@@ -48,6 +48,12 @@ public final class ProcessPool {
   /** One that is silent but busy is collecting garbage, and is given longer. */
   private static final int SILENT_TICKS = 20 * Ticks.PER_SECOND;
 
+  /**
+   * With its heap full, it is given as long as one full collection may take: this, or half a second
+   * for each GiB. The JVM would make several before it gave up.
+   */
+  private static final int FULL_HEAP_TICKS = 6 * Ticks.PER_SECOND;
+
   private static final int MEASURE_TICKS = 2;
   private static final int SPARE_RETRY_TICKS = 10 * Ticks.PER_SECOND;
 
@@ -198,6 +204,7 @@ public final class ProcessPool {
     long serial;
     long residentBytes;
     long cpuNanos;
+    long cpuNanosWhenLate;
     int silentTicks;
     int stoppedTicks;
 
@@ -240,9 +247,10 @@ public final class ProcessPool {
     }
 
     private void watch(long limitBytes) {
-      if (++silentTicks > 2 * MEASURE_TICKS) {
+      if (++silentTicks >= LATE_TICKS / 2) {
         long before = cpuNanos;
         cpuNanos = child.cpuNanos();
+        cpuNanosWhenLate = silentTicks == LATE_TICKS / 2 ? cpuNanos : cpuNanosWhenLate;
         stoppedTicks = cpuNanos == before ? stoppedTicks + 1 : 0;
       }
       if (residentBytes > limitBytes) {
@@ -253,13 +261,25 @@ public final class ProcessPool {
                     .formatted(residentBytes >> 20)));
       } else if (stoppedTicks > STOPPED_TICKS) {
         end(new ProcessExit(Cause.KILLED, "stopped answering"));
-      } else if (silentTicks > SILENT_TICKS) {
+      } else if (isCollectingAFullHeap()) {
         end(
-            options.heapBytes() > 0 && residentBytes > options.heapBytes() / 10 * 9
-                ? new ProcessExit(
-                    Cause.OUT_OF_MEMORY, "ran out of memory: it only collected garbage")
-                : new ProcessExit(Cause.CRASHED, "stopped answering, though it was running"));
+            new ProcessExit(
+                Cause.OUT_OF_MEMORY,
+                "ran out of memory: its heap was full, and it only collected garbage"));
+      } else if (silentTicks > SILENT_TICKS) {
+        end(new ProcessExit(Cause.CRASHED, "stopped answering, though it was running"));
       }
+    }
+
+    /** Processor time counts too, so that a process which is merely starved is not blamed. */
+    private boolean isCollectingAFullHeap() {
+      long heapBytes = options.heapBytes();
+      long ticks =
+          Math.clamp((heapBytes >> 30) * Ticks.PER_SECOND / 2, FULL_HEAP_TICKS, SILENT_TICKS);
+      return heapBytes > 0
+          && residentBytes > heapBytes / 10 * 9
+          && silentTicks > ticks
+          && cpuNanos - cpuNanosWhenLate > Ticks.LENGTH.toNanos() * ticks / 2;
     }
 
     @Override
