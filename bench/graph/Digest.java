@@ -4,7 +4,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 
-/** Prints a digest of a directory of ranks that depends on every bit, and on no order or spelling. */
+/**
+ * Prints a digest of a directory of ranks that depends on every bit, and on no order or spelling.
+ */
 public final class Digest {
   public static void main(String[] arguments) throws IOException {
     try (Stream<Path> files = Files.list(Path.of(arguments[0]))) {

@@ -22,8 +22,8 @@ import tessera.engine.table.primitive.Fold;
 import tessera.graph.exchange.BitPacking;
 import tessera.graph.ids.IdCounts;
 import tessera.graph.layout.Combiner;
+import tessera.graph.layout.GroupedRows;
 import tessera.graph.layout.KeyBlock;
-import tessera.graph.layout.SlicedRows;
 import tessera.graph.layout.TargetBlock;
 
 /** The loops of a round along a graph's edges, in nanoseconds for an edge or a value. */
@@ -41,7 +41,9 @@ public class EdgeRounds {
   private static final int TILE_EDGES = 1024;
   private static final int BINNED_EDGES = TARGET_BLOCKS * BLOCKS * TILE_EDGES;
 
-  /** One block's edges in compressed sparse rows by target, which the sliced rows are made from. */
+  /**
+   * One block's edges in compressed sparse rows by target, which the grouped rows are made from.
+   */
   private record Rows(int[] targets, int[] starts, char[] slots) {}
 
   private final Combiner exactSum = new Combiner(Fold.ofDoubles("sum", Merge.exactSum(1)), false);
@@ -49,7 +51,7 @@ public class EdgeRounds {
   private final long[] values = random.longs(SLOTS, 0, 1L << 32).toArray();
   private final long[] totals = new long[BLOCKS * BLOCK_EDGES / 12];
   private final List<Rows> rows = new ArrayList<>();
-  private final List<SlicedRows> sliced = new ArrayList<>();
+  private final List<GroupedRows> grouped = new ArrayList<>();
   private final List<TargetBlock> targetBlocks = new ArrayList<>();
   private final long[] bins = new long[BINNED_EDGES];
   private final long[] blockTotals = new long[SLOTS];
@@ -61,7 +63,7 @@ public class EdgeRounds {
     IdCounts counts = new IdCounts();
     for (int block = 0; block < BLOCKS; block++) {
       rows.add(sort(crawl, block * BLOCK_EDGES, counts));
-      slice(rows.getLast());
+      group(rows.getLast());
     }
     int[] tileStarts = new int[BLOCKS + 1];
     Arrays.setAll(tileStarts, tile -> tile * TILE_EDGES);
@@ -74,13 +76,13 @@ public class EdgeRounds {
   /** Sums along internal edges. */
   @Benchmark
   @OperationsPerInvocation(BLOCKS * BLOCK_EDGES)
-  public void slicedRows() {
-    for (SlicedRows each : sliced) {
+  public void groupedRows() {
+    for (GroupedRows each : grouped) {
       each.mergeInto(totals, values, exactSum);
     }
   }
 
-  /** The same edges without the slicing, for comparison. */
+  /** The same edges in the order of their targets, for comparison. */
   @Benchmark
   @OperationsPerInvocation(BLOCKS * BLOCK_EDGES)
   public void compressedSparseRows() {
@@ -131,18 +133,18 @@ public class EdgeRounds {
     Arrays.parallelPrefix(starts, Integer::sum);
     char[] slots = new char[BLOCK_EDGES];
     for (int edge = BLOCK_EDGES - 1; edge >= 0; edge--) {
-      slots[--starts[rowOf[edge]]] = (char) (crawl.sources()[first + edge] - crawl.sources()[first]);
+      slots[--starts[rowOf[edge]]] =
+          (char) (crawl.sources()[first + edge] - crawl.sources()[first]);
     }
     int[] ids = Arrays.stream(counts.ids(), 0, count).mapToInt(Math::toIntExact).toArray();
     return new Rows(ids, starts, slots);
   }
 
-  private void slice(Rows block) {
-    SlicedRows.Builder builder = new SlicedRows.Builder();
-    for (int from = 0; from < block.targets.length; from += SlicedRows.MAX_ROWS) {
-      int to = Math.min(block.targets.length, from + SlicedRows.MAX_ROWS);
-      sliced.add(builder.build(block.starts, from, to, block.slots, null));
-      sliced.getLast().renumber(Arrays.copyOfRange(block.targets, from, to));
+  private void group(Rows block) {
+    for (int from = 0; from < block.targets.length; from += GroupedRows.MAX_ROWS) {
+      int to = Math.min(block.targets.length, from + GroupedRows.MAX_ROWS);
+      grouped.add(GroupedRows.of(block.starts, from, to, block.slots, null));
+      grouped.getLast().renumber(Arrays.copyOfRange(block.targets, from, to));
     }
   }
 

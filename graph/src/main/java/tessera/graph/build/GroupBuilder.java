@@ -27,10 +27,11 @@ public final class GroupBuilder {
   private static final int SAMPLE_STRIDE = 7;
   private static final int REPORTED_TARGETS = 8;
 
-  /** If edges fill more than one part in so many of the heap, they are built in so many steps. */
-  private static final int HEAP_PARTS = 6;
+  /** Packed edges that fill one part in so many of the heap are built in so many steps. */
+  private static final int STEPS = 6;
 
-  private static final long WORTH_RELEASING_BYTES = 512 << 20;
+  /** So are these many, whatever the heap: a collector would otherwise only let it grow. */
+  private static final long LARGE_POOL_BYTES = 768 << 20;
 
   /**
    * One bucket of a partition.
@@ -169,11 +170,6 @@ public final class GroupBuilder {
     builders.getFirst().addPopularTotals();
     lanes.forEach(builders.size(), (_, item) -> builders.get(item).flush());
     buckets.forEach(bucket -> bucket.partition.blocks.addAll(bucket.blocks));
-    long before = context.pool().bytes();
-    if (before - context.pool().usedBytes() >= WORTH_RELEASING_BYTES) {
-      context.pool().compact();
-      context.releaseMemory().run();
-    }
   }
 
   private List<TargetBlock> buildTargetBlocks(TargetBuckets external, int tiles)
@@ -193,14 +189,18 @@ public final class GroupBuilder {
     return blocks;
   }
 
-  /** Where memory is short, what one step has drained makes room for what the next builds. */
+  /** What one step has drained makes room for what the next builds. */
   private void inSteps(int items, Lanes.Work work) throws IOException {
-    int steps = context.pool().bytes() > context.heapBytes() / HEAP_PARTS ? HEAP_PARTS : 1;
+    boolean large = context.pool().bytes() > LARGE_POOL_BYTES;
+    int steps = large || context.pool().bytes() > context.heapBytes() / STEPS ? STEPS : 1;
     for (int step = 0; step < steps; step++) {
       int first = items * step / steps;
       lanes.forEach(items * (step + 1) / steps - first, (lane, i) -> work.run(lane, first + i));
       if (steps > 1) {
         context.pool().compact();
+      }
+      if (large) {
+        context.releaseMemory().run();
       }
     }
   }

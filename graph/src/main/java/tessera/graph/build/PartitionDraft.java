@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.graph.ids.PackedIds;
 import tessera.graph.layout.Adjacency;
-import tessera.graph.layout.SlicedRows;
+import tessera.graph.layout.GroupedRows;
 import tessera.graph.layout.SourceBlock;
 
 /** A partition whose edges are in place, but whose vertices have no indexes yet. */
@@ -13,15 +13,16 @@ public final class PartitionDraft {
   /**
    * A source block, with what it takes to index its sources and the targets of its internal edges.
    *
+   * @param edgeEnds the running total of the sources' degrees
    * @param rowIds the targets of each of the {@code internal}, which is empty if values are not
    *     sent
    */
   record Block(
       SourceBlock sources,
       PackedIds sourceIds,
-      int[] outDegrees,
+      PackedIds edgeEnds,
       double @Nullable [] outWeights,
-      List<SlicedRows> internal,
+      List<GroupedRows> internal,
       List<PackedIds> rowIds) {}
 
   final int partition;

@@ -2,10 +2,10 @@ package tessera.graph.build;
 
 import java.util.Arrays;
 import tessera.graph.ids.IdCounts;
-import tessera.graph.layout.SlicedRows;
+import tessera.graph.layout.GroupedRows;
 
 /**
- * Sorts edges by target into compressed sparse rows, from which it makes {@link SlicedRows}. A
+ * Sorts edges by target into compressed sparse rows, from which it makes {@link GroupedRows}. A
  * caller that has counted the targets says what to {@link #expect}, and has edges {@link #place}d
  * at once. Any other {@link #append}s edges, and sorts them afterwards.
  */
@@ -103,8 +103,8 @@ final class RowSorter {
     return starts[row + 1] - starts[row];
   }
 
-  SlicedRows slice(int fromRow, int toRow, SlicedRows.Builder slicer) {
-    return slicer.build(starts, fromRow, toRow, slots, weighted ? weights : null);
+  GroupedRows group(int fromRow, int toRow) {
+    return GroupedRows.of(starts, fromRow, toRow, slots, weighted ? weights : null);
   }
 
   private void reserveRows(int rows) {

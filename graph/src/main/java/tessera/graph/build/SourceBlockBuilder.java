@@ -23,9 +23,9 @@ import tessera.graph.ids.IdCounts;
 import tessera.graph.ids.PackedIds;
 import tessera.graph.layout.Adjacency;
 import tessera.graph.layout.BlockSizes;
+import tessera.graph.layout.GroupedRows;
 import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.Mirror;
-import tessera.graph.layout.SlicedRows;
 import tessera.graph.layout.SourceBlock;
 import tessera.graph.layout.TargetBlock;
 
@@ -74,7 +74,6 @@ final class SourceBlockBuilder {
   private final BlockSizes sizes;
   private final IdCounts sources = new IdCounts();
   private final IdCounts targets = new IdCounts();
-  private final SlicedRows.Builder slicer = new SlicedRows.Builder();
   private final Distributor distributor;
   private final Distributor.Output toBuckets;
 
@@ -99,6 +98,8 @@ final class SourceBlockBuilder {
 
   /** By slot, where the source's next edge goes in its partition's adjacency. */
   private int[] adjacencyCursors = new int[0];
+
+  private long[] totals = new long[0];
 
   SourceBlockBuilder(Shared shared) {
     this.shared = shared;
@@ -195,13 +196,13 @@ final class SourceBlockBuilder {
 
     bucket.drain(lane, packed -> place(packed, partition));
 
-    List<SlicedRows> sliced = new ArrayList<>();
+    List<GroupedRows> grouped = new ArrayList<>();
     List<PackedIds> rowIds = new ArrayList<>();
-    for (int from = 0; from < rows; from += SlicedRows.MAX_ROWS) {
-      int to = Math.min(rows, from + SlicedRows.MAX_ROWS);
+    for (int from = 0; from < rows; from += GroupedRows.MAX_ROWS) {
+      int to = Math.min(rows, from + GroupedRows.MAX_ROWS);
       rowIds.add(PackedIds.of(targets.ids(), from, to));
       if (context.sendsAlong()) {
-        sliced.add(internalRows.slice(from, to, slicer));
+        grouped.add(internalRows.group(from, to));
       }
     }
     for (int i = 0; i < mirrorSlots.length; i++) {
@@ -209,12 +210,21 @@ final class SourceBlockBuilder {
     }
     mirrorTargets.clear();
     return new PartitionDraft.Block(
-        new SourceBlock(tile, count, hubSlots, firstHub, slicePopular()),
+        new SourceBlock(tile, count, hubSlots, firstHub, groupPopular()),
         PackedIds.of(sources.ids(), 0, count),
-        degrees,
+        runningTotal(degrees),
         outWeights,
-        sliced,
+        grouped,
         rowIds);
+  }
+
+  private PackedIds runningTotal(int[] degrees) {
+    long total = 0;
+    for (int i = 0; i < degrees.length; i++) {
+      total += degrees[i];
+      totals[i] = total;
+    }
+    return PackedIds.of(totals, 0, degrees.length);
   }
 
   /** Leaves each source's slot in its cell, and returns the degrees. */
@@ -222,6 +232,7 @@ final class SourceBlockBuilder {
     if (handles.length <= count) {
       handles = new int[2 * count];
       adjacencyCursors = new int[handles.length];
+      totals = new long[handles.length];
     }
     int[] degrees = new int[count];
     int[] values = sources.values();
@@ -351,7 +362,7 @@ final class SourceBlockBuilder {
     return left;
   }
 
-  private @Nullable SlicedRows slicePopular() {
+  private @Nullable GroupedRows groupPopular() {
     if (popularRows.appended() == 0) {
       return null;
     }
@@ -362,7 +373,7 @@ final class SourceBlockBuilder {
         shared.popularUsed.accumulateAndGet(1L << number, (one, other) -> one | other);
       }
     }
-    return popularRows.slice(0, rows, slicer);
+    return popularRows.group(0, rows);
   }
 
   private void addMirror(int tile, int slot, LongStream.Builder collected, Lane lane) {

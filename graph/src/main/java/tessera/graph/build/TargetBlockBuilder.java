@@ -8,8 +8,8 @@ import tessera.graph.buffer.EdgeBatch;
 import tessera.graph.buffer.EdgeBuffer;
 import tessera.graph.buffer.PackedEdges;
 import tessera.graph.ids.IdCounts;
+import tessera.graph.layout.GroupedRows;
 import tessera.graph.layout.KeyBlock;
-import tessera.graph.layout.SlicedRows;
 import tessera.graph.layout.TargetBlock;
 
 /**
@@ -26,7 +26,6 @@ final class TargetBlockBuilder {
   private final boolean weighted;
   private final IdCounts keys = new IdCounts();
   private final RowSorter hubRows;
-  private final SlicedRows.Builder slicer = new SlicedRows.Builder();
   private final EdgeBatch batch = new EdgeBatch();
   private final int[] batchCells = new int[EdgeBatch.CAPACITY];
 
@@ -131,9 +130,9 @@ final class TargetBlockBuilder {
   }
 
   private TargetBlock block(int[] starts, int firstPair, int fromKey, int toKey) {
-    List<List<SlicedRows>> fromHubs = new ArrayList<>();
+    List<List<GroupedRows>> fromHubs = new ArrayList<>();
     for (int pair = firstPair; pair < firstPair + hubBlocks; pair++) {
-      fromHubs.add(slice(starts[pair], starts[pair + 1], toKey - fromKey));
+      fromHubs.add(group(starts[pair], starts[pair + 1], toKey - fromKey));
     }
     int from = starts[firstPair + hubBlocks];
     int to = starts[firstPair + sourceBlocks];
@@ -148,15 +147,15 @@ final class TargetBlockBuilder {
         fromHubs);
   }
 
-  private List<SlicedRows> slice(int from, int to, int rows) {
-    List<SlicedRows> sliced = new ArrayList<>();
+  private List<GroupedRows> group(int from, int to, int rows) {
+    List<GroupedRows> grouped = new ArrayList<>();
     if (from < to) {
       hubRows.sort(rows, sortedTargets, sortedSlots, sortedWeights, from, to);
-      for (int row = 0; row < rows; row += SlicedRows.MAX_ROWS) {
-        sliced.add(hubRows.slice(row, Math.min(rows, row + SlicedRows.MAX_ROWS), slicer));
+      for (int row = 0; row < rows; row += GroupedRows.MAX_ROWS) {
+        grouped.add(hubRows.group(row, Math.min(rows, row + GroupedRows.MAX_ROWS)));
       }
     }
-    return sliced;
+    return grouped;
   }
 
   private void reserve(int edges) {

@@ -128,8 +128,9 @@ public final class VertexNumbering {
   private int placeSources(PartitionDraft.Block block, double @Nullable [] outWeights) {
     lookUp(block.sourceIds());
     int sources = block.sourceIds().count();
+    block.edgeEnds().unpack(ids);
     for (int i = 0; i < sources; i++) {
-      degrees[found[i]] = block.outDegrees()[i];
+      degrees[found[i]] = (int) (ids[i] - (i == 0 ? 0 : ids[i - 1]));
     }
     double[] bySource = block.outWeights();
     if (bySource != null && outWeights != null) {

@@ -8,8 +8,8 @@ import tessera.engine.table.NumberTable;
 import tessera.engine.table.dense.DensePartition;
 import tessera.graph.layout.Combiner;
 import tessera.graph.layout.ExternalEdges;
+import tessera.graph.layout.GroupedRows;
 import tessera.graph.layout.LocalGraph;
-import tessera.graph.layout.SlicedRows;
 
 /** Merges the values that reach a worker along edges into one table's pending version. */
 public final class Inbound {
@@ -55,9 +55,9 @@ public final class Inbound {
   }
 
   /** Merges a block's values along its internal edges. */
-  void mergeInternal(int partition, List<SlicedRows> edges, long[] values, Combiner along) {
+  void mergeInternal(int partition, List<GroupedRows> edges, long[] values, Combiner along) {
     DensePartition dense = table.dense(partition);
-    for (SlicedRows rows : edges) {
+    for (GroupedRows rows : edges) {
       synchronized (dense) {
         rows.mergeInto(dense.pendingForAll(), values, along);
       }

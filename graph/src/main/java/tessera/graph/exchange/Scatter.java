@@ -15,9 +15,9 @@ import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.Combiner;
 import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.ExternalEdges;
+import tessera.graph.layout.GroupedRows;
 import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.PartitionGroup;
-import tessera.graph.layout.SlicedRows;
 import tessera.graph.layout.SourceBlock;
 import tessera.graph.layout.TargetBlock;
 
@@ -183,7 +183,7 @@ public final class Scatter {
     }
   }
 
-  private void sumPopular(SlicedRows rows, long[] bySlot) {
+  private void sumPopular(GroupedRows rows, long[] bySlot) {
     long[] sums = new long[popularTotals.length];
     Arrays.fill(sums, combiner.fold().identity());
     rows.mergeInto(sums, bySlot, combiner);
@@ -212,7 +212,7 @@ public final class Scatter {
     block.bin(TargetBlock.POPULAR_TILE, popularTotals, combiner.unweighted(), array, bin.start);
     block.accumulate(array, bin.start, combiner, sums);
     for (int hubs = 0; hubs < hubValues.length; hubs++) {
-      for (SlicedRows rows : block.hubRows().get(hubs)) {
+      for (GroupedRows rows : block.hubRows().get(hubs)) {
         rows.mergeInto(sums, hubValues[hubs], combiner);
       }
     }

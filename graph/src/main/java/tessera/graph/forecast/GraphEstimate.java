@@ -14,11 +14,11 @@ import tessera.graph.layout.BlockSizes;
  * layout} and {@code exchange} packages, and a test holds them together.
  */
 public record GraphEstimate(GraphInput input, Census census) implements InputEstimate {
-  /** A slot, with the padding of its slice. */
-  private static final double SLICED_EDGE_BYTES = 2.1;
+  /** A slot, and a share of the row's number in each piece of a long row. */
+  private static final double GROUPED_EDGE_BYTES = 2.15;
 
-  /** A row's number, and its share of a slice's length. */
-  private static final double ROW_BYTES = 2.25;
+  /** A row's number. */
+  private static final int ROW_BYTES = 2;
 
   /** A vertex has a row in each source block that points at it; this is a crawl's average. */
   private static final double ROWS_PER_VERTEX = 1.6;
@@ -77,7 +77,7 @@ public record GraphEstimate(GraphInput input, Census census) implements InputEst
       double internal = edges() - external(workers);
       double fromHubs = external(workers) - binned(workers);
       double rows = Math.min(internal, ROWS_PER_VERTEX * vertices) + Math.min(fromHubs, keys);
-      bytes += (internal + fromHubs) * SLICED_EDGE_BYTES + rows * ROW_BYTES;
+      bytes += (internal + fromHubs) * GROUPED_EDGE_BYTES + rows * ROW_BYTES;
       bytes += binned(workers) * BINNED_EDGE_BYTES + edges() * weightBytes() + keys * KEY_BYTES;
     }
     return bytes;
@@ -135,7 +135,7 @@ public record GraphEstimate(GraphInput input, Census census) implements InputEst
     return Math.ceil((idBits() - log2(census.pages()) + 6) / Byte.SIZE);
   }
 
-  /** Ascending ids are packed by their differences, seven bits to a byte. */
+  /** Ascending ids are packed by their differences, seven bits to a byte, or as a bitmap. */
   private double packedKeyBytes(double keysEach) {
     return Math.max(1, (idBits() - log2(keysEach)) / 7 + 0.3);
   }

@@ -12,6 +12,6 @@ package tessera.graph.layout;
  */
 public record BlockSizes(
     int blockVertices, int bucketEdges, int hubBlocks, int mirrorDegree, int leastBinEntries) {
-  /** Slots have 16 bits, and slot 0 stands for no source. */
+  /** Slots have 16 bits, and count from 1. */
   public static final BlockSizes DEFAULT = new BlockSizes(65_535, 768 << 10, 2, 1 << 18, 1 << 22);
 }

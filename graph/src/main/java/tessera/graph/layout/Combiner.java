@@ -54,7 +54,7 @@ public record Combiner(Fold fold, boolean weighted) {
     return (long) Math.rint(Double.longBitsToDouble(value) * weight * scale);
   }
 
-  /** What an edge contributes to any other merge. */
+  /** What an edge contributes to any merge. */
   long weigh(long value, double weight) {
     return value == UNSENT ? fold.identity() : fold.toBits(Double.longBitsToDouble(value) * weight);
   }

@@ -12,7 +12,7 @@ public final class EdgePartition {
    * @param endVertex the index after its last vertex; it begins where the block before it ends
    * @param internal its edges within the partition. A row's total is at its vertex's index
    */
-  public record Block(int endVertex, SourceBlock sources, List<SlicedRows> internal) {}
+  public record Block(int endVertex, SourceBlock sources, List<GroupedRows> internal) {}
 
   private final int partition;
   private final long group;
@@ -45,7 +45,7 @@ public final class EdgePartition {
     this.adjacency = adjacency;
     fixedBytes =
         vertices.bytes()
-            + blocks.stream().flatMap(b -> b.internal.stream()).mapToLong(SlicedRows::bytes).sum()
+            + blocks.stream().flatMap(b -> b.internal.stream()).mapToLong(GroupedRows::bytes).sum()
             + (adjacency == null ? 0 : adjacency.bytes());
   }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param popularRows its edges to the group's popular targets: row r + 1 for target r
  */
 public record SourceBlock(
-    int tile, int sources, char[] hubSlots, int firstHub, @Nullable SlicedRows popularRows) {
+    int tile, int sources, char[] hubSlots, int firstHub, @Nullable GroupedRows popularRows) {
   long bytes() {
     return 2L * hubSlots.length + (popularRows == null ? 0 : popularRows.bytes());
   }

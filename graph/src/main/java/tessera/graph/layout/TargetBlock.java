@@ -21,7 +21,7 @@ public record TargetBlock(
     char[] slots,
     char[] targets,
     double @Nullable [] weights,
-    List<List<SlicedRows>> hubRows) {
+    List<List<GroupedRows>> hubRows) {
 
   /** Its "sources" are the totals of the group's popular targets. Source blocks' tiles follow. */
   public static final int POPULAR_TILE = 0;
@@ -72,7 +72,7 @@ public record TargetBlock(
   long bytes() {
     return 4L * tileStarts.length
         + (weights == null ? 4L : 12L) * slots.length
-        + hubRows.stream().flatMap(List::stream).mapToLong(SlicedRows::bytes).sum()
+        + hubRows.stream().flatMap(List::stream).mapToLong(GroupedRows::bytes).sum()
         + keys.stream().mapToLong(KeyBlock::bytes).sum();
   }
 

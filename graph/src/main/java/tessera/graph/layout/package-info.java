@@ -6,7 +6,7 @@
  * are named by 16-bit <em>slots</em>. An edge is one of two kinds:
  *
  * <ul>
- *   <li><b>Internal</b>, if its target is in the same partition. It is kept in {@code SlicedRows},
+ *   <li><b>Internal</b>, if its target is in the same partition. It is kept in {@code GroupedRows},
  *       and summed into the table as soon as its block's values have been computed.
  *   <li><b>External</b>. It is kept in a {@code TargetBlock}, with the group's other edges to
  *       nearby targets, and its value travels by propagation blocking (Beamer et al., IPDPS 2017):
