@@ -82,8 +82,9 @@ public record Graph(int index, String name, GraphInput input) implements Input<G
     /**
      * Computes a value for each vertex and sends it as an update to the target of each of the
      * vertex's edges, multiplied by the edge's weight if the graph is weighted. It does what a loop
-     * of updates would, many times faster. The value of a vertex without edges is ignored. Needs
-     * {@link GraphInput.Use#SEND_ALONG} and a table on this graph's {@link Graph#vertices}.
+     * of updates would, many times faster. Vertices are visited in no particular order, and the
+     * value of one without edges is ignored. Needs {@link GraphInput.Use#SEND_ALONG} and a table on
+     * this graph's {@link Graph#vertices}.
      */
     void sendAlong(DoubleTable table, ToDoubleFunction<Vertex> value);
 

@@ -39,6 +39,11 @@ final class SourceBlockBuilder {
   /** Hubs are chosen from a histogram, in which all degrees from this one up count alike. */
   private static final int GREATEST_DEGREE = 4095;
 
+  /**
+   * Where ids are sparse, rows that span 1/128 of a partition's are taken to be near each other.
+   */
+  private static final int LEAST_REACH_BITS = 7;
+
   /** A mirror's targets are sorted so many at a time. */
   private static final int MIRROR_TARGETS_SORTED = 1 << 18;
 
@@ -198,8 +203,8 @@ final class SourceBlockBuilder {
 
     List<GroupedRows> grouped = new ArrayList<>();
     List<PackedIds> rowIds = new ArrayList<>();
-    for (int from = 0; from < rows; from += GroupedRows.MAX_ROWS) {
-      int to = Math.min(rows, from + GroupedRows.MAX_ROWS);
+    for (int from = 0, to = 0; from < rows; from = to) {
+      to = endOfNearbyRows(from, rows, partition);
       rowIds.add(PackedIds.of(targets.ids(), from, to));
       if (context.sendsAlong()) {
         grouped.add(internalRows.group(from, to));
@@ -216,6 +221,20 @@ final class SourceBlockBuilder {
         outWeights,
         grouped,
         rowIds);
+  }
+
+  /**
+   * Rows are kept together only as far as 16 bits will probably reach, once vertices have indexes.
+   */
+  private int endOfNearbyRows(int from, int rows, PartitionDraft partition) {
+    long reach =
+        Math.max(Character.MAX_VALUE, (partition.most - partition.least) >>> LEAST_REACH_BITS);
+    long[] ids = targets.ids();
+    int end = Math.min(rows, from + GroupedRows.MAX_ROWS);
+    while (Long.compareUnsigned(ids[end - 1] - ids[from], reach) > 0) {
+      end--;
+    }
+    return end;
   }
 
   private PackedIds runningTotal(int[] degrees) {

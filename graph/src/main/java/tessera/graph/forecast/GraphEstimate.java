@@ -137,7 +137,8 @@ public record GraphEstimate(GraphInput input, Census census) implements InputEst
 
   /** Ascending ids are packed by their differences, seven bits to a byte, or as a bitmap. */
   private double packedKeyBytes(double keysEach) {
-    return Math.max(1, (idBits() - log2(keysEach)) / 7 + 0.3);
+    double gapBits = idBits() - log2(keysEach);
+    return Math.min(Math.pow(2, gapBits) / Byte.SIZE, Math.max(1, gapBits / 7 + 0.3));
   }
 
   /** The dictionary numbers text ids densely. */

@@ -16,6 +16,7 @@ public final class IdCounts {
   private static final int HASHED_AT_ONCE = 256;
 
   private boolean dense = true;
+  private long added;
   private int distinct;
 
   private long least;
@@ -52,6 +53,7 @@ public final class IdCounts {
     }
     // The last use is the best guess at how many ids will be distinct.
     int expected = (int) Math.min(count, distinct);
+    added = 0;
     distinct = 0;
     if (!dense) {
       rehash(expected);
@@ -60,6 +62,7 @@ public final class IdCounts {
 
   /** Counts the ids, and says which cells they are in. */
   public void add(long[] ids, int count, int[] cells) {
+    added += count;
     if (dense) {
       int[] counts = byOffset;
       for (int i = 0; i < count; i++) {
@@ -114,6 +117,12 @@ public final class IdCounts {
   /** Ends the counting, fills {@link #ids} and {@link #cells}, and returns how many they hold. */
   public int sort() {
     if (dense) {
+      long cellsInUsedLines = 0;
+      for (int line = 0; line < lines; line++) {
+        cellsInUsedLines += lineUsed[line] ? 1 << LINE_BITS : 0;
+      }
+      // Listing a line writes one entry past its last id.
+      reserveSorted((int) Math.min(cellsInUsedLines, added) + 1);
       for (int line = 0; line < lines; line++) {
         if (lineUsed[line]) {
           listLine(line << LINE_BITS);
@@ -149,7 +158,6 @@ public final class IdCounts {
   }
 
   private void listLine(int first) {
-    reserveSorted(distinct + (1 << LINE_BITS));
     int next = distinct;
     for (int cell = first; cell < first + (1 << LINE_BITS); cell++) {
       sortedIds[next] = least + cell;
@@ -161,8 +169,8 @@ public final class IdCounts {
 
   private void reserveSorted(int count) {
     if (sortedIds.length < count) {
-      sortedIds = Arrays.copyOf(sortedIds, count + count / 2);
-      sortedCells = Arrays.copyOf(sortedCells, sortedIds.length);
+      sortedIds = new long[count + count / 8];
+      sortedCells = new int[sortedIds.length];
     }
   }
 

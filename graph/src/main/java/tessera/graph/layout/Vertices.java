@@ -125,16 +125,23 @@ public final class Vertices implements DenseKeys {
 
   /**
    * Lists some vertices: first those with edges, ascending, and then the others. Returns how many
-   * have edges.
+   * have edges, and puts their degrees at the start of the other array.
    */
-  public int sourcesFirst(int from, int to, int[] order) {
+  public int sourcesFirst(int from, int to, int[] order, long[] outDegrees) {
     int front = 0;
-    for (int vertex = from, back = to - from - 1; vertex < to; vertex++) {
-      int isSource = -degrees[vertex] >>> 31;
+    int last = to - 1;
+    for (int vertex = from; vertex < to; vertex++) {
+      char degree = degrees[vertex];
       order[front] = vertex;
-      order[back] = vertex;
-      front += isSource;
-      back -= 1 - isSource;
+      order[last - vertex + front] = vertex;
+      outDegrees[front] = degree;
+      front += -degree >>> 31;
+    }
+    int found = Arrays.binarySearch(largeVertices, from);
+    for (int i = found < 0 ? ~found : found;
+        i < largeVertices.length && largeVertices[i] < to;
+        i++) {
+      outDegrees[Arrays.binarySearch(order, 0, front, largeVertices[i])] = largeDegrees[i];
     }
     return front;
   }

@@ -23,13 +23,16 @@ final class GraphView implements Graph.View {
    */
   private static final int BATCH = 2048;
 
+  /** Some vertices in the order of their visit, and the degrees of those that have edges. */
+  private record Batch(int[] order, long[] degrees) {}
+
   /** Computes what some vertices send. */
   @FunctionalInterface
   private interface Evaluation {
     /**
      * Visits the first {@code count} vertices; those up to {@code sources} get consecutive slots.
      */
-    void evaluate(int[] order, int count, int sources, long[] values, int firstSlot);
+    void evaluate(Batch batch, int count, int sources, long[] values, int firstSlot);
   }
 
   private final GraphViews views;
@@ -97,9 +100,9 @@ final class GraphView implements Graph.View {
       long[] sent = new long[batchLength()];
       send(
           table,
-          (order, count, sources, values, firstSlot) -> {
+          (batch, count, sources, values, firstSlot) -> {
             for (int i = 0; i < count; i++) {
-              sent[i] = value.applyAsLong(cursor.at(order[i]));
+              sent[i] = value.applyAsLong(cursor.at(batch.order[i]));
             }
             System.arraycopy(sent, 0, values, firstSlot, sources);
           });
@@ -113,12 +116,12 @@ final class GraphView implements Graph.View {
       double[] sent = new double[batchLength()];
       send(
           table,
-          (order, count, sources, values, firstSlot) -> {
-            evaluate(cursor, value, order, count, sent);
+          (batch, count, sources, values, firstSlot) -> {
+            evaluate(cursor, value, batch.order, count, sent);
             target.addMagnitude(
                 graph.input().weighted()
-                    ? keepForWeighing(target.fold(), sent, order, sources, values, firstSlot)
-                    : convert(target.fold(), sent, order, sources, values, firstSlot));
+                    ? keepForWeighing(target.fold(), sent, batch.order, sources, values, firstSlot)
+                    : convert(target.fold(), sent, batch.degrees, sources, values, firstSlot));
           });
     }
   }
@@ -130,28 +133,28 @@ final class GraphView implements Graph.View {
     }
     Scatter scatter = views.scatter(table, sendsByTable[table.index()]++, partition);
     long[] values = scatter.values(run.lane());
-    int[] order = new int[batchLength()];
+    Batch batch = new Batch(new int[batchLength()], new long[batchLength()]);
     run.beginHandover();
     int next = 0;
     for (EdgePartition.Block block : partition.blocks()) {
-      evaluate(next, block.endVertex(), evaluation, order, values);
+      evaluate(next, block.endVertex(), evaluation, batch, values);
       scatter.scatter(run.partition(), block, run.lane());
       next = block.endVertex();
     }
     // The vertices after the last source.
-    evaluate(next, vertices.count(), evaluation, order, values);
+    evaluate(next, vertices.count(), evaluation, batch, values);
     run.endHandover();
   }
 
   /**
    * Within a batch sources go first, so a kernel's test for vertices without edges is predictable.
    */
-  private void evaluate(int first, int end, Evaluation evaluation, int[] order, long[] values) {
+  private void evaluate(int first, int end, Evaluation evaluation, Batch batch, long[] values) {
     for (int from = first, slot = 1; from < end; from += BATCH) {
       run.lane().checkAborted();
       int to = Math.min(end, from + BATCH);
-      int sources = vertices.sourcesFirst(from, to, order);
-      evaluation.evaluate(order, to - from, sources, values, slot);
+      int sources = vertices.sourcesFirst(from, to, batch.order, batch.degrees);
+      evaluation.evaluate(batch, to - from, sources, values, slot);
       slot += sources;
     }
   }
@@ -168,19 +171,57 @@ final class GraphView implements Graph.View {
   }
 
   /** Returns the summed magnitudes of what the sources' edges will carry, for an exact sum. */
-  private long convert(
-      Fold fold, double[] sent, int[] order, int sources, long[] values, int first) {
+  private static long convert(
+      Fold fold, double[] sent, long[] degrees, int sources, long[] values, int first) {
+    if (fold.isExact()) {
+      // Each of these loops is simple enough for the compiler to vectorise.
+      double scale = 1 / fold.toDouble(1);
+      double mostUnits = Math.rint(greatestMagnitude(sent, sources) * scale);
+      if (mostUnits * sum(degrees, sources) < 0x1p62 && !fold.exceeds((long) mostUnits)) {
+        round(sent, scale, sources, values, first);
+        return magnitude(values, first, degrees, sources);
+      }
+    }
     long magnitude = 0;
-    long overflow = 0;
     for (int i = 0; i < sources; i++) {
       long bits = fold.toBits(sent[i]);
       values[first + i] = bits;
-      long size = Math.abs(bits);
-      long degree = vertices.outDegree(order[i]);
-      magnitude += size * degree;
-      overflow |= Math.multiplyHigh(size, degree) | ((size * degree) | magnitude) >>> 63;
+      long product = Math.abs(bits) * degrees[i];
+      boolean overflows = Math.multiplyHigh(Math.abs(bits), degrees[i]) != 0 || product < 0;
+      magnitude = Fold.addMagnitudes(magnitude, overflows ? Long.MAX_VALUE : product);
     }
-    return overflow == 0 ? magnitude : Long.MAX_VALUE;
+    return magnitude;
+  }
+
+  /** NaN if any is. */
+  private static double greatestMagnitude(double[] numbers, int count) {
+    long bits = 0;
+    for (int i = 0; i < count; i++) {
+      bits = Math.max(bits, Double.doubleToRawLongBits(numbers[i]) & Long.MAX_VALUE);
+    }
+    return Double.longBitsToDouble(bits);
+  }
+
+  private static double sum(long[] numbers, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += numbers[i];
+    }
+    return (double) sum;
+  }
+
+  private static void round(double[] numbers, double scale, int count, long[] values, int first) {
+    for (int i = 0; i < count; i++) {
+      values[first + i] = (long) Math.rint(numbers[i] * scale);
+    }
+  }
+
+  private static long magnitude(long[] values, int first, long[] degrees, int count) {
+    long magnitude = 0;
+    for (int i = 0; i < count; i++) {
+      magnitude += Math.abs(values[first + i]) * degrees[i];
+    }
+    return magnitude;
   }
 
   /** As {@link #convert}, but values stay doubles until they have met their weights. */

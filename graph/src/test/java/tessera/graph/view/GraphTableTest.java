@@ -186,6 +186,8 @@ class GraphTableTest {
         new GraphInput("links", Optional.of(ListedEdges.VERTICES), false, false, Use.SEND_ALONG);
     IntStream.range(0, 150_000).forEach(id -> source.vertices.add(new Edge(id, 0, 0)));
     IntStream.range(0, 1500).forEach(i -> source.add(i % 7, 100L * i));
+    // It makes the partition's ids look sparse, so the rows are not cut where they would fit.
+    source.add(0, 1L << 40);
     FakeSteps steps = new FakeSteps(workers(1), evenly(1, 1), random);
     table().load(steps, Optional.empty());
     new Probe(source, input).check(steps);
