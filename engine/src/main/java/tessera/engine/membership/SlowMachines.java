@@ -77,10 +77,11 @@ public final class SlowMachines {
   /** A resource that was in use for less of a sample than this holds nothing up. */
   private static final double LEAST_BUSY = 0.2;
 
-  /** Below this, a disk's cost is that of a stray small write. */
-  private static final double LEAST_MEASURABLE_DISK_BUSY = 0.05;
+  /** One sample of a disk varies widely with its mix of requests, so the median is of averages. */
+  private static final double DISK_AVERAGE_DECAY = 0.97;
 
-  private static final double DISK_COST_DECAY = 0.8;
+  /** Added to the work in those averages, so that a few stray small writes do not set them. */
+  private static final double DISK_PRIOR_MIB = 8;
 
   /**
    * On a link that carries this much, a long round trip may be due to the job's own queues. It is
@@ -106,8 +107,8 @@ public final class SlowMachines {
     final double[] evidence = new double[Resource.values().length];
     double linkBytesASecond;
 
-    /** A disk's cost varies widely with the mix of requests, so others are held to its worst. */
-    double worstRecentDiskCost;
+    double recentDiskSeconds;
+ double recentDiskMib;
 
     boolean inEpoch;
     Health sample = Health.UNKNOWN;
@@ -119,6 +120,13 @@ public final class SlowMachines {
 
     Machine(Member worker) {
       this.worker = worker;
+    }
+
+    /** What the other machines' latest samples are compared with. */
+    double referenceCost(Resource resource) {
+      return resource == Resource.DISK
+          ? recentDiskSeconds / (recentDiskMib + DISK_PRIOR_MIB)
+          : cost[resource.ordinal()];
     }
   }
 
@@ -203,18 +211,14 @@ public final class SlowMachines {
         Resource.PROCESSOR,
         processor.busyNanos() / elapsed,
         Math.max(1, processor.busyNanos() / Math.max(1e6, (double) processor.work())));
-    measure(
-        machine,
-        Resource.DISK,
-        disk.busyNanos() / elapsed,
-        disk.busyNanos() / 1e9 / Math.max(1.0 / 64, disk.work() / (double) (1 << 20)));
+    double diskSeconds = disk.busyNanos() / 1e9;
+    double diskMib = disk.work() / (double) (1 << 20);
+    measure(machine, Resource.DISK, disk.busyNanos() / elapsed, diskSeconds / Math.max(1.0 / 64, diskMib));
+    machine.recentDiskSeconds = DISK_AVERAGE_DECAY * machine.recentDiskSeconds + diskSeconds;
+    machine.recentDiskMib = DISK_AVERAGE_DECAY * machine.recentDiskMib + diskMib;
     measure(
         machine, Resource.LINK, sample.roundTripNanos() > 0 ? 1 : 0, sample.roundTripNanos() / 1e9);
-    if (machine.busy[Resource.DISK.ordinal()] >= LEAST_MEASURABLE_DISK_BUSY) {
-      machine.worstRecentDiskCost =
-          Math.max(
-              machine.cost[Resource.DISK.ordinal()], DISK_COST_DECAY * machine.worstRecentDiskCost);
-    }
+    
     machine.linkBytesASecond = sample.linkBytes() * 1e9 / elapsed;
     return true;
   }
@@ -222,7 +226,7 @@ public final class SlowMachines {
   /** An idle resource keeps its last cost, so that the last worker to finish can be compared. */
   private static void measure(Machine machine, Resource resource, double busy, double cost) {
     machine.busy[resource.ordinal()] = Math.min(1, busy);
-    if (busy >= (resource == Resource.DISK ? LEAST_MEASURABLE_DISK_BUSY : LEAST_BUSY)) {
+    if (busy >= LEAST_BUSY) {
       machine.cost[resource.ordinal()] = cost;
     }
   }
@@ -244,7 +248,7 @@ public final class SlowMachines {
       double median =
           median(
               working,
-              each -> resource == Resource.DISK ? each.worstRecentDiskCost : each.cost[index]);
+              each -> each.referenceCost(resource));
       double slowCost = Math.max(resource.leastSlowCost, resource.leastTimesMedian * median);
       for (Machine machine : sampled) {
         boolean costly = machine.busy[index] >= LEAST_BUSY && machine.cost[index] >= slowCost;
