@@ -109,6 +109,13 @@ class Faults:
             yield
             self._cluster.network.mend(paths)
 
+    @contextlib.contextmanager
+    def slow_link(self, machine):
+        with self._recorded("slow link", [machine]):
+            self._cluster.network.throttle(machine.host, "5mbit")
+            yield
+            self._cluster.network.throttle(machine.host, None)
+
     def flap(self, machines, paths, down_seconds, up_seconds):
         network = self._cluster.network
         cut, mend = lambda: network.cut(paths), lambda: network.mend(paths)

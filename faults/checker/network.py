@@ -59,6 +59,13 @@ class Network:
     def mend(self, paths):
         self._change(paths, -1)
 
+    def throttle(self, host, rate):
+        """Limits what the host sends and what it receives, such as to "20mbit". None lifts it."""
+        for place, device in ((host, "eth0"), (CLIENT, f"port{host.split('.')[-1]}")):
+            limit = ["tbf", "rate", rate, "burst", "32kb", "latency", "300ms"] if rate else []
+            verb = "add" if rate else "del"
+            shell(*self._enter[place], "tc", "qdisc", verb, "dev", device, "root", *limit)
+
     def _change(self, paths, step):
         with self._lock:
             changes = {}

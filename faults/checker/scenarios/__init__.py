@@ -37,6 +37,7 @@ NEEDS = {
     operations.slow_worker: (),
     operations.steadily_slow_worker: (),
     operations.slow_from_the_start: (),
+    operations.slow_link: ("isolated",),
     operations.full_disks: ("isolated",),
     operations.commands: (),
     isolation.children_alone: (),

@@ -97,7 +97,7 @@ def steadily_slow_worker(setting):
 
 
 def slow_from_the_start(setting):
-    """Links are shared out unevenly, and again after a death. The bits stay the same."""
+    """A worker is slow during loading, and then another dies. The bits stay the same."""
     with setting.cluster(workers=5) as cluster:
         cluster.expect_everyone()
         draw, faults = random.Random(setting.seed), Faults(cluster)
@@ -110,6 +110,36 @@ def slow_from_the_start(setting):
             cluster.recorder.claim("check", running, "the job still runs when the fault strikes")
             with faults.kill([doomed], draw):
                 uneven.finish()
+
+
+def slow_link(setting):
+    """A link turns slow in the rounds, and another worker dies while the job leaves it out."""
+    with setting.cluster(workers=6, isolated=True) as cluster:
+        cluster.expect_everyone()
+        draw, faults = random.Random(setting.seed), Faults(cluster)
+        slow, doomed = draw.sample(cluster.workers, 2)
+        slowed = _after_a_calm_run(cluster, setting.files(), Generated("rmat", "30M", 200))
+        slowed.start("--checkpoint-every", 5)
+        slowed.wait(lambda: "checkpoint" in slowed.events.seen)
+        with faults.slow_link(slow):
+            slowed.wait(lambda: "slow_machine" in slowed.events.seen)
+            _expect_named(cluster, slowed, slow, "link")
+            with faults.kill([doomed], draw):
+                slowed.finish()
+        changes = slowed.events.of("recovery") + slowed.events.of("moved")
+        left_out = any(change["workers"] == 4 for change in changes)
+        cluster.recorder.claim("slow-machine", left_out, f"the job goes on without both: {changes}")
+        kept = "checkpoint_lost" not in slowed.events.seen
+        cluster.recorder.claim("slow-machine", kept, "the job goes on from its checkpoint")
+
+
+def _expect_named(cluster, job, slow, resource):
+    due = {(slow.name, resource)}
+    told = {(event["worker"], event["resource"]) for event in job.events.of("slow_machine")}
+    cluster.recorder.claim("slow-machine", told == due, f"the events name {due}: {told}")
+    workers = cluster.commands.status()["workers"]
+    shown = {(worker["id"], worker["slow"]) for worker in workers if worker["slow"]}
+    cluster.recorder.claim("slow-machine", shown == due, f"status names {due}: {shown}")
 
 
 def _after_a_calm_run(cluster, files, reference):
@@ -128,6 +158,8 @@ def _expect_given_up(setting, reference, stopped_seconds):
         slowed.start()
         slowed.wait(lambda: len(slowed.events.of("round")) > 20)
         with Faults(cluster).slow(slow, stopped_seconds):
+            slowed.wait(lambda: "slow_machine" in slowed.events.seen)
+            _expect_named(cluster, slowed, slow, "processor")
             slowed.finish()
         _expect_no_rollback(cluster, "slow-worker", slowed, "with one worker slow")
 

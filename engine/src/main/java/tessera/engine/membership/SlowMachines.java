@@ -260,10 +260,7 @@ public final class SlowMachines {
           continue;
         }
         boolean outlier = costly && explained.add(machine);
-        // A disk that has finished nothing may be in a single hiccup.
-        boolean doubtful =
-            loadedLink
-                || (costly && resource == Resource.DISK && machine.sample.disk().work() == 0);
+        boolean doubtful = loadedLink || (costly && resource == Resource.DISK && mayBeAHiccup(machine, median));
         double seconds =
             SAMPLE_SECONDS * Math.max(LEAST_BUSY, machine.busy[index]) / (doubtful ? 2 : 1);
         machine.evidence[index] =
@@ -274,6 +271,12 @@ public final class SlowMachines {
         }
       }
     }
+  }
+
+  /** Healthy disks stall now and then, and for longer if they are all slow. */
+  private static boolean mayBeAHiccup(Machine machine, double median) {
+    return machine.sample.disk().work() == 0
+        || machine.cost[Resource.DISK.ordinal()] < 4 * Resource.DISK.leastTimesMedian * median;
   }
 
   private void convict(Machine machine, Resource resource, double median, long now) {
