@@ -45,7 +45,7 @@ public final class SlowMachines {
     /** The cost is the seconds of waiting for each MiB. */
     DISK(1.0 / 24, 8),
     /** The cost is the seconds of a round trip. */
-    LINK(0.1, 5);
+    LINK(0.15, 5);
 
     private final double leastSlowCost;
     private final double leastTimesMedian;
@@ -89,6 +89,14 @@ public final class SlowMachines {
    */
   private static final double LOADED_LINK_BYTES_A_SECOND = 10 << 20;
 
+  /**
+   * A machine whose disks move this much is likely to run a DataNode, which takes up to four fifths
+   * of a single core for the job's own output. Its processor must then be slower still to count.
+   */
+  private static final double BUSY_STORAGE_MIB_A_SECOND = 16;
+
+  private static final double BUSY_STORAGE_ALLOWANCE = 1.5;
+
   /** Several jobs on one worker sample the same half seconds, which must count once. */
   private static final int LEAST_TICKS_BETWEEN_SAMPLES = 3;
 
@@ -107,7 +115,8 @@ public final class SlowMachines {
     final double[] evidence = new double[Resource.values().length];
     double linkBytesASecond;
 
-    double recentDiskSeconds;
+    double diskMibASecond;
+ double recentDiskSeconds;
  double recentDiskMib;
 
     boolean inEpoch;
@@ -122,7 +131,11 @@ public final class SlowMachines {
       this.worker = worker;
     }
 
-    /** What the other machines' latest samples are compared with. */
+    boolean hasBusyStorage() {
+ return diskMibASecond >= BUSY_STORAGE_MIB_A_SECOND;
+ }
+
+ /** What the other machines' latest samples are compared with. */
     double referenceCost(Resource resource) {
       return resource == Resource.DISK
           ? recentDiskSeconds / (recentDiskMib + DISK_PRIOR_MIB)
@@ -214,6 +227,8 @@ public final class SlowMachines {
     double diskSeconds = disk.busyNanos() / 1e9;
     double diskMib = disk.work() / (double) (1 << 20);
     measure(machine, Resource.DISK, disk.busyNanos() / elapsed, diskSeconds / Math.max(1.0 / 64, diskMib));
+    // Smoothed, since writes reach the disk in bursts.
+    machine.diskMibASecond += (diskMib * 1e9 / elapsed - machine.diskMibASecond) / 3;
     machine.recentDiskSeconds = DISK_AVERAGE_DECAY * machine.recentDiskSeconds + diskSeconds;
     machine.recentDiskMib = DISK_AVERAGE_DECAY * machine.recentDiskMib + diskMib;
     measure(
@@ -251,32 +266,37 @@ public final class SlowMachines {
               each -> each.referenceCost(resource));
       double slowCost = Math.max(resource.leastSlowCost, resource.leastTimesMedian * median);
       for (Machine machine : sampled) {
-        boolean costly = machine.busy[index] >= LEAST_BUSY && machine.cost[index] >= slowCost;
-        boolean loadedLink =
-            costly
-                && resource == Resource.LINK
-                && machine.linkBytesASecond >= LOADED_LINK_BYTES_A_SECOND;
-        if (loadedLink && machine.linkBytesASecond > hubBytesASecond) {
-          continue;
-        }
-        boolean outlier = costly && explained.add(machine);
-        boolean doubtful = loadedLink || (costly && resource == Resource.DISK && mayBeAHiccup(machine, median));
-        double seconds =
-            SAMPLE_SECONDS * Math.max(LEAST_BUSY, machine.busy[index]) / (doubtful ? 2 : 1);
-        machine.evidence[index] =
-            Math.clamp(
-                machine.evidence[index] + (outlier ? seconds : -seconds), 0, MOST_EVIDENCE_SECONDS);
-        if (outlier && machine.evidence[index] >= EVIDENCE_SECONDS) {
+        double seconds = SAMPLE_SECONDS * Math.max(LEAST_BUSY, machine.busy[index]);
+        boolean outlier = isOutlier(machine, resource, slowCost) && explained.add(machine);
+        double change = outlier ? seconds * weight(machine, resource, median, hubBytesASecond) : -seconds;
+        machine.evidence[index] = Math.clamp(machine.evidence[index] + change, 0, MOST_EVIDENCE_SECONDS);
+        if (change > 0 && machine.evidence[index] >= EVIDENCE_SECONDS) {
           convict(machine, resource, median, now);
         }
       }
     }
   }
 
-  /** Healthy disks stall now and then, and for longer if they are all slow. */
-  private static boolean mayBeAHiccup(Machine machine, double median) {
-    return machine.sample.disk().work() == 0
-        || machine.cost[Resource.DISK.ordinal()] < 4 * Resource.DISK.leastTimesMedian * median;
+  private static boolean isOutlier(Machine machine, Resource resource, double slowCost) {
+    boolean sharedWithStorage = resource == Resource.PROCESSOR && machine.hasBusyStorage();
+    return machine.busy[resource.ordinal()] >= LEAST_BUSY
+        && machine.cost[resource.ordinal()] >= slowCost * (sharedWithStorage ? BUSY_STORAGE_ALLOWANCE : 1);
+  }
+
+  /** How much an outlier counts: less if a healthy machine could have produced it. */
+  private static double weight(Machine machine, Resource resource, double median, double hubBytesASecond) {
+    return switch (resource) {
+      case PROCESSOR -> 1;
+      // Healthy disks stall now and then, and for longer if they are all slow.
+      case DISK ->
+          machine.sample.disk().work() == 0 || machine.cost[resource.ordinal()] < 4 * resource.leastTimesMedian * median ? 0.5 : 1;
+      case LINK -> {
+        if (machine.linkBytesASecond >= LOADED_LINK_BYTES_A_SECOND) {
+          yield machine.linkBytesASecond > hubBytesASecond ? 0 : 0.5;
+        }
+        yield machine.hasBusyStorage() ? 0.5 : 1;
+      }
+    };
   }
 
   private void convict(Machine machine, Resource resource, double median, long now) {

@@ -251,9 +251,12 @@ final class Rebalancing {
   private long patienceTicks(Verdict verdict) {
     long ticks = setUpTicks / SET_UPS_PER_PATIENCE;
     // Storage starts to avoid a disk only with the verdict, and needs a moment to.
-    return verdict.resource() == Resource.DISK
-        ? ticks + DETECTION_TICKS
+    return verdict.resource() == Resource.DISK && !isFirstLoad() ? ticks + DETECTION_TICKS
         : Math.max(0, ticks - DETECTION_TICKS);
+  }
+
+  private boolean isFirstLoad() {
+    return record.inputs.get().isEmpty();
   }
 
   private boolean holdsUpTheJob(Verdict verdict) {
@@ -264,7 +267,8 @@ final class Rebalancing {
           members >= WORKERS_WITH_ONE_TO_SPARE || cluster.slowMachines().idleShare() * members > 1;
       case DISK -> {
         List<String> awaited = epoch.waitingFor().stream().map(Status.Waiting::worker).toList();
-        yield savingTicks
+        // Reading all its splits from other machines takes a worker about twice as long.
+ yield isFirstLoad() || savingTicks
                 >= (record.job().serves() ? SERVING_CHECKPOINT_TICKS : BATCH_CHECKPOINT_TICKS)
             || (awaited.contains(verdict.worker().name())
                 && awaited.size() <= Math.max(1, members / 4));

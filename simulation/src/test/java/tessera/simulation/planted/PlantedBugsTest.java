@@ -157,8 +157,7 @@ class PlantedBugsTest {
           new PlantedBug(
               "a processor that is judged by its load and not by its speed",
               "engine/membership/SlowMachines",
-              "&& machine.cost[index] >= slowCost",
-              "&& (resource == Resource.PROCESSOR || machine.cost[index] >= slowCost)",
+              "slowCost * (sharedWithStorage ? BUSY_STORAGE_ALLOWANCE : 1)", "(resource == Resource.PROCESSOR ? 0 : slowCost)",
               "OnlySlowMachinesAreBlamed"),
           new PlantedBug(
               "a link that is judged by its worst path",
