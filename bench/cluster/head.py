@@ -26,6 +26,7 @@ class Head:
     def __init__(self, machine, points):
         self.machine, self.points = machine, points
         self.token = None
+        self.unchecked = []
         self.fit = len(machine.workers)
         self.clean = {}  # The events of each input's last run without a fault, to aim faults by.
         self.answers = read_answers(KIT) | read_answers(machine.results)
@@ -42,6 +43,9 @@ class Head:
                 say(machine, f"generated {case.data} in {time.monotonic() - started:.0f} s, {again} parts twice")
         for case in table:
             self.run_case(case, absent)
+        # Last, since a job from another jar leaves the next case with fresh executors.
+        for case in self.unchecked:
+            say(machine, f"{case.name} {self.check(case)}")
 
     def muster(self):
         """Waits for nine in ten workers' machines and DataNodes, and a little for the rest, whom it returns."""
@@ -99,7 +103,7 @@ class Head:
         words += self.received(name)
         points.wait_for_all([f"{name}/back/{host}" for host in victims], 25)
         if summary.values(events, "done") and case.workload not in ("empty", "warm"):
-            words.append(self.check(case))
+            self.unchecked.append(case)
         words += memory.words(points, case)
         say(self.machine, " ".join(words))
 
