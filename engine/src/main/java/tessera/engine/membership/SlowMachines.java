@@ -45,7 +45,7 @@ public final class SlowMachines {
     /** The cost is the seconds of waiting for each MiB. */
     DISK(1.0 / 24, 8),
     /** The cost is the seconds of a round trip. */
-    LINK(0.15, 5);
+    LINK(0.1, 5);
 
     private final double leastSlowCost;
     private final double leastTimesMedian;
@@ -89,6 +89,9 @@ public final class SlowMachines {
    */
   private static final double LOADED_LINK_BYTES_A_SECOND = 10 << 20;
 
+  /** A round trip up to this long is no evidence on a machine that is moving much data. */
+  private static final double USUAL_QUEUE_SECONDS = 0.15;
+
   /**
    * A machine whose disks move this much is likely to run a DataNode, which takes up to four fifths
    * of a single core for the job's own output. Its processor must then be slower still to count.
@@ -116,8 +119,8 @@ public final class SlowMachines {
     double linkBytesASecond;
 
     double diskMibASecond;
- double recentDiskSeconds;
- double recentDiskMib;
+    double recentDiskSeconds;
+    double recentDiskMib;
 
     boolean inEpoch;
     Health sample = Health.UNKNOWN;
@@ -132,10 +135,10 @@ public final class SlowMachines {
     }
 
     boolean hasBusyStorage() {
- return diskMibASecond >= BUSY_STORAGE_MIB_A_SECOND;
- }
+      return diskMibASecond >= BUSY_STORAGE_MIB_A_SECOND;
+    }
 
- /** What the other machines' latest samples are compared with. */
+    /** What the other machines' latest samples are compared with. */
     double referenceCost(Resource resource) {
       return resource == Resource.DISK
           ? recentDiskSeconds / (recentDiskMib + DISK_PRIOR_MIB)
@@ -226,14 +229,18 @@ public final class SlowMachines {
         Math.max(1, processor.busyNanos() / Math.max(1e6, (double) processor.work())));
     double diskSeconds = disk.busyNanos() / 1e9;
     double diskMib = disk.work() / (double) (1 << 20);
-    measure(machine, Resource.DISK, disk.busyNanos() / elapsed, diskSeconds / Math.max(1.0 / 64, diskMib));
+    measure(
+        machine,
+        Resource.DISK,
+        disk.busyNanos() / elapsed,
+        diskSeconds / Math.max(1.0 / 64, diskMib));
     // Smoothed, since writes reach the disk in bursts.
     machine.diskMibASecond += (diskMib * 1e9 / elapsed - machine.diskMibASecond) / 3;
     machine.recentDiskSeconds = DISK_AVERAGE_DECAY * machine.recentDiskSeconds + diskSeconds;
     machine.recentDiskMib = DISK_AVERAGE_DECAY * machine.recentDiskMib + diskMib;
     measure(
         machine, Resource.LINK, sample.roundTripNanos() > 0 ? 1 : 0, sample.roundTripNanos() / 1e9);
-    
+
     machine.linkBytesASecond = sample.linkBytes() * 1e9 / elapsed;
     return true;
   }
@@ -260,16 +267,15 @@ public final class SlowMachines {
     Set<Machine> explained = new HashSet<>();
     for (Resource resource : Resource.values()) {
       int index = resource.ordinal();
-      double median =
-          median(
-              working,
-              each -> each.referenceCost(resource));
+      double median = median(working, each -> each.referenceCost(resource));
       double slowCost = Math.max(resource.leastSlowCost, resource.leastTimesMedian * median);
       for (Machine machine : sampled) {
         double seconds = SAMPLE_SECONDS * Math.max(LEAST_BUSY, machine.busy[index]);
         boolean outlier = isOutlier(machine, resource, slowCost) && explained.add(machine);
-        double change = outlier ? seconds * weight(machine, resource, median, hubBytesASecond) : -seconds;
-        machine.evidence[index] = Math.clamp(machine.evidence[index] + change, 0, MOST_EVIDENCE_SECONDS);
+        double change =
+            outlier ? seconds * weight(machine, resource, median, hubBytesASecond) : -seconds;
+        machine.evidence[index] =
+            Math.clamp(machine.evidence[index] + change, 0, MOST_EVIDENCE_SECONDS);
         if (change > 0 && machine.evidence[index] >= EVIDENCE_SECONDS) {
           convict(machine, resource, median, now);
         }
@@ -280,21 +286,28 @@ public final class SlowMachines {
   private static boolean isOutlier(Machine machine, Resource resource, double slowCost) {
     boolean sharedWithStorage = resource == Resource.PROCESSOR && machine.hasBusyStorage();
     return machine.busy[resource.ordinal()] >= LEAST_BUSY
-        && machine.cost[resource.ordinal()] >= slowCost * (sharedWithStorage ? BUSY_STORAGE_ALLOWANCE : 1);
+        && machine.cost[resource.ordinal()]
+            >= slowCost * (sharedWithStorage ? BUSY_STORAGE_ALLOWANCE : 1);
   }
 
   /** How much an outlier counts: less if a healthy machine could have produced it. */
-  private static double weight(Machine machine, Resource resource, double median, double hubBytesASecond) {
+  private static double weight(
+      Machine machine, Resource resource, double median, double hubBytesASecond) {
     return switch (resource) {
       case PROCESSOR -> 1;
       // Healthy disks stall now and then, and for longer if they are all slow.
       case DISK ->
-          machine.sample.disk().work() == 0 || machine.cost[resource.ordinal()] < 4 * resource.leastTimesMedian * median ? 0.5 : 1;
+          machine.sample.disk().work() == 0
+                  || machine.cost[resource.ordinal()] < 4 * resource.leastTimesMedian * median
+              ? 0.5
+              : 1;
       case LINK -> {
-        if (machine.linkBytesASecond >= LOADED_LINK_BYTES_A_SECOND) {
-          yield machine.linkBytesASecond > hubBytesASecond ? 0 : 0.5;
+        boolean loaded = machine.linkBytesASecond >= LOADED_LINK_BYTES_A_SECOND;
+        if (!loaded && !machine.hasBusyStorage()) {
+          yield 1;
         }
-        yield machine.hasBusyStorage() ? 0.5 : 1;
+        boolean hub = loaded && machine.linkBytesASecond > hubBytesASecond;
+        yield hub || machine.cost[resource.ordinal()] < USUAL_QUEUE_SECONDS ? 0 : 0.5;
       }
     };
   }

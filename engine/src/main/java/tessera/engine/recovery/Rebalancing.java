@@ -251,7 +251,8 @@ final class Rebalancing {
   private long patienceTicks(Verdict verdict) {
     long ticks = setUpTicks / SET_UPS_PER_PATIENCE;
     // Storage starts to avoid a disk only with the verdict, and needs a moment to.
-    return verdict.resource() == Resource.DISK && !isFirstLoad() ? ticks + DETECTION_TICKS
+    return verdict.resource() == Resource.DISK && !isFirstLoad()
+        ? ticks + DETECTION_TICKS
         : Math.max(0, ticks - DETECTION_TICKS);
   }
 
@@ -268,7 +269,8 @@ final class Rebalancing {
       case DISK -> {
         List<String> awaited = epoch.waitingFor().stream().map(Status.Waiting::worker).toList();
         // Reading all its splits from other machines takes a worker about twice as long.
- yield isFirstLoad() || savingTicks
+        yield isFirstLoad()
+            || savingTicks
                 >= (record.job().serves() ? SERVING_CHECKPOINT_TICKS : BATCH_CHECKPOINT_TICKS)
             || (awaited.contains(verdict.worker().name())
                 && awaited.size() <= Math.max(1, members / 4));

@@ -157,7 +157,8 @@ class PlantedBugsTest {
           new PlantedBug(
               "a processor that is judged by its load and not by its speed",
               "engine/membership/SlowMachines",
-              "slowCost * (sharedWithStorage ? BUSY_STORAGE_ALLOWANCE : 1)", "(resource == Resource.PROCESSOR ? 0 : slowCost)",
+              "slowCost * (sharedWithStorage ? BUSY_STORAGE_ALLOWANCE : 1)",
+              "(resource == Resource.PROCESSOR ? 0 : slowCost)",
               "OnlySlowMachinesAreBlamed"),
           new PlantedBug(
               "a link that is judged by its worst path",
