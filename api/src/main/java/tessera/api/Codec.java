@@ -19,10 +19,7 @@ public interface Codec<T> {
   Codec<Long> LONG = of((value, out) -> out.writeLong(value), DataInput::readLong);
   Codec<Double> DOUBLE = of((value, out) -> out.writeDouble(value), DataInput::readDouble);
   Codec<byte[]> BYTES = of(Encoding::writeBytes, Encoding::readBytes);
-  Codec<String> STRING =
-      BYTES.as(
-          bytes -> new String(bytes, StandardCharsets.UTF_8),
-          text -> text.getBytes(StandardCharsets.UTF_8));
+  Codec<String> STRING = of(Encoding::writeString, Encoding::readString);
   Codec<int[]> INTS = BYTES.as(Encoding::toInts, Encoding::fromInts);
   Codec<long[]> LONGS = BYTES.as(Encoding::toLongs, Encoding::fromLongs);
   Codec<double[]> DOUBLES = BYTES.as(Encoding::toDoubles, Encoding::fromDoubles);
@@ -49,11 +46,8 @@ public interface Codec<T> {
 
   /** A hash of the value's bytes, the same on every node. */
   default long hash(T value) {
-    long hash = 0xcbf29ce484222325L;
-    for (byte b : encode(value)) {
-      hash = (hash ^ (b & 0xff)) * 0x100000001b3L;
-    }
-    return hash;
+    byte[] bytes = encode(value);
+    return KeyHash.of(bytes, 0, bytes.length);
   }
 
   /** A codec for another type, by converting to and from this one. */

@@ -1,5 +1,6 @@
 package tessera.api;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -59,6 +60,11 @@ public interface Controller {
 
   /** The merge of the last round's updates, if it had any. */
   <T> Optional<T> get(Aggregate<T> aggregate);
+
+  /** The greatest values that the last round offered, the greatest first. */
+  default <T> List<T> get(TopK<T> top) {
+    return get(top.aggregate()).orElse(List.of());
+  }
 
   /** Sets the value that kernels read from the next round on. Later changes to it are not seen. */
   <T> void set(Shared<T> shared, T value);

@@ -1,5 +1,8 @@
 package tessera.api;
 
+import java.nio.charset.StandardCharsets;
+import tessera.api.encoding.ByteSource;
+import tessera.api.encoding.ByteSink;
 import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.DataOutput;
@@ -17,19 +20,20 @@ final class Encoding {
   private Encoding() {}
 
   static <T> byte[] encode(Codec<T> codec, T value) {
-    Sink bytes = new Sink();
+    ByteSink bytes = new ByteSink(32);
     try {
-      codec.write(value, new DataOutputStream(bytes));
+      codec.write(value, bytes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return bytes.toByteArray();
+    byte[] array = bytes.array();
+    return array.length == bytes.length() ? array : Arrays.copyOf(array, bytes.length());
   }
 
   static <T> T decode(Codec<T> codec, byte[] bytes, int offset, int length) {
-    Source in = new Source(bytes, offset, length);
+    ByteSource in = new ByteSource(bytes, offset, length);
     try {
-      T value = codec.read(new DataInputStream(in));
+      T value = codec.read(in);
       if (in.available() > 0) {
         throw new IOException("a codec left " + in.available() + " of " + length + " bytes unread");
       }
@@ -66,6 +70,10 @@ final class Encoding {
 
   static byte[] readBytes(DataInput in) throws IOException {
     int length = readLength(in);
+    if (in instanceof ByteSource source) {
+      int at = source.take(length);
+      return Arrays.copyOfRange(source.array(), at, at + length);
+    }
     // Grown as bytes arrive, so that a false length from a client cannot exhaust the heap.
     byte[] bytes = new byte[Math.min(length, 1 << 16)];
     in.readFully(bytes);
@@ -75,6 +83,18 @@ final class Encoding {
       in.readFully(bytes, have, bytes.length - have);
     }
     return bytes;
+  }
+
+  static void writeString(String text, DataOutput out) throws IOException {
+    writeBytes(text.getBytes(StandardCharsets.UTF_8), out);
+  }
+
+  static String readString(DataInput in) throws IOException {
+    if (in instanceof ByteSource source) {
+      int length = readLength(in);
+      return new String(source.array(), source.take(length), length, StandardCharsets.UTF_8);
+    }
+    return new String(readBytes(in), StandardCharsets.UTF_8);
   }
 
   static byte[] fromInts(int[] values) {
@@ -131,63 +151,4 @@ final class Encoding {
     return values;
   }
 
-  /** A {@link java.io.ByteArrayOutputStream} that takes no lock for each byte. */
-  private static final class Sink extends OutputStream {
-    private byte[] bytes = new byte[64];
-    private int length;
-
-    @Override
-    public void write(int value) {
-      makeRoom(1);
-      bytes[length++] = (byte) value;
-    }
-
-    @Override
-    public void write(byte[] more, int offset, int count) {
-      makeRoom(count);
-      System.arraycopy(more, offset, bytes, length, count);
-      length += count;
-    }
-
-    byte[] toByteArray() {
-      return length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
-    }
-
-    private void makeRoom(int count) {
-      if (count > bytes.length - length) {
-        bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(length, count), 2 * bytes.length));
-      }
-    }
-  }
-
-  /** The same for {@link java.io.ByteArrayInputStream}. */
-  private static final class Source extends InputStream {
-    private final byte[] bytes;
-    private final int end;
-    private int at;
-
-    Source(byte[] bytes, int offset, int length) {
-      this.bytes = bytes;
-      at = Objects.checkFromIndexSize(offset, length, bytes.length);
-      end = offset + length;
-    }
-
-    @Override
-    public int read() {
-      return at < end ? bytes[at++] & 0xff : -1;
-    }
-
-    @Override
-    public int read(byte[] into, int offset, int most) {
-      int count = Math.min(most, available());
-      System.arraycopy(bytes, at, into, offset, count);
-      at += count;
-      return count == 0 && most > 0 ? -1 : count;
-    }
-
-    @Override
-    public int available() {
-      return end - at;
-    }
-  }
 }

@@ -7,6 +7,9 @@ package tessera.api;
  * even the kernel's own. Any key can be read: one on another machine costs a round trip the first
  * time in a round. Any key can be updated.
  *
+ * <p>The barrier applies a round's writes to a key in this order, whoever sent them and whenever:
+ * removals, then the <em>greatest</em> of the values that were {@code put}, and then all updates.
+ *
  * <p>Where entries are visited in no particular order, the order can differ between runs and after
  * a recovery. Results stay identical only if they do not depend on it: sum doubles in an exact sum
  * and not a local variable, and sort before taking the first few.
@@ -19,9 +22,8 @@ public interface LongKeyed {
   void prefetch(long... keys);
 
   /**
-   * Removes the value that the key had before this round. Removals apply before the round's
-   * updates, whoever sent them and in whatever order: a key that is both removed and updated ends
-   * with the merge of this round's updates alone. So remove and update together replace a value.
+   * Removes the value that the key had before this round. A key that is both removed and updated
+   * ends with the merge of this round's updates alone.
    */
   void remove(long key);
 

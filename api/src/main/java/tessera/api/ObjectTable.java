@@ -1,5 +1,6 @@
 package tessera.api;
 
+import java.util.List;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -27,6 +28,15 @@ public record ObjectTable<K, V>(
 
     /** Sends an update, which is merged into the key's value by the next round. */
     void update(K key, V value);
+
+    /**
+     * Replaces the key's value by the next round. Of several puts in a round, the one with the
+     * greatest encoding wins, compared as unsigned bytes.
+     */
+    void put(K key, V value);
+
+    /** Starts to read many keys, as {@link #get} would. The list may be reused at once. */
+    PendingRead<List<Optional<V>>> fetch(List<K> keys);
 
     /** Removes the key's present value; see {@link LongKeyed#remove}. */
     void remove(K key);

@@ -1,5 +1,6 @@
 package tessera.api;
 
+import java.util.List;
 /**
  * A kernel's hold on its partition and the rest of the job. It and its views may be used only on
  * the kernel's own thread, and only until the kernel returns. A read, update or output line from
@@ -52,4 +53,15 @@ public interface Partition {
 
   /** Sends an update. The value then belongs to the aggregate. */
   <T> void update(Aggregate<T> aggregate, T value);
+
+  /** Offers a value, which then belongs to the aggregate. */
+  default <T> void update(TopK<T> top, T value) {
+    update(top.aggregate(), List.of(value));
+  }
+
+  /**
+   * Keeps this partition's entries of a {@link Lifetime#ROUND} table for one more round. Any updates
+   * of this round are merged into them, as in a table that lasts.
+   */
+  void keep(Table table);
 }

@@ -1,5 +1,6 @@
 package tessera.api;
 
+import java.util.Comparator;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -38,7 +39,7 @@ public interface Tables {
    * A table of any keys and values, held encoded. Keys are equal when their encodings are.
    *
    * @param placement gives the number that the partitioner places a key by; keys with the same
-   *     number share a partition
+   *     number share a partition. {@link KeyHash} spreads them evenly
    * @param merge may change and return its first argument
    */
   <K, V> ObjectTable<K, V> objects(
@@ -54,7 +55,7 @@ public interface Tables {
   default <K, V> ObjectTable<K, V> objects(
       String name, Codec<K> keyCodec, Codec<V> valueCodec, BinaryOperator<V> merge) {
     return objects(
-        name, keyCodec, valueCodec, keyCodec::hash, Partitioner.hash(), merge, Lifetime.JOB);
+        name, keyCodec, valueCodec, new KeyHash<>(keyCodec), Partitioner.hash(), merge, Lifetime.JOB);
   }
 
   /**
@@ -87,6 +88,14 @@ public interface Tables {
 
   /** An aggregate of any small value. The merge may change and return its first argument. */
   <T> Aggregate<T> aggregate(String name, Codec<T> codec, BinaryOperator<T> merge);
+
+  /**
+   * An aggregate of the k greatest values that kernels offer in a round. Among values that the order
+   * cannot tell apart, the least encoding comes first, so the result is the same in every run.
+   */
+  default <T> TopK<T> topK(String name, int k, Codec<T> codec, Comparator<? super T> order) {
+    return TopK.declare(this, name, k, codec, order);
+  }
 
   /** A small table or other value that the program sets and every worker holds a copy of. */
   <T> Shared<T> shared(String name, Codec<T> codec);

@@ -12,6 +12,18 @@ public record VectorTable(
     /** Sends an update. The array may be reused at once. */
     void update(long key, double[] value);
 
+    /** Sends an update to one element. Only that element travels. */
+    void update(long key, int index, double value);
+
+    /**
+     * Replaces the key's vector by the next round. Of several puts in a round, the one that is
+     * greatest at the first element where they differ wins. The array may be reused at once.
+     */
+    void put(long key, double[] value);
+
+    /** Starts to read many keys, as {@link #get} would. The array may be reused at once. */
+    PendingRead<double[][]> fetch(long... keys);
+
     /** Visits this partition's entries, in no particular order. */
     void forEach(Visitor visitor);
   }

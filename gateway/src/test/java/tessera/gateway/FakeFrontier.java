@@ -1,5 +1,6 @@
 package tessera.gateway;
 
+import tessera.api.PendingRead;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -134,6 +135,18 @@ final class FakeFrontier implements FrontierJob {
     @Override
     public void update(K key, V value) {
       updates.add(Map.entry(key, table.valueCodec().encode(value)));
+    }
+
+    @Override
+    public void put(K key, V value) {
+      remove(key);
+      update(key, value);
+    }
+
+    @Override
+    public PendingRead<List<Optional<V>>> fetch(List<K> keys) {
+      List<Optional<V>> values = keys.stream().map(this::get).toList();
+      return () -> values;
     }
 
     @Override

@@ -37,6 +37,11 @@ public final class Exchange {
     return Transfer.begin(seat, meshOfWidth(order.columns()), lanes, order.step(), step);
   }
 
+  /** The bytes of remote reads, both questions and answers, that came since the last call. */
+  public long takeReadBytes() {
+    return questions.takeBytesReceived();
+  }
+
   public void received(int source, EpochMessage.Batch header, Payload batch) {
     meshOfWidth(header.columns()).received(source, header, batch);
   }

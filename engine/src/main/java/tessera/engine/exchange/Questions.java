@@ -1,5 +1,6 @@
 package tessera.engine.exchange;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,7 @@ final class Questions {
   private final TaskQueue tasks;
   private final UnaryOperator<byte[]> answerer;
   private final Map<Long, CompletableFuture<byte[]>> open = new HashMap<>();
+  private final AtomicLong bytesReceived = new AtomicLong();
   private long nextId;
 
   /** The answerer is called on tasks. */
@@ -44,7 +46,15 @@ final class Questions {
     return answer;
   }
 
+  /** The bytes of the questions and answers that came since the last call, relayed ones too. */
+  long takeBytesReceived() {
+    return bytesReceived.getAndSet(0);
+  }
+
   void received(Question question) {
+    if (question.from() != self) {
+      bytesReceived.addAndGet(question.question().length);
+    }
     if (question.to() != self) {
       streams.send(grid.next(self, question.to()), question);
       return;
@@ -58,6 +68,7 @@ final class Questions {
   }
 
   void received(Response response) {
+    bytesReceived.addAndGet(response.answer().length);
     if (response.to() != self) {
       streams.send(grid.next(self, response.to()), response);
       return;

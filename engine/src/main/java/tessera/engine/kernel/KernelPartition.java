@@ -1,5 +1,6 @@
 package tessera.engine.kernel;
 
+import tessera.api.Table;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Aggregate;
 import tessera.api.Derived;
@@ -141,5 +142,11 @@ final class KernelPartition implements Partition {
   public <T> void update(Aggregate<T> aggregate, T value) {
     run.checkRunning();
     tally.update(aggregate, value);
+  }
+
+  @Override
+  public void keep(Table table) {
+    run.checkRunning();
+    workshop.tables().all().get(table.index()).partition(index()).keep();
   }
 }

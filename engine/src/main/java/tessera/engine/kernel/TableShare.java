@@ -101,7 +101,7 @@ public final class TableShare implements Share {
     for (HeldTable<?> table : workshop.tables().all()) {
       long total = workshop.bytesInLanes(table.index());
       for (int partition : workshop.partitions()) {
-        total += table.partition(partition).bytes();
+        total += table.bytes(partition);
       }
       bytes.put(table.name(), total);
     }

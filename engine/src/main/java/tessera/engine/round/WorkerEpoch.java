@@ -147,7 +147,7 @@ public final class WorkerEpoch {
     long sentNanos = nowNanos();
 
     vitals.doing(Activity.EXCHANGING);
-    long bytesReceived = awaitParcels(order, transfer);
+    long bytesReceived = awaitParcels(order, transfer) + exchange.takeReadBytes();
     // Waiting for others' answers is not computing: it must not make this worker a straggler.
     long exchangeMicros = (nowNanos() - sentNanos + transfer.readNanos()) / 1000;
 

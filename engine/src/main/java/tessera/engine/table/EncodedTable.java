@@ -1,5 +1,7 @@
 package tessera.engine.table;
 
+import tessera.api.Codec;
+import tessera.api.KeyHash;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import tessera.api.ObjectTable;
@@ -9,31 +11,49 @@ import tessera.engine.table.log.ObjectPartition;
 import tessera.engine.table.primitive.Bytes;
 
 /**
- * A table of any keys and values. Its parcels and questions are lists of entries: a partition, the
- * lengths of a key and a value, and those. Only an update has a value.
+ * A table of any keys and values. A parcel is a partition and then writes, as a {@link
+ * tessera.engine.table.log.WriteBuffer} holds them. A question is a list of entries: a partition,
+ * the lengths of a key and of an offset, and those.
  */
 public final class EncodedTable<K, V> extends HeldTable<ObjectPartition<K, V>> {
   public static final int ENTRY_HEADER_BYTES = 3 * Integer.BYTES;
 
   /** An answer must fit in one frame, and the asker cannot know how large the values are. */
-  private static final int FULL_ANSWER_BYTES = 1 << 20;
+  public static final int FULL_ANSWER_BYTES = 1 << 20;
 
   /** At least a full answer, so that nothing follows a value that is cut short. */
   private static final int MAX_CHUNK_BYTES = 8 << 20;
 
   private final ObjectTable<K, V> declared;
+  private final boolean placedByEncoding;
 
   EncodedTable(ObjectTable<K, V> table, Partitioner partitioner, Placement placement, int worker) {
     super(table, partitioner, placement, worker, _ -> new ObjectPartition<>(table));
     declared = table;
+    placedByEncoding =
+        table.placement() instanceof KeyHash<K>(Codec<K> codec)
+            && codec.equals(table.keyCodec())
+            && !overridesHash(codec);
+  }
+
+  private static boolean overridesHash(Codec<?> codec) {
+    try {
+      return codec.getClass().getMethod("hash", Object.class).getDeclaringClass() != Codec.class;
+    } catch (NoSuchMethodException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   public ObjectTable<K, V> declared() {
     return declared;
   }
 
-  public int partitionOfKey(K key) {
-    return partitionOf(declared.placement().applyAsLong(key));
+  /** The partition of an encoded key. */
+  public int partitionOfKey(byte[] key, int at, int length) {
+    return partitionOf(
+        placedByEncoding
+            ? KeyHash.of(key, at, length)
+            : declared.placement().applyAsLong(declared.keyCodec().decode(key, at, length)));
   }
 
   public static void writeEntry(ByteBuffer out, int partition, byte[] key, byte[] value) {
@@ -42,15 +62,7 @@ public final class EncodedTable<K, V> extends HeldTable<ObjectPartition<K, V>> {
 
   @Override
   public void receive(Parcels.Kind kind, ByteBuffer parcel) {
-    readEntries(
-        parcel,
-        (partition, keyAt, keyLength, valueLength) -> {
-          if (kind == Parcels.Kind.UPDATES) {
-            partition.merge(parcel.array(), keyAt, keyLength, valueLength);
-          } else {
-            partition.remove(parcel.array(), keyAt, keyLength);
-          }
-        });
+    partition(Parcels.readBelow(parcel, Integer.MAX_VALUE)).receive(parcel);
   }
 
   /**

@@ -87,7 +87,12 @@ public abstract sealed class HeldTable<P extends TablePartition> permits NumberT
     }
   }
 
-  /** Takes a parcel of updates or removals, from just after its header. */
+  /** Roughly what an owned partition takes; callable from any thread. */
+  public long bytes(int partition) {
+    return partition(partition).bytes();
+  }
+
+  /** Takes a parcel of writes, from just after its header. */
   public abstract void receive(Parcels.Kind kind, ByteBuffer parcel);
 
   /** Answers a question from the frozen version, from just after the table's index. */

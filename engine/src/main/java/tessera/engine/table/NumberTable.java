@@ -1,5 +1,7 @@
 package tessera.engine.table;
 
+import org.jspecify.annotations.Nullable;
+import tessera.engine.table.primitive.LongMap;
 import java.nio.ByteBuffer;
 import java.util.function.IntFunction;
 import tessera.api.Partitioner;
@@ -12,8 +14,14 @@ import tessera.engine.table.primitive.Fold;
 
 /** A table of longs, doubles or vectors: to the engine, each value is some longs. */
 public final class NumberTable extends HeldTable<NumberPartition> {
+  /** How much of a parcel is unpacked at a time. */
+  private static final int BATCH_LONGS = 2 << 10;
+
   private final Fold fold;
   private final int width;
+
+  /** By partition, and guarded by it: the greatest value that this round has put at each key. */
+  private final @Nullable LongMap[] puts;
 
   NumberTable(
       Table table,
@@ -26,6 +34,7 @@ public final class NumberTable extends HeldTable<NumberPartition> {
     super(table, partitioner, placement, worker, make);
     this.fold = fold;
     this.width = width;
+    puts = new LongMap[placement.partitions()];
   }
 
   public Fold fold() {
@@ -45,31 +54,107 @@ public final class NumberTable extends HeldTable<NumberPartition> {
     throw new IllegalArgumentException("table \"" + name() + "\" does not have dense keys");
   }
 
+  /** How many longs an entry has in a parcel of this kind, its key included. */
+  public int strideOf(Parcels.Kind kind) {
+    return switch (kind) {
+      case REMOVALS -> 1;
+      case ELEMENTS -> 3;
+      default -> 1 + width;
+    };
+  }
+
+  /** A parcel is a {@link Packing}, and then runs: a partition, a count, and that many entries. */
   @Override
   public void receive(Parcels.Kind kind, ByteBuffer parcel) {
+    int stride = strideOf(kind);
+    Packing packing = Packing.read(parcel, stride);
+    int most = Math.max(1, Math.min(BATCH_LONGS / stride, parcel.remaining() / packing.entryBytes()));
+    long[] entries = new long[most * stride];
     while (parcel.hasRemaining()) {
-      NumberPartition partition = partition(Parcels.readBelow(parcel, Integer.MAX_VALUE));
-      int count = Parcels.readBelow(parcel, Integer.MAX_VALUE);
-      if (kind == Parcels.Kind.UPDATES) {
-        partition.merge(
-            parcel.array(), Parcels.skip(parcel, (1L + width) * Long.BYTES * count), count);
-      } else {
-        partition.remove(parcel.array(), Parcels.skip(parcel, (long) Long.BYTES * count), count);
+      int partition = Parcels.readBelow(parcel, Integer.MAX_VALUE);
+      for (int left = Parcels.readBelow(parcel, Integer.MAX_VALUE); left > 0; left -= most) {
+        int count = Math.min(left, most);
+        int at = Parcels.skip(parcel, (long) count * packing.entryBytes());
+        packing.unpack(parcel.array(), at, count, entries);
+        apply(kind, partition, entries, count);
       }
+    }
+  }
+
+  private void apply(Parcels.Kind kind, int index, long[] entries, int count) {
+    NumberPartition partition = partition(index);
+    switch (kind) {
+      case REMOVALS -> partition.remove(entries, count);
+      case ELEMENTS -> partition.mergeElements(entries, count);
+      case PUTS -> put(index, entries, count);
+      default -> partition.merge(entries, count);
+    }
+  }
+
+  private void put(int partition, long[] entries, int count) {
+    synchronized (partition(partition)) {
+      LongMap greatest = puts[partition];
+      if (greatest == null) {
+        greatest = new LongMap(LongMap.Use.PUTTING, width);
+        puts[partition] = greatest;
+      }
+      for (int i = 0; i < count; i++) {
+        greatest.putIfGreater(entries, i * (1 + width), fold);
+      }
+    }
+  }
+
+  /** To its partition, a put that has won is a removal and an update. */
+  @Override
+  public void commit(int index) {
+    NumberPartition partition = partition(index);
+    synchronized (partition) {
+      LongMap winners = puts[index];
+      puts[index] = null;
+      if (winners != null) {
+        winners.drain(
+            (entries, count) -> {
+              partition.merge(entries, count);
+              for (int i = 0; i < count; i++) {
+                entries[i] = entries[i * (1 + width)];
+              }
+              partition.remove(entries, count);
+            });
+      }
+    }
+    super.commit(index);
+  }
+
+  @Override
+  public long bytes(int partition) {
+    LongMap pending = puts[partition];
+    return super.bytes(partition) + (pending == null ? 0 : pending.bytes());
+  }
+
+  /** Reads keys that this worker owns. It is fastest if those of a partition are together. */
+  public void readAll(long[] keys, long[] values, boolean[] present) {
+    for (int from = 0, to = 0; from < keys.length; from = to) {
+      int partition = partitionOf(keys[to++]);
+      while (to < keys.length && partitionOf(keys[to]) == partition) {
+        to++;
+      }
+      partition(partition).readAll(keys, from, to, values, present);
     }
   }
 
   /** The question is keys. For each, the answer has a byte for its presence, then its value. */
   @Override
   public byte[] answer(ByteBuffer question) {
-    int count = question.remaining() / Long.BYTES;
-    byte[] answer = new byte[Math.multiplyExact(count, answerBytesEach())];
-    long[] value = new long[width];
-    for (int at = 0; at < answer.length; at += answerBytesEach()) {
-      long key = question.getLong();
-      answer[at] = (byte) (partition(partitionOf(key)).read(key, value, 0) ? 1 : 0);
-      for (int i = 0; i < width; i++) {
-        Bytes.putLong(answer, at + 1 + i * Long.BYTES, value[i]);
+    long[] keys = new long[question.remaining() / Long.BYTES];
+    question.asLongBuffer().get(keys);
+    byte[] answer = new byte[Math.multiplyExact(keys.length, answerBytesEach())];
+    long[] values = new long[keys.length * width];
+    boolean[] present = new boolean[keys.length];
+    readAll(keys, values, present);
+    for (int key = 0, at = 0; key < keys.length; key++) {
+      answer[at++] = (byte) (present[key] ? 1 : 0);
+      for (int i = 0; i < width; i++, at += Long.BYTES) {
+        Bytes.putLong(answer, at, values[key * width + i]);
       }
     }
     return answer;

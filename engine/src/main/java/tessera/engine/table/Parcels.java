@@ -19,7 +19,10 @@ public final class Parcels {
     /** Values without their keys, of an input table's prepared exchange. */
     PREPARED(2),
     /** Part of a parcel that one huge value made too long; see {@link Fragments}. */
-    FRAGMENT(3);
+    FRAGMENT(3),
+    PUTS(4),
+    /** Updates to single elements of vectors. */
+    ELEMENTS(5);
 
     private final byte code;
 

@@ -57,6 +57,7 @@ final class FakeWorkers {
   String partSuffix = ".txt";
   int writingRound;
 
+  private final long heapBytes;
   private final WrittenParts written = new WrittenParts();
   private final Random random = new Random(1);
   private final List<Runnable> inFlight = new ArrayList<>();
@@ -66,6 +67,11 @@ final class FakeWorkers {
   private long round;
 
   FakeWorkers(int workers, Consumer<Tables> declare) {
+    this(workers, 1 << 16, declare);
+  }
+
+  FakeWorkers(int workers, long heapBytes, Consumer<Tables> declare) {
+    this.heapBytes = heapBytes;
     job =
         new Declarations(
             (tables, _) -> {
@@ -86,7 +92,7 @@ final class FakeWorkers {
     placement =
         new Placement(
             IntStream.range(0, PARTITIONS).map(p -> (p + (int) round) % workers).toArray(),
-            Collections.nCopies(workers, new Placement.Machine("host", LANES, 1 << 16)));
+            Collections.nCopies(workers, new Placement.Machine("host", LANES, heapBytes)));
     shares.clear();
     for (int worker = 0; worker < workers; worker++) {
       shares.add(

@@ -1,5 +1,8 @@
 package tessera.engine.kernel;
 
+import java.util.function.Supplier;
+import java.util.Arrays;
+import tessera.api.PendingRead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
@@ -57,6 +60,9 @@ class TableModelTest {
   private Model model;
   private boolean newEpoch;
 
+  /** Whether rounds also put, fetch, keep, and update single elements. */
+  private boolean everyOperation;
+
   static Stream<Arguments> cases() {
     List<Arguments> cases = new ArrayList<>();
     for (Kind kind : Kind.values()) {
@@ -92,6 +98,14 @@ class TableModelTest {
         beingSaved = model;
       }
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("cases")
+  void theSameHoldsWithPutsFetchesSparseUpdatesAndKeptTables(
+      Kind tested, Lifetime lifetime, int seed) throws IOException {
+    everyOperation = true;
+    kernelsSeeExactlyWhatThePreviousRoundLeft(tested, lifetime, seed);
   }
 
   private void pin() {
@@ -142,11 +156,22 @@ class TableModelTest {
     Set<Long> removals = new HashSet<>();
     Map<Long, Long> seen = new HashMap<>();
     Map<Long, Long> seenChanged = new HashMap<>();
+    Map<Long, Long> puts = new HashMap<>();
+    boolean kept = everyOperation && random.nextInt(3) == 0;
     workers.round(
         partition -> {
+          if (kept) {
+            partition.keep(table);
+          }
+          long[] fetchedKeys = LongStream.generate(this::anyKey).limit(everyOperation ? 20 : 0).toArray();
+          Supplier<List<Long>> fetched = fetch(partition, fetchedKeys);
           for (int i = 0; i < operations; i++) {
             long key = anyKey();
-            if (random.nextInt(4) == 0) {
+            if (everyOperation && random.nextInt(5) == 0) {
+              long value = random.nextInt(2000) - 1000;
+              put(partition, key, value);
+              puts.merge(key, value, this::winner);
+            } else if (random.nextInt(4) == 0) {
               remove(partition, key);
               removals.add(key);
             } else {
@@ -157,6 +182,8 @@ class TableModelTest {
           }
           LongStream.generate(this::anyKey).limit(5).forEach(key -> checkRead(partition, key));
           checkRead(partition, 1);
+          assertThat(fetched.get())
+              .isEqualTo(Arrays.stream(fetchedKeys).mapToObj(key -> model.values.getOrDefault(key, 0L)).toList());
           scan(partition, (key, value) -> assertThat(seen.put(key, value)).isNull());
           if (table instanceof LongTable longs) {
             partition
@@ -166,13 +193,14 @@ class TableModelTest {
         });
     assertThat(seen).isEqualTo(model.values);
     assertThat(seenChanged).isEqualTo(table instanceof LongTable ? model.changed : Map.of());
-    advanceModel(updates, removals);
+    advanceModel(updates, removals, puts, kept);
   }
 
-  private void advanceModel(Map<Long, Long> updates, Set<Long> removals) {
+  private void advanceModel(Map<Long, Long> updates, Set<Long> removals, Map<Long, Long> puts, boolean kept) {
     Map<Long, Long> before = table.lifetime() == Lifetime.JOB ? model.values : emptyTable();
-    Map<Long, Long> after = new HashMap<>(before);
+    Map<Long, Long> after = new HashMap<>(kept ? model.values : before);
     removals.forEach(key -> after.compute(key, (_, _) -> dense() ? Long.valueOf(0) : null));
+    after.putAll(puts);
     updates.forEach((key, value) -> after.merge(key, value, Long::sum));
     Map<Long, Long> changed = new HashMap<>(after);
     changed.entrySet().removeIf(entry -> entry.getValue().equals(before.get(entry.getKey())));
@@ -232,10 +260,45 @@ class TableModelTest {
   private void update(Partition partition, long key, long value) {
     switch (table) {
       case LongTable longs -> partition.of(longs).update(key, value);
+      case VectorTable vectors when everyOperation && value % 2 == 0 -> {
+        partition.of(vectors).update(key, 2, (double) -value);
+        partition.of(vectors).update(key, 0, (double) value);
+      }
       case VectorTable vectors ->
           partition.of(vectors).update(key, new double[] {value, 0, -value});
       default -> objects(partition).update(key, value);
     }
+  }
+
+  private void put(Partition partition, long key, long value) {
+    switch (table) {
+      case LongTable longs -> partition.of(longs).put(key, value);
+      case VectorTable vectors -> partition.of(vectors).put(key, new double[] {value, 0, -value});
+      default -> objects(partition).put(key, value);
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  private long winner(long one, long other) {
+    if (kind != Kind.OBJECTS) {
+      return Math.max(one, other);
+    }
+    Codec<Long> codec = ((ObjectTable<Long, Long>) table).valueCodec();
+    return Arrays.compareUnsigned(codec.encode(one), codec.encode(other)) > 0 ? one : other;
+  }
+
+  /** An absent key gives 0. */
+  private Supplier<List<Long>> fetch(Partition partition, long[] keys) {
+    if (table instanceof LongTable longs) {
+      PendingRead<long[]> read = partition.of(longs).fetch(keys);
+      return () -> Arrays.stream(read.await()).boxed().toList();
+    }
+    if (table instanceof VectorTable vectors) {
+      PendingRead<double[][]> read = partition.of(vectors).fetch(keys);
+      return () -> Arrays.stream(read.await()).map(TableModelTest::valueOf).toList();
+    }
+    var read = objects(partition).fetch(Arrays.stream(keys).boxed().toList());
+    return () -> read.await().stream().map(value -> value.orElse(0L)).toList();
   }
 
   private void checkRead(Partition partition, long key) {

@@ -50,16 +50,11 @@ class ChainTest {
   }
 
   private static void update(NumberPartition partition, long key, long value) {
-    byte[] entry = new byte[16];
-    Bytes.putLong(entry, 0, key);
-    Bytes.putLong(entry, 8, value);
-    partition.merge(entry, 0, 1);
+    partition.merge(new long[] {key, value}, 1);
   }
 
   private static void remove(NumberPartition partition, long key) {
-    byte[] entry = new byte[8];
-    Bytes.putLong(entry, 0, key);
-    partition.remove(entry, 0, 1);
+    partition.remove(new long[] {key}, 1);
   }
 
   private int fill(NumberPartition partition, int keys, LongSupplier values) {

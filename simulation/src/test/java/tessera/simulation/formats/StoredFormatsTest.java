@@ -1,5 +1,9 @@
 package tessera.simulation.formats;
 
+import tessera.api.ObjectTable;
+import tessera.engine.table.log.WriteBuffer;
+import tessera.engine.table.EncodedTable;
+import tessera.engine.table.Packing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -115,17 +119,24 @@ class StoredFormatsTest {
       throws IOException {
     boolean updates = kind == Parcels.Kind.UPDATES;
     ByteBuffer parcel = ByteBuffer.allocate(8 << 10).order(ByteOrder.LITTLE_ENDIAN);
-    for (long key = 0; key < keys; key++) {
-      if (table instanceof NumberTable numbers) {
-        parcel.putInt(0).putInt(1).putLong(key);
+    if (table instanceof NumberTable numbers) {
+      new Packing(numbers.strideOf(kind), 0, Long.BYTES, 0, Long.BYTES).write(parcel);
+      parcel.putInt(0).putInt(keys);
+      for (long key = 0; key < keys; key++) {
+        parcel.putLong(key);
         for (int element = 0; updates && element < numbers.width(); element++) {
           parcel.putLong(values.applyAsLong(key));
         }
-      } else {
-        byte[] name = Codec.STRING.encode("key " + key);
-        byte[] value = updates ? Codec.LONG.encode(values.applyAsLong(key)) : new byte[0];
-        parcel.putInt(0).putInt(name.length).putInt(value.length).put(name).put(value);
       }
+    } else {
+      @SuppressWarnings("unchecked")
+      ObjectTable<String, Long> objects = ((EncodedTable<String, Long>) table).declared();
+      WriteBuffer writes = new WriteBuffer();
+      for (long key = 0; key < keys; key++) {
+        int operation = updates ? WriteBuffer.UPDATE : WriteBuffer.REMOVE;
+        writes.add(objects, operation, "key " + key, values.applyAsLong(key));
+      }
+      parcel.putInt(0).put(writes.array(), 0, writes.length());
     }
     table.receive(kind, parcel.flip());
     table.commit(0);

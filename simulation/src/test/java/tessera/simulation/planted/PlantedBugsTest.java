@@ -68,7 +68,7 @@ class PlantedBugsTest {
               "a read of the pending version",
               "engine/table/log/HashedPartition",
               "return frozen.find(key) != LogIndex.ABSENT;",
-              "return frozen.find(key) != LogIndex.ABSENT || binOf(key).mergeBuffer().find(key) >= 0;",
+              "return frozen.find(key) != LogIndex.ABSENT || updates.find(key) >= 0;",
               "ReadsSeeTheLastBarrier"),
           new PlantedBug(
               "a record before the fsync",

@@ -1,5 +1,6 @@
 package tessera.engine.kernel.view;
 
+import tessera.api.PendingRead;
 import tessera.api.DoubleTable;
 import tessera.engine.table.partition.NumberPartition;
 
@@ -17,6 +18,22 @@ public final class DoubleView extends NumberView implements DoubleTable.View {
   @Override
   public void update(long key, double value) {
     updates().update(key, fold.toBits(value));
+  }
+
+  @Override
+  public void put(long key, double value) {
+    updates().put(new long[] {key, fold.toBits(value)});
+  }
+
+  @Override
+  public PendingRead<double[]> fetch(long... keys) {
+    return fetch(keys, bits -> {
+      double[] values = new double[bits.length];
+      for (int i = 0; i < bits.length; i++) {
+        values[i] = fold.toDouble(bits[i]);
+      }
+      return values;
+    });
   }
 
   @Override

@@ -1,5 +1,6 @@
 package tessera.engine.kernel.view;
 
+import tessera.api.PendingRead;
 import tessera.api.LongTable;
 import tessera.engine.table.partition.NumberPartition;
 
@@ -17,6 +18,16 @@ public final class LongView extends NumberView implements LongTable.View {
   @Override
   public void update(long key, long value) {
     updates().update(key, value);
+  }
+
+  @Override
+  public void put(long key, long value) {
+    updates().put(new long[] {key, value});
+  }
+
+  @Override
+  public PendingRead<long[]> fetch(long... keys) {
+    return fetch(keys, bits -> bits);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package tessera.engine.kernel.view;
 
+import java.util.function.Function;
+import tessera.api.PendingRead;
 import tessera.api.LongKeyed;
 import tessera.api.Table;
 import tessera.engine.table.access.NumberReads;
@@ -41,6 +43,16 @@ abstract class NumberView implements LongKeyed {
   final NumberPartition own() {
     run.checkRunning();
     return own;
+  }
+
+  /** The function turns the values' bits, one value after another, into what the kernel gets. */
+  final <T> PendingRead<T> fetch(long[] keys, Function<long[], T> convert) {
+    run.lane().checkAborted();
+    NumberReads.Batch batch = reads().fetch(keys);
+    return () -> {
+      run.checkRunning();
+      return convert.apply(batch.await());
+    };
   }
 
   /** Lets a recovery break into a long scan. */

@@ -1,5 +1,7 @@
 package tessera.engine.kernel.view;
 
+import java.util.List;
+import tessera.api.PendingRead;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -36,8 +38,24 @@ public final class ObjectView<K, V> implements ObjectTable.View<K, V> {
 
   @Override
   public void update(K key, V value) {
-    checkRunning();
+    run.checkRunning();
     updates.update(key, value);
+  }
+
+  @Override
+  public void put(K key, V value) {
+    run.checkRunning();
+    updates.put(key, value);
+  }
+
+  @Override
+  public PendingRead<List<Optional<V>>> fetch(List<K> keys) {
+    checkRunning();
+    ObjectReads<K, V>.Batch batch = reads.fetch(keys);
+    return () -> {
+      checkRunning();
+      return batch.await();
+    };
   }
 
   @Override

@@ -1,16 +1,20 @@
 package tessera.engine.kernel.view;
 
+import tessera.engine.table.access.NumberUpdates;
+import tessera.api.PendingRead;
 import tessera.api.VectorTable;
 
 /** A table of vectors, as one kernel sees it. */
 public final class VectorView extends NumberView implements VectorTable.View {
   private final VectorTable table;
+
+  /** Room for a value, or for a key and a value. */
   private final long[] bits;
 
   public VectorView(KernelRun run, VectorTable table) {
     super(run, table);
     this.table = table;
-    bits = new long[table.length()];
+    bits = new long[1 + table.length()];
   }
 
   @Override
@@ -24,6 +28,40 @@ public final class VectorView extends NumberView implements VectorTable.View {
   public void update(long key, double[] value) {
     checkLength(value);
     updates().update(key, value);
+  }
+
+  @Override
+  public void update(long key, int index, double value) {
+    if (index < 0 || index >= table.length()) {
+      throw new IllegalArgumentException(
+          "table \"%s\" holds vectors of %d elements, which have no index %d"
+              .formatted(table.name(), table.length(), index));
+    }
+    updates().update(key, index, fold.toBits(value));
+  }
+
+  @Override
+  public void put(long key, double[] value) {
+    checkLength(value);
+    NumberUpdates updates = updates();
+    bits[0] = key;
+    for (int i = 0; i < value.length; i++) {
+      bits[1 + i] = fold.toBits(value[i]);
+    }
+    updates.put(bits);
+  }
+
+  @Override
+  public PendingRead<double[][]> fetch(long... keys) {
+    return fetch(
+        keys,
+        values -> {
+          double[][] vectors = new double[values.length / table.length()][table.length()];
+          for (int i = 0; i < vectors.length; i++) {
+            convert(values, i * table.length(), vectors[i]);
+          }
+          return vectors;
+        });
   }
 
   @Override

@@ -13,9 +13,9 @@ final class EncodedKey implements Comparable<EncodedKey> {
   final byte[] bytes;
 
   <K> EncodedKey(EncodedTable<K, ?> table, K key) {
-    partition = table.partitionOfKey(key);
     bytes = table.declared().keyCodec().encode(key);
     EntryLimits.checkKey(table.declared(), key, bytes.length);
+    partition = table.partitionOfKey(bytes, 0, bytes.length);
   }
 
   @Override

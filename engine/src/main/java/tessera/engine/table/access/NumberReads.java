@@ -1,5 +1,6 @@
 package tessera.engine.table.access;
 
+import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,7 +39,7 @@ public final class NumberReads implements TableAccess {
     if (owned != null) {
       return owned.get(key);
     }
-    int at = fetch(key);
+    int at = cached(key);
     return cache.slots()[at + 2];
   }
 
@@ -47,7 +48,7 @@ public final class NumberReads implements TableAccess {
     if (owned != null) {
       owned.read(key, into, 0);
     } else {
-      int at = fetch(key);
+      int at = cached(key);
       System.arraycopy(cache.slots(), at + 2, into, 0, table.width());
     }
   }
@@ -57,11 +58,11 @@ public final class NumberReads implements TableAccess {
     if (owned != null) {
       return owned.contains(key);
     }
-    int at = fetch(key);
+    int at = cached(key);
     return cache.slots()[at + 1] != 0;
   }
 
-  private int fetch(long key) {
+  private int cached(long key) {
     int at = cache.find(key);
     if (at >= 0) {
       return at;
@@ -75,53 +76,116 @@ public final class NumberReads implements TableAccess {
     if (cache.size() >= maxEntries) {
       cache.clear();
     }
-    Map<Integer, LongList> byOwner = new TreeMap<>();
+    LongList missing = new LongList();
     LongMap wanted = new LongMap(LongMap.Use.PENDING, 0);
     for (long key : keys) {
-      int partition = table.partitionOf(key);
-      if (table.partitionIfOwned(partition) == null && cache.find(key) < 0 && wanted.add(key) < 0) {
-        byOwner
-            .computeIfAbsent(outbox.placement().ownerOf(partition), _ -> new LongList())
-            .add(key);
+      if (table.partitionIfOwned(table.partitionOf(key)) == null
+          && cache.find(key) < 0
+          && wanted.add(key) < 0) {
+        missing.add(key);
       }
     }
-    int most = Math.max(1, MAX_ANSWER_BYTES / table.answerBytesEach());
-    byOwner.forEach(
-        (owner, list) -> {
-          for (int from = 0; from < list.size(); from += most) {
-            ask(owner, list, from, Math.min(list.size(), from + most));
-          }
-        });
-    questions.awaitAll();
-  }
-
-  private void ask(int owner, LongList keys, int from, int to) {
-    ByteBuffer question = OpenQuestions.about(table, (to - from) * Long.BYTES);
-    for (int i = from; i < to; i++) {
-      question.putLong(keys.get(i));
+    if (missing.size() == 0) {
+      return;
     }
-    questions.ask(
-        owner,
-        question,
-        answer -> {
-          int entry = Parcels.skip(answer, (long) (to - from) * table.answerBytesEach());
-          for (int i = from; i < to; i++, entry += table.answerBytesEach()) {
-            remember(keys.get(i), answer.array(), entry);
-          }
-        });
+    Batch batch = fetch(missing.toArray());
+    long[] values = batch.await();
+    for (int i = 0; i < missing.size(); i++) {
+      int at = ~cache.add(missing.get(i));
+      cache.slots()[at + 1] = batch.present[i] ? 1 : 0;
+      System.arraycopy(values, i * table.width(), cache.slots(), at + 2, table.width());
+    }
   }
 
-  private void remember(long key, byte[] answer, int entry) {
-    int added = cache.add(key);
-    int at = added < 0 ? ~added : added;
-    cache.slots()[at + 1] = answer[entry];
-    for (int i = 0; i < table.width(); i++) {
-      cache.slots()[at + 2 + i] = Bytes.getLong(answer, entry + 1 + i * Long.BYTES);
+  /** Asks the other owners, and reads this worker's own keys while they answer. Caches nothing. */
+  public Batch fetch(long[] keys) {
+    int[] partitions = new int[keys.length];
+    Arrays.setAll(partitions, i -> table.partitionOf(keys[i]));
+    int[] order = outbox.sorter().orderOf(partitions, keys.length);
+    Batch batch = new Batch(order);
+    int most = Math.max(1, MAX_ANSWER_BYTES / table.answerBytesEach());
+    int ownFrom = 0;
+    int ownTo = 0;
+    for (int from = 0, to = 0; from < keys.length; from = to) {
+      int partition = partitions[order[from]];
+      int owner = outbox.placement().ownerOf(partition);
+      while (to < keys.length && outbox.placement().ownerOf(partitions[order[to]]) == owner) {
+        to++;
+      }
+      if (table.partitionIfOwned(partition) != null) {
+        ownFrom = from;
+        ownTo = to;
+        continue;
+      }
+      for (int first = from; first < to; first += most) {
+        batch.ask(owner, keys, first, Math.min(to, first + most));
+      }
+    }
+    batch.readOwn(keys, ownFrom, ownTo);
+    return batch;
+  }
+
+  /** Reads that are under way. */
+  public final class Batch {
+    /** The places of the keys, by owner. The methods take ranges of this. */
+    private final int[] order;
+
+    private final long[] values;
+    private final boolean[] present;
+    private final int width = table.width();
+    private int unanswered;
+
+    private Batch(int[] order) {
+      this.order = order;
+      values = new long[Math.multiplyExact(order.length, width)];
+      present = new boolean[order.length];
+    }
+
+    /** The values, one after another. */
+    public long[] await() {
+      questions.awaitUntil(() -> unanswered == 0);
+      return values;
+    }
+
+    private void ask(int owner, long[] keys, int from, int to) {
+      ByteBuffer question = OpenQuestions.about(table, (to - from) * Long.BYTES);
+      for (int i = from; i < to; i++) {
+        question.putLong(keys[order[i]]);
+      }
+      unanswered++;
+      questions.ask(owner, question, answer -> readAnswer(answer, from, to));
+    }
+
+    private void readAnswer(ByteBuffer answer, int from, int to) {
+      byte[] bytes = answer.array();
+      int at = Parcels.skip(answer, (long) (to - from) * table.answerBytesEach());
+      for (int i = from; i < to; i++) {
+        present[order[i]] = bytes[at++] != 0;
+        for (int element = 0; element < width; element++, at += Long.BYTES) {
+          values[order[i] * width + element] = Bytes.getLong(bytes, at);
+        }
+      }
+      unanswered--;
+    }
+
+    private void readOwn(long[] keys, int from, int to) {
+      long[] own = new long[to - from];
+      Arrays.setAll(own, i -> keys[order[from + i]]);
+      long[] ownValues = new long[own.length * width];
+      boolean[] ownPresent = new boolean[own.length];
+      table.readAll(own, ownValues, ownPresent);
+      for (int i = 0; i < own.length; i++) {
+        present[order[from + i]] = ownPresent[i];
+        for (int element = 0; element < width; element++) {
+          values[order[from + i] * width + element] = ownValues[i * width + element];
+        }
+      }
     }
   }
 
   @Override
   public void endRound() {
+    questions.awaitAll();
     cache.endRound();
   }
 

@@ -16,6 +16,9 @@ import tessera.engine.table.primitive.LongMap;
 public final class NumberUpdates implements TableAccess {
   private static final int BATCH_LONGS = 1 << 10;
 
+  /** Puts and removals seldom repeat a key, so their maps are kept within a core's own cache. */
+  private static final int MAX_MAP_BYTES = 512 << 10;
+
   private final NumberTable table;
   private final Outbox outbox;
   private final Fold fold;
@@ -23,6 +26,9 @@ public final class NumberUpdates implements TableAccess {
   private final int maxEntries;
   private final Combiner combiner;
   private final LongMap removals = new LongMap(LongMap.Use.COMBINING, 0);
+  private final LongMap puts;
+  private final ElementUpdates elements;
+  private final SendBuffer outgoingPuts;
   private final SendBuffer outgoingUpdates;
   private final SendBuffer outgoingRemovals;
   private final long[] batch;
@@ -31,14 +37,20 @@ public final class NumberUpdates implements TableAccess {
   private int batched;
   private int random;
 
+  /** Of the puts and element updates to an exact sum that the table has not been told of. */
+  private long magnitude;
+
   NumberUpdates(NumberTable table, Outbox outbox, long maxBytes) {
     this.table = table;
     this.outbox = outbox;
     fold = table.fold();
     stride = 1 + table.width();
-    maxEntries = LongMap.entriesWithin(maxBytes, table.width());
+    maxEntries = LongMap.entriesWithin(Math.min(maxBytes, MAX_MAP_BYTES), table.width());
     outgoingUpdates = new SendBuffer(table, outbox, Parcels.Kind.UPDATES);
     outgoingRemovals = new SendBuffer(table, outbox, Parcels.Kind.REMOVALS);
+    outgoingPuts = new SendBuffer(table, outbox, Parcels.Kind.PUTS);
+    puts = new LongMap(LongMap.Use.COMBINING, table.width());
+    elements = new ElementUpdates(fold, new SendBuffer(table, outbox, Parcels.Kind.ELEMENTS));
     combiner = new Combiner(fold, table.width(), maxBytes, outgoingUpdates);
     batch = new long[Math.clamp(BATCH_LONGS / stride, 1, maxEntries / 4) * stride];
   }
@@ -74,6 +86,25 @@ public final class NumberUpdates implements TableAccess {
     }
   }
 
+  /** Updates one element of a vector. */
+  public void update(long key, int index, long bits) {
+    handover.begin();
+    magnitude = Fold.addMagnitudes(magnitude, fold.isExact() ? Math.abs(bits) : 0);
+    elements.add(key, index, bits);
+    handover.end();
+  }
+
+  /** Takes a key followed by its value. */
+  public void put(long[] entry) {
+    handover.begin();
+    if (puts.size() >= maxEntries) {
+      puts.drain(outgoingPuts::accept);
+    }
+    magnitude = Fold.addMagnitudes(magnitude, fold.isExact() ? magnitudeOf(entry, 0) : 0);
+    puts.putIfGreater(entry, 0, fold);
+    handover.end();
+  }
+
   public void remove(long key) {
     if (removals.size() >= maxEntries) {
       handover.begin();
@@ -100,17 +131,21 @@ public final class NumberUpdates implements TableAccess {
     handover.end();
   }
 
-  /** A vector counts as its largest element. */
   private long magnitudeOfBatch() {
     long total = 0;
     for (int entry = 0; entry < batched; entry += stride) {
-      long largest = Math.abs(batch[entry + 1]);
-      for (int i = 2; i < stride; i++) {
-        largest = Math.max(largest, Math.abs(batch[entry + i]));
-      }
-      total = Fold.addMagnitudes(total, largest);
+      total = Fold.addMagnitudes(total, stride == 2 ? Math.abs(batch[entry + 1]) : magnitudeOf(batch, entry));
     }
     return total;
+  }
+
+  /** A vector counts as its largest element. */
+  private long magnitudeOf(long[] entries, int entry) {
+    long largest = 0;
+    for (int i = 1; i < stride; i++) {
+      largest = Math.max(largest, Math.abs(entries[entry + i]));
+    }
+    return largest;
   }
 
   @Override
@@ -121,10 +156,16 @@ public final class NumberUpdates implements TableAccess {
     removals.drain(outgoingRemovals::accept);
     outgoingRemovals.send();
     removals.endRound();
+    puts.drain(outgoingPuts::accept);
+    outgoingPuts.send();
+    puts.endRound();
+    elements.endRound();
+    table.addMagnitude(magnitude);
+    magnitude = 0;
   }
 
   @Override
   public long bytes() {
-    return combiner.bytes() + outgoingUpdates.bytes() + removals.bytes() + outgoingRemovals.bytes();
+    return combiner.bytes() + outgoingUpdates.bytes() + removals.bytes() + outgoingRemovals.bytes() + puts.bytes() + outgoingPuts.bytes() + elements.bytes();
   }
 }

@@ -1,5 +1,7 @@
 package tessera.engine.table.access;
 
+import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,6 +32,9 @@ public final class ObjectReads<K, V> implements TableAccess {
   private Map<EncodedKey, Optional<byte[]>> cache = new HashMap<>();
   private long bytes;
 
+  /** Of the last answer. Large values are asked for a few at a time, so that all come at once. */
+  private int bytesPerValue = 1;
+
   ObjectReads(EncodedTable<K, V> table, Outbox outbox, long maxBytes) {
     this.table = table;
     this.outbox = outbox;
@@ -52,69 +57,117 @@ public final class ObjectReads<K, V> implements TableAccess {
   /** Afterwards all of these keys are at hand, even if earlier ones had to make room. */
   public void prefetch(Collection<K> keys) {
     if (bytes > maxBytes) {
-      endRound();
+      clearCache();
     }
-    Map<Integer, List<EncodedKey>> byOwner = new TreeMap<>();
-    Set<EncodedKey> wanted = new HashSet<>();
+    Set<EncodedKey> missing = new LinkedHashSet<>();
     for (K key : keys) {
       EncodedKey encoded = new EncodedKey(table, key);
-      if (table.partitionIfOwned(encoded.partition) == null
-          && !cache.containsKey(encoded)
-          && wanted.add(encoded)) {
-        int owner = outbox.placement().ownerOf(encoded.partition);
-        byOwner.computeIfAbsent(owner, _ -> new ArrayList<>()).add(encoded);
+      if (table.partitionIfOwned(encoded.partition) == null && !cache.containsKey(encoded)) {
+        missing.add(encoded);
       }
     }
-    // An owner answers only the first few keys of a question if their values are large.
-    while (!byOwner.isEmpty()) {
+    Batch batch = new Batch(List.copyOf(missing));
+    batch.awaitAnswers();
+    for (int i = 0; i < batch.keys.size(); i++) {
+      byte[] value = batch.values[i];
+      cache.put(batch.keys.get(i), Optional.ofNullable(value));
+      bytes += EncodedKey.OVERHEAD_BYTES + batch.keys.get(i).bytes.length;
+      bytes += value == null ? 0 : value.length;
+    }
+  }
+
+  /** Asks the other owners. Caches nothing. */
+  public Batch fetch(List<K> keys) {
+    return new Batch(keys.stream().map(key -> new EncodedKey(table, key)).toList());
+  }
+
+  /** Reads that are under way. */
+  public final class Batch {
+    private final List<EncodedKey> keys;
+
+    /** Of the keys that other workers own. */
+    private final byte[] @Nullable [] values;
+
+    private int unanswered;
+
+    private Batch(List<EncodedKey> keys) {
+      this.keys = keys;
+      values = new byte[keys.size()][];
+      Map<Integer, List<Integer>> byOwner = new TreeMap<>();
+      for (int i = 0; i < keys.size(); i++) {
+        int partition = keys.get(i).partition;
+        if (table.partitionIfOwned(partition) == null) {
+          byOwner
+              .computeIfAbsent(outbox.placement().ownerOf(partition), _ -> new ArrayList<>())
+              .add(i);
+        }
+      }
       byOwner.forEach(this::askAll);
-      questions.awaitAll();
-      byOwner.values().forEach(asked -> asked.removeIf(cache::containsKey));
-      byOwner.values().removeIf(List::isEmpty);
     }
-  }
 
-  private void askAll(int owner, List<EncodedKey> keys) {
-    for (int from = 0, to = 0; from < keys.size(); from = to) {
-      for (int length = 0;
-          to < keys.size() && to - from < MAX_KEYS_ASKED && length < FULL_QUESTION_BYTES;
-          to++) {
-        length += keys.get(to).bytes.length;
+    public List<Optional<V>> await() {
+      awaitAnswers();
+      List<Optional<V>> found = new ArrayList<>(keys.size());
+      for (int i = 0; i < keys.size(); i++) {
+        ObjectPartition<K, V> owned = table.partitionIfOwned(keys.get(i).partition);
+        found.add(
+            owned == null
+                ? Optional.ofNullable(values[i]).map(table.declared().valueCodec()::decode)
+                : Optional.ofNullable(owned.get(keys.get(i).bytes)));
       }
-      ask(owner, keys.subList(from, to));
+      return found;
+    }
+
+    private void awaitAnswers() {
+      questions.awaitUntil(() -> unanswered == 0);
+    }
+
+    private void askAll(int owner, List<Integer> places) {
+      int most = Math.clamp(EncodedTable.FULL_ANSWER_BYTES / bytesPerValue, 1, MAX_KEYS_ASKED);
+      for (int from = 0, to = 0; from < places.size(); from = to) {
+        int length = 0;
+        for (; to < places.size() && to - from < most && length < FULL_QUESTION_BYTES; to++) {
+          length += EncodedTable.ENTRY_HEADER_BYTES + keys.get(places.get(to)).bytes.length;
+        }
+        ask(owner, places.subList(from, to), length);
+      }
+    }
+
+    private void ask(int owner, List<Integer> places, int length) {
+      ByteBuffer question = OpenQuestions.about(table, length);
+      for (int place : places) {
+        EncodedKey key = keys.get(place);
+        EncodedTable.writeEntry(question, key.partition, key.bytes, NO_VALUE);
+      }
+      unanswered++;
+      questions.ask(owner, question, answer -> readAnswer(owner, places, answer));
+    }
+
+    /** An answer may have only the first few values, but has at least one. */
+    private void readAnswer(int owner, List<Integer> places, ByteBuffer answer) {
+      int count = 0;
+      do {
+        int place = places.get(count++);
+        values[place] = readValue(keys.get(place), answer);
+      } while (count < places.size() && answer.hasRemaining());
+      bytesPerValue = Math.max(1, answer.position() / count);
+      askAll(owner, places.subList(count, places.size()));
+      unanswered--;
     }
   }
 
-  private void ask(int owner, List<EncodedKey> keys) {
-    int length =
-        keys.stream().mapToInt(key -> EncodedTable.ENTRY_HEADER_BYTES + key.bytes.length).sum();
-    ByteBuffer question = OpenQuestions.about(table, length);
-    keys.forEach(key -> EncodedTable.writeEntry(question, key.partition, key.bytes, NO_VALUE));
-    questions.ask(owner, question, answer -> rememberAll(keys, answer));
-  }
-
-  /** An answer has at least one value, so asking again makes headway. */
-  private void rememberAll(List<EncodedKey> keys, ByteBuffer answer) {
-    int next = 0;
-    do {
-      remember(keys.get(next++), answer);
-    } while (next < keys.size() && answer.hasRemaining());
-  }
-
-  private void remember(EncodedKey key, ByteBuffer answer) {
+  private byte @Nullable [] readValue(EncodedKey key, ByteBuffer answer) {
     int length = Parcels.readBelow(answer, Integer.MAX_VALUE) - 1;
-    bytes += EncodedKey.OVERHEAD_BYTES + key.bytes.length + length;
     if (length < 0) {
-      cache.put(key, Optional.empty());
-    } else {
-      ByteBuffer value = ByteBuffer.allocate(length);
-      int present = Math.min(length, answer.remaining());
-      value.put(answer.array(), Parcels.skip(answer, present), present);
-      while (value.hasRemaining()) {
-        fetchNextChunk(key, value);
-      }
-      cache.put(key, Optional.of(value.array()));
+      return null;
     }
+    ByteBuffer value = ByteBuffer.allocate(length);
+    int present = Math.min(length, answer.remaining());
+    value.put(answer.array(), Parcels.skip(answer, present), present);
+    while (value.hasRemaining()) {
+      fetchNextChunk(key, value);
+    }
+    return value.array();
   }
 
   /** The owner's version is frozen until the round ends, so all chunks are of one value. */
@@ -133,6 +186,11 @@ public final class ObjectReads<K, V> implements TableAccess {
 
   @Override
   public void endRound() {
+    questions.awaitAll();
+    clearCache();
+  }
+
+  private void clearCache() {
     if (!cache.isEmpty()) {
       cache = new HashMap<>();
       bytes = 0;

@@ -1,147 +1,168 @@
 package tessera.engine.table.access;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import tessera.api.Codec;
+import tessera.api.Partitioner;
 import tessera.engine.step.Lane;
 import tessera.engine.table.EncodedTable;
 import tessera.engine.table.Parcels;
 import tessera.engine.table.log.EntryLimits;
+import tessera.engine.table.log.WriteBuffer;
+import tessera.engine.table.log.WriteCombiner;
 
 /**
- * Combines one lane's updates to a table of objects, until they reach a limit or the round ends.
+ * One thread's writes to a table of objects. They are encoded into a buffer, so the caller may go on
+ * changing its keys and values. A full buffer is combined if a sample shows that its keys repeat,
+ * and is sent unless that has freed most of it.
  */
 public final class ObjectUpdates<K, V> implements TableAccess {
-  private static final byte[] NO_VALUE = {};
-  private static final int ROOM = Lane.MAX_PARCEL_BYTES - Parcels.HEADER_BYTES;
+  private static final int ROOM = Lane.MAX_PARCEL_BYTES - Parcels.HEADER_BYTES - Integer.BYTES;
 
   /** A prime, so as not to fall into step with the kernel's own loops. */
-  private static final int UPDATES_EACH_SAMPLE = 251;
+  private static final int WRITES_PER_HOT_KEY_SAMPLE = 251;
 
-  /** A key's first update stays encoded, and is decoded only if a second one joins it. */
-  private final class Entry {
-    final EncodedKey key;
-    byte[] encoded;
-    @Nullable V merged;
+  /** So many repeats in a sample mean a key with 0.5% of the writes, or many that repeat a little. */
+  private static final int REPEATS_WORTH_COMBINING = 4;
 
-    Entry(EncodedKey key, byte[] encoded) {
-      this.key = key;
-      this.encoded = encoded;
-    }
-
-    int owner() {
-      return outbox.placement().ownerOf(key.partition);
-    }
-
-    int bytes() {
-      return EncodedTable.ENTRY_HEADER_BYTES + key.bytes.length + encoded.length;
-    }
-  }
+  private static final int SAMPLE_SIZE = 1024;
 
   private final EncodedTable<K, V> table;
   private final Outbox outbox;
-  private final Codec<V> codec;
   private final long maxBytes;
   private final Handover handover = new Handover();
-  private Map<EncodedKey, Entry> updates = new LinkedHashMap<>();
-  private Map<EncodedKey, Entry> removals = new LinkedHashMap<>();
-  private long bytes;
+  private final WriteBuffer buffer = new WriteBuffer();
+  private final WriteCombiner<K, V> combiner;
   private int unsampled;
+
+  // By write, while the buffer is being sent.
+  private int[] places = {};
+  private int[] partitions = {};
 
   ObjectUpdates(EncodedTable<K, V> table, Outbox outbox, long maxBytes) {
     this.table = table;
     this.outbox = outbox;
     this.maxBytes = maxBytes;
-    codec = table.declared().valueCodec();
+    combiner = new WriteCombiner<>(table.declared());
   }
 
-  /** Keeps only a copy, so the caller may go on changing the key and the value. */
   public void update(K key, V value) {
-    Entry entry = new Entry(new EncodedKey(table, key), codec.encode(value));
-    EntryLimits.checkValue(table.declared(), () -> key, entry.encoded.length);
-    if (++unsampled == UPDATES_EACH_SAMPLE) {
-      sample(key, entry.key);
-    }
-    Entry earlier = updates.putIfAbsent(entry.key, entry);
-    if (earlier != null) {
-      V before = earlier.merged == null ? codec.decode(earlier.encoded) : earlier.merged;
-      V merged = table.declared().merge().apply(before, codec.decode(entry.encoded));
-      if (merged == null) {
-        throw new NullPointerException("the merge of \"" + table.name() + "\" returned null");
-      }
-      earlier.merged = merged;
-    }
-    held(earlier == null ? EncodedKey.OVERHEAD_BYTES + entry.bytes() : entry.encoded.length);
+    add(WriteBuffer.UPDATE, key, value);
+  }
+
+  public void put(K key, V value) {
+    add(WriteBuffer.PUT, key, value);
   }
 
   public void remove(K key) {
-    Entry entry = new Entry(new EncodedKey(table, key), NO_VALUE);
-    if (removals.putIfAbsent(entry.key, entry) == null) {
-      held(EncodedKey.OVERHEAD_BYTES + entry.bytes());
+    add(WriteBuffer.REMOVE, key, null);
+  }
+
+  private void add(int operation, K key, @Nullable V value) {
+    int at = buffer.add(table.declared(), operation, key, value);
+    if (operation != WriteBuffer.REMOVE && ++unsampled == WRITES_PER_HOT_KEY_SAMPLE) {
+      table.sample().add(WriteBuffer.hash(buffer.array(), at), EntryLimits.label(key), unsampled);
+      unsampled = 0;
+      outbox.lane().checkAborted();
+    }
+    if (buffer.length() >= maxBytes) {
+      flush(maxBytes / 3);
     }
   }
 
-  private void sample(K key, EncodedKey encoded) {
-    table.sample().add(encoded.hashCode(), EntryLimits.label(key), unsampled);
-    unsampled = 0;
+  private void flush(long bytesToKeep) {
+    outbox.lane().checkAborted();
+    handover.begin();
+    findPlaces();
+    if (keysRepeat()) {
+      combiner.combine(buffer);
+      findPlaces();
+    }
+    if (buffer.length() > bytesToKeep) {
+      send();
+    }
+    handover.end();
   }
 
-  private void held(int more) {
-    bytes += more;
-    if (bytes > maxBytes) {
-      endRound();
+  private void findPlaces() {
+    if (places.length < buffer.count()) {
+      places = new int[buffer.count() + buffer.count() / 4];
+      partitions = new int[places.length];
     }
+    for (int i = 0, at = 0; i < buffer.count(); i++, at += WriteBuffer.size(buffer.array(), at)) {
+      places[i] = at;
+    }
+  }
+
+  /** Takes one write at random from each of many equal parts of the buffer. */
+  private boolean keysRepeat() {
+    int step = buffer.count() / SAMPLE_SIZE;
+    if (step < 4) {
+      return true;
+    }
+    int[] hashes = new int[buffer.count() / step];
+    for (int i = 0; i < hashes.length; i++) {
+      int write = i * step + Math.floorMod(Partitioner.mix(i), step);
+      hashes[i] = WriteBuffer.hash(buffer.array(), places[write]);
+    }
+    Arrays.sort(hashes);
+    int repeats = 0;
+    for (int i = 1; i < hashes.length; i++) {
+      repeats += hashes[i] == hashes[i - 1] ? 1 : 0;
+    }
+    return repeats >= REPEATS_WORTH_COMBINING;
+  }
+
+  private void send() {
+    byte[] writes = buffer.array();
+    int count = buffer.count();
+    for (int i = 0; i < count; i++) {
+      partitions[i] =
+          table.partitionOfKey(
+              writes, WriteBuffer.keyAt(writes, places[i]), WriteBuffer.keyLength(writes, places[i]));
+    }
+    int[] order = outbox.sorter().orderOf(partitions, count);
+    for (int from = 0; from < count; ) {
+      from = sendParcel(order, from);
+    }
+    buffer.clear();
+  }
+
+  /** Sends writes of one partition from this place in the order, and returns where they end. */
+  private int sendParcel(int[] order, int from) {
+    byte[] writes = buffer.array();
+    int partition = partitions[order[from]];
+    int length = 0;
+    int to = from;
+    for (; to < order.length && partitions[order[to]] == partition; to++) {
+      int size = WriteBuffer.size(writes, places[order[to]]);
+      if (to > from && size > ROOM - length) {
+        break;
+      }
+      length += size;
+    }
+    int owner = outbox.placement().ownerOf(partition);
+    ByteBuffer parcel =
+        outbox.begin(owner, Parcels.Kind.UPDATES, table.index(), Integer.BYTES + length);
+    int next = Parcels.skip(parcel.putInt(partition), length);
+    for (int i = from; i < to; i++) {
+      int size = WriteBuffer.size(writes, places[order[i]]);
+      System.arraycopy(writes, places[order[i]], parcel.array(), next, size);
+      next += size;
+    }
+    outbox.send();
+    return to;
   }
 
   @Override
   public void endRound() {
-    handover.begin();
-    if (!updates.isEmpty()) {
-      send(new ArrayList<>(updates.values()), Parcels.Kind.UPDATES);
-      updates = new LinkedHashMap<>();
-    }
-    if (!removals.isEmpty()) {
-      send(new ArrayList<>(removals.values()), Parcels.Kind.REMOVALS);
-      removals = new LinkedHashMap<>();
-    }
-    bytes = 0;
-    handover.end();
-  }
-
-  private void send(List<Entry> entries, Parcels.Kind kind) {
-    for (Entry entry : entries) {
-      if (entry.merged != null) {
-        entry.encoded = codec.encode(entry.merged);
-        EntryLimits.checkValue(
-            table.declared(),
-            () -> table.declared().keyCodec().decode(entry.key.bytes),
-            entry.encoded.length);
-      }
-    }
-    entries.sort(Comparator.comparingInt(Entry::owner));
-    for (int from = 0, to = 0; from < entries.size(); from = to) {
-      int owner = entries.get(from).owner();
-      int length = entries.get(to++).bytes();
-      while (to < entries.size()
-          && entries.get(to).owner() == owner
-          && entries.get(to).bytes() <= ROOM - length) {
-        length += entries.get(to++).bytes();
-      }
-      ByteBuffer parcel = outbox.begin(owner, kind, table.index(), length);
-      for (Entry entry : entries.subList(from, to)) {
-        EncodedTable.writeEntry(parcel, entry.key.partition, entry.key.bytes, entry.encoded);
-      }
-      outbox.send();
-    }
+    flush(0);
+    buffer.endRound();
+    combiner.endRound();
   }
 
   @Override
   public long bytes() {
-    return bytes;
+    return buffer.bytes() + combiner.bytes() + 2L * Integer.BYTES * places.length;
   }
 }

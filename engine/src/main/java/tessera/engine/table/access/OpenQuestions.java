@@ -1,5 +1,6 @@
 package tessera.engine.table.access;
 
+import java.util.function.BooleanSupplier;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
@@ -29,16 +30,22 @@ final class OpenQuestions {
   }
 
   void ask(int worker, ByteBuffer question, Consumer<ByteBuffer> reader) {
-    if (unanswered.size() == MAX_UNANSWERED) {
+    while (unanswered.size() >= MAX_UNANSWERED) {
       awaitOldest();
     }
     unanswered.add(new Asked(outbox.lane().ask(worker, question.array()), reader));
   }
 
-  void awaitAll() {
-    while (!unanswered.isEmpty()) {
+  /** Reads answers, oldest first, until the condition holds. */
+  void awaitUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
       awaitOldest();
     }
+  }
+
+  /** No question may outlast its round: the owner would answer it while it commits. */
+  void awaitAll() {
+    awaitUntil(unanswered::isEmpty);
   }
 
   private void awaitOldest() {

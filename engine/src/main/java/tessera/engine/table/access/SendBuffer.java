@@ -20,7 +20,7 @@ final class SendBuffer implements Combiner.Sink {
     this.table = table;
     this.outbox = outbox;
     this.kind = kind;
-    stride = kind == Parcels.Kind.UPDATES ? 1 + table.width() : 1;
+    stride = table.strideOf(kind);
   }
 
   @Override
@@ -38,7 +38,7 @@ final class SendBuffer implements Combiner.Sink {
 
   void send() {
     if (length > 0) {
-      outbox.sorter().send(entries, length / stride, stride, table, kind);
+      outbox.sorter().send(entries, length / stride, table, kind);
       length = 0;
     }
   }

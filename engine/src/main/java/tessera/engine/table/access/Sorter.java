@@ -1,5 +1,6 @@
 package tessera.engine.table.access;
 
+import tessera.engine.table.Packing;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -11,12 +12,12 @@ import tessera.engine.table.Parcels;
 import tessera.engine.table.primitive.Bytes;
 
 /**
- * Sends entries to their owners by sorting them, so that its memory does not grow with the number
- * of workers. A parcel holds runs: a partition, a count, and that many entries.
+ * Sorts entries by owner and partition, so that a sender's memory does not grow with the number of
+ * workers.
  */
 final class Sorter {
   private static final int RUN_HEADER_BYTES = 2 * Integer.BYTES;
-  private static final int ROOM = Lane.MAX_PARCEL_BYTES - Parcels.HEADER_BYTES;
+  private static final int ROOM = Lane.MAX_PARCEL_BYTES - Parcels.HEADER_BYTES - Packing.HEADER_BYTES;
 
   private final Outbox outbox;
   private final Placement placement;
@@ -46,57 +47,72 @@ final class Sorter {
     ends = new int[order.length];
   }
 
-  /** Sends entries that are each this many longs, the first of which is the key. */
-  void send(long[] entries, int count, int stride, NumberTable table, Parcels.Kind kind) {
-    outbox.lane().checkAborted();
-    int entryBytes = stride * Long.BYTES;
-    if (partitions.length < count) {
-      partitions = new int[2 * Integer.highestOneBit(count)];
+  /** The indexes of some items, given the partition of each, in the order of sending. Stable. */
+  int[] orderOf(int[] partitionOfEach, int count) {
+    Arrays.fill(ends, 0);
+    for (int i = 0; i < count; i++) {
+      ends[partitionOfEach[i]]++;
     }
-    if (sorted.length < count * entryBytes) {
-      sorted = new byte[2 * Integer.highestOneBit(count * entryBytes)];
+    layOut(1, 0);
+    int[] indexes = new int[count];
+    for (int i = 0; i < count; i++) {
+      indexes[ends[partitionOfEach[i]]++] = i;
     }
-    sort(entries, count, stride, table);
-    for (int next = 0; next < order.length; ) {
-      next = sendParcel(next, entryBytes, table.index(), kind);
+    return indexes;
+  }
+
+  /** Turns the counts into the places where the partitions start. */
+  private void layOut(int sizeOfEach, int gap) {
+    int offset = 0;
+    for (int partition : order) {
+      starts[partition] = offset;
+      offset += ends[partition] * sizeOfEach + gap;
+      ends[partition] = starts[partition];
     }
   }
 
-  private void sort(long[] entries, int count, int stride, NumberTable table) {
+  /** Sends the entries of a table of numbers; see {@link NumberTable#receive}. */
+  void send(long[] entries, int count, NumberTable table, Parcels.Kind kind) {
+    outbox.lane().checkAborted();
+    Packing packing = Packing.of(entries, count, table.strideOf(kind));
+    if (partitions.length < count) {
+      partitions = new int[2 * Integer.highestOneBit(count)];
+    }
+    int bytes = count * packing.entryBytes() + order.length * Packing.OVERRUN_BYTES;
+    if (sorted.length < bytes) {
+      sorted = new byte[2 * Integer.highestOneBit(bytes)];
+    }
+    countByPartition(entries, count, packing.stride(), table);
+    layOut(packing.entryBytes(), Packing.OVERRUN_BYTES);
+    packing.scatter(entries, count, partitions, ends, sorted);
+    for (int next = 0; next < order.length; ) {
+      next = sendParcel(next, packing, table.index(), kind);
+    }
+  }
+
+  private void countByPartition(long[] entries, int count, int stride, NumberTable table) {
     Arrays.fill(ends, 0);
     for (int i = 0; i < count; i++) {
       int partition = table.partitionOf(entries[i * stride]);
       partitions[i] = partition;
       ends[partition]++;
     }
-    int entryBytes = stride * Long.BYTES;
-    int offset = 0;
-    for (int partition : order) {
-      starts[partition] = offset;
-      offset += ends[partition] * entryBytes;
-      ends[partition] = starts[partition];
-    }
-    for (int i = 0; i < count; i++) {
-      int to = ends[partitions[i]];
-      ends[partitions[i]] = to + entryBytes;
-      for (int element = 0; element < stride; element++) {
-        Bytes.putLong(sorted, to + element * Long.BYTES, entries[i * stride + element]);
-      }
-    }
   }
 
   /** Sends one parcel from this place in the order, and returns where the next one starts. */
-  private int sendParcel(int first, int entryBytes, int table, Parcels.Kind kind) {
+  private int sendParcel(int first, Packing packing, int table, Parcels.Kind kind) {
     if (left(first) == 0) {
       return first + 1;
     }
+    int entryBytes = packing.entryBytes();
     int owner = placement.ownerOf(order[first]);
     int wanted = 0;
     for (int i = first; i < order.length && placement.ownerOf(order[i]) == owner; i++) {
       wanted += left(i) == 0 ? 0 : RUN_HEADER_BYTES + left(i);
     }
     int room = Math.min(wanted, Math.max(ROOM, RUN_HEADER_BYTES + entryBytes));
-    ByteBuffer parcel = outbox.begin(owner, kind, table, room);
+    ByteBuffer parcel = outbox.begin(owner, kind, table, Packing.HEADER_BYTES + room);
+    packing.write(parcel);
     int next = first;
     while (room >= RUN_HEADER_BYTES + entryBytes) {
       int partition = order[next];

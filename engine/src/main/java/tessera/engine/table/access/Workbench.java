@@ -19,8 +19,8 @@ public final class Workbench {
 
   private static final long MAX_NUMBER_BYTES = 256 << 20;
 
-  /** Objects combine as Java objects, which should die young. */
-  private static final long MAX_OBJECT_BYTES = 8 << 20;
+  /** Writes to objects are combined within a core's own cache. */
+  private static final long MAX_OBJECT_BYTES = 1 << 20;
 
   private final HeldTables tables;
   private final Outbox outbox;

@@ -1,6 +1,9 @@
 package tessera.engine.table.dense;
 
-/** One partition's keys, indexed from 0. They never change, and any thread may read them. */
+/**
+ * One partition's keys, indexed from 0 in unsigned order. No other partition has a key between its
+ * first and its last. They never change, and any thread may read them.
+ */
 public interface DenseKeys {
   int count();
 

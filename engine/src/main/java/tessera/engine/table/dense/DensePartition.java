@@ -1,5 +1,6 @@
 package tessera.engine.table.dense;
 
+import java.util.Objects;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -27,15 +28,20 @@ public final class DensePartition implements NumberPartition {
   private final long[] wanted = new long[BATCH];
   private final int[] found = new int[BATCH];
   private final int[] positions = new int[BATCH];
+  private final int[] otherPositions = new int[BATCH];
 
-  // The range from the first key to the last, which rules out most foreign keys without a lookup.
+  // The range from the first key to the last, in which no other partition has a key.
   private final long firstKey;
   private final long keySpan;
+
+  /** Whether every key of that range is present, so that an index is a subtraction. */
+  private final boolean consecutive;
   private long[] frozen;
   private long[] pending;
   private long[] touched;
   private long @Nullable [] removed;
   private boolean allTouched;
+  private boolean keeping;
 
   /** What the last commit changed; in a table of one round, all that may not be the identity. */
   private long[] changed;
@@ -53,6 +59,7 @@ public final class DensePartition implements NumberPartition {
     }
     firstKey = ownKeys.count() == 0 ? 0 : ownKeys.id(0);
     keySpan = ownKeys.count() == 0 ? 0 : ownKeys.id(ownKeys.count() - 1) - firstKey;
+    consecutive = keySpan == ownKeys.count() - 1L && ownKeys.count() > 0;
     int elements = ownKeys.count() * width;
     frozen = identities(new long[elements]);
     pending = identities(new long[elements]);
@@ -104,6 +111,33 @@ public final class DensePartition implements NumberPartition {
   }
 
   @Override
+  public void readAll(long[] keys, int from, int to, long[] values, boolean[] present) {
+    int[] indexes = new int[Math.min(BATCH, to - from)];
+    for (int first = from; first < to; first += BATCH) {
+      int count = Math.min(BATCH, to - first);
+      indexesOf(Arrays.copyOfRange(keys, first, first + count), count, indexes);
+      for (int i = 0; i < count; i++) {
+        present[first + i] = indexes[i] >= 0;
+        for (int element = 0; element < width; element++) {
+          values[(first + i) * width + element] =
+              indexes[i] < 0 ? fold.identity() : frozen[indexes[i] * width + element];
+        }
+      }
+    }
+  }
+
+  private void indexesOf(long[] keys, int count, int[] indexes) {
+    if (!consecutive) {
+      ownKeys.indexesOf(keys, count, indexes);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      long offset = keys[i] - firstKey;
+      indexes[i] = Long.compareUnsigned(offset, keySpan) <= 0 ? (int) offset : -1;
+    }
+  }
+
+  @Override
   public boolean contains(long key) {
     return ownKeys.indexOf(key) >= 0;
   }
@@ -128,22 +162,45 @@ public final class DensePartition implements NumberPartition {
   }
 
   @Override
-  public synchronized void merge(byte[] entries, int at, int count) {
-    int stride = (1 + width) * Long.BYTES;
+  public synchronized void merge(long[] entries, int count) {
+    int stride = 1 + width;
     // Finding and merging are separate loops, so that each has many cache misses in flight.
     for (int done = 0; done < count; done += BATCH) {
-      int batch = Math.min(BATCH, count - done);
-      int start = at + done * stride;
+      int batch = findBatch(entries, done, count, stride);
       for (int i = 0; i < batch; i++) {
-        wanted[i] = Bytes.getLong(entries, start + i * stride);
+        mergeValue(indexFound(i), entries, (done + i) * stride);
       }
-      ownKeys.indexesOf(wanted, batch, found);
-      for (int element = 0; element < width; element++) {
-        int first = start + (1 + element) * Long.BYTES;
-        for (int i = 0; i < batch; i++) {
-          mergeAt(indexFound(i) * width + element, Bytes.getLong(entries, first + i * stride));
-        }
+    }
+  }
+
+  @Override
+  public synchronized void mergeElements(long[] entries, int count) {
+    for (int done = 0; done < count; done += BATCH) {
+      int batch = findBatch(entries, done, count, 3);
+      for (int i = 0, at = 3 * done; i < batch; i++, at += 3) {
+        int element = Objects.checkIndex((int) entries[at + 1], width);
+        mergeAt(indexFound(i) * width + element, entries[at + 2]);
       }
+    }
+  }
+
+  /** Looks up the keys of the next batch of entries, and returns how many there are. */
+  private int findBatch(long[] entries, int done, int count, int stride) {
+    int batch = Math.min(BATCH, count - done);
+    for (int i = 0; i < batch; i++) {
+      wanted[i] = entries[(done + i) * stride];
+    }
+    indexesOf(wanted, batch, found);
+    return batch;
+  }
+
+  private void mergeValue(int index, long[] entries, int at) {
+    if (width == 1) {
+      mergeAt(index, entries[at + 1]);
+      return;
+    }
+    for (int element = 0; element < width; element++) {
+      mergeAt(index * width + element, entries[at + 1 + element]);
     }
   }
 
@@ -157,28 +214,29 @@ public final class DensePartition implements NumberPartition {
     for (int done = 0; done < count; done += BATCH) {
       int batch = Math.min(BATCH, count - done);
       int candidates = 0;
-      for (int i = done; i < done + batch; i++) {
-        long key = entries[i * stride];
+      int others = 0;
+      for (int at = done * stride; at < (done + batch) * stride; at += stride) {
+        long key = entries[at];
+        long offset = key - firstKey;
+        // Unsigned offset > keySpan, without a branch: the borrow of keySpan - offset.
+        int outside = (int) (((~keySpan & offset) | (~(keySpan ^ offset) & (keySpan - offset))) >>> 63);
         wanted[candidates] = key;
-        positions[candidates] = i * stride;
-        candidates += Long.compareUnsigned(key - firstKey, keySpan) <= 0 ? 1 : 0;
+        positions[candidates] = at;
+        otherPositions[others] = at;
+        candidates += 1 - outside;
+        others += outside;
       }
-      ownKeys.indexesOf(wanted, candidates, found);
-      int next = done * stride;
+      indexesOf(wanted, candidates, found);
       for (int i = 0; i < candidates; i++) {
-        if (found[i] >= 0) {
-          int at = positions[i];
-          while (next < at) {
-            entries[left++] = entries[next++];
-          }
-          for (int element = 0; element < width; element++) {
-            mergeAt(found[i] * width + element, entries[at + 1 + element]);
-          }
-          next = at + stride;
-        }
+        mergeValue(indexFound(i), entries, positions[i]);
       }
-      while (next < (done + batch) * stride) {
-        entries[left++] = entries[next++];
+      for (int i = 0; i < others; i++, left += stride) {
+        if (width == 1) {
+          entries[left] = entries[otherPositions[i]];
+          entries[left + 1] = entries[otherPositions[i] + 1];
+        } else {
+          System.arraycopy(entries, otherPositions[i], entries, left, stride);
+        }
       }
     }
     return left / stride;
@@ -195,16 +253,21 @@ public final class DensePartition implements NumberPartition {
   }
 
   @Override
-  public synchronized void remove(byte[] keys, int at, int count) {
+  public synchronized void remove(long[] keys, int count) {
     if (removed == null) {
       removed = new long[touched.length];
     }
     for (int i = 0; i < count; i++) {
-      int index = ownKeys.indexOf(Bytes.getLong(keys, at + i * Long.BYTES));
+      int index = ownKeys.indexOf(keys[i]);
       for (int element = index * width; index >= 0 && element < (index + 1) * width; element++) {
         removed[element >>> 6] |= 1L << element;
       }
     }
+  }
+
+  @Override
+  public synchronized void keep() {
+    keeping = true;
   }
 
   @Override
@@ -215,8 +278,12 @@ public final class DensePartition implements NumberPartition {
     }
     allTouched = false;
     chain.detach();
-    if (lifetime == Lifetime.JOB) {
+    if (lifetime == Lifetime.JOB || keeping) {
+      keeping = false;
       return foldPending();
+    }
+    if (removed != null) {
+      Arrays.fill(removed, 0);
     }
     swapVersions();
     return true;
@@ -237,7 +304,7 @@ public final class DensePartition implements NumberPartition {
         differing |= (after == before ? 0L : 1L) << element;
         withinBound &= !fold.exceeds(after);
       }
-      changed[word] = differing;
+      changed[word] = lifetime == Lifetime.JOB ? differing : changed[word] | differing;
     }
     Arrays.fill(touched, 0);
     if (removed != null) {

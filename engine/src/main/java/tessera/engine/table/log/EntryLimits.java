@@ -10,7 +10,7 @@ public final class EntryLimits {
   private static final int MAX_KEY_BYTES = 32 << 20;
 
   /** A value is copied whole several times, and a {@link LogSegment} holds under 512 MiB. */
-  private static final int MAX_VALUE_BYTES = 256 << 20;
+  static final int MAX_VALUE_BYTES = 256 << 20;
 
   private static final int MAX_LABEL_CHARS = 60;
 

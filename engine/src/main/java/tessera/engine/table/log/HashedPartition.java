@@ -1,5 +1,6 @@
 package tessera.engine.table.log;
 
+import java.util.Objects;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -14,27 +15,28 @@ import tessera.engine.table.primitive.LongMap;
 
 /** A partition of any long keys. The pending version is only this round's updates and removals. */
 public final class HashedPartition implements NumberPartition {
+  private static final int BATCH = 128;
+
   private final Fold fold;
   private final int width;
   private final Lifetime lifetime;
   private final LogMap frozen = new LogMap();
   private final LogChain chain = new LogChain(frozen);
 
-  /**
-   * By shard of the frozen index, so that a commit works on one shard at a time. Made on first use.
-   */
-  private final @Nullable PendingBin[] updates = new PendingBin[LogIndex.SHARDS];
-
+  private final LongMap updates;
   private final LongMap removals = new LongMap(LongMap.Use.PENDING, 0);
   private final LongList changed = new LongList();
 
   /** A key and its value, on their way into the log. */
   private final byte[] entry;
 
+  private boolean keeping;
+
   public HashedPartition(Fold fold, int width, Lifetime lifetime) {
     this.fold = fold;
     this.width = width;
     this.lifetime = lifetime;
+    updates = new LongMap(LongMap.Use.PENDING, width);
     entry = new byte[(1 + width) * Long.BYTES];
   }
 
@@ -58,6 +60,17 @@ public final class HashedPartition implements NumberPartition {
     }
     copyValue(address, into, at);
     return true;
+  }
+
+  @Override
+  public void readAll(long[] keys, int from, int to, long[] values, boolean[] present) {
+    for (int first = from; first < to; first += BATCH) {
+      int end = Math.min(to, first + BATCH);
+      frozen.warm(keys, first, end);
+      for (int i = first; i < end; i++) {
+        present[i] = read(keys[i], values, i * width);
+      }
+    }
   }
 
   @Override
@@ -101,58 +114,72 @@ public final class HashedPartition implements NumberPartition {
   }
 
   @Override
-  public synchronized void merge(byte[] entries, int at, int count) {
-    for (int i = 0, next = at; i < count; i++, next += entry.length) {
-      long key = Bytes.getLong(entries, next);
-      binOf(key).add(key, entries, next);
-    }
-  }
-
-  private PendingBin binOf(long key) {
-    int shard = LogMap.shardOf(key);
-    PendingBin bin = updates[shard];
-    if (bin == null) {
-      bin = new PendingBin(fold, width);
-      updates[shard] = bin;
-    }
-    return bin;
+  public synchronized void merge(long[] entries, int count) {
+    updates.mergeAll(entries, count, fold);
   }
 
   @Override
-  public synchronized void remove(byte[] keys, int at, int count) {
-    for (int i = 0; i < count; i++) {
-      removals.add(Bytes.getLong(keys, at + i * Long.BYTES));
+  public synchronized void mergeElements(long[] entries, int count) {
+    for (int next = 0; next < 3 * count; next += 3) {
+      int at = updates.add(entries[next]);
+      long[] slots = updates.slots();
+      if (at < 0) {
+        at = ~at;
+        Arrays.fill(slots, at + 1, at + 1 + width, fold.identity());
+      }
+      int element = at + 1 + Objects.checkIndex((int) entries[next + 1], width);
+      slots[element] = fold.apply(slots[element], entries[next + 2]);
     }
+  }
+
+  @Override
+  public synchronized void remove(long[] keys, int count) {
+    for (int i = 0; i < count; i++) {
+      removals.add(keys[i]);
+    }
+  }
+
+  @Override
+  public synchronized void keep() {
+    keeping = true;
   }
 
   @Override
   public synchronized boolean commit() {
     changed.clear();
-    if (lifetime == Lifetime.ROUND) {
+    if (lifetime == Lifetime.ROUND && !keeping) {
       frozen.clear();
     }
+    keeping = false;
     for (int at = removals.firstFrom(0); at >= 0; at = removals.after(at)) {
       long key = removals.slots()[at];
-      if (binOf(key).mergeBuffer().find(key) < 0) {
+      if (updates.find(key) < 0) {
         Bytes.putLong(entry, 0, key);
         frozen.remove(entry, 0, Long.BYTES);
       }
     }
-    boolean withinBound = true;
-    for (PendingBin bin : updates) {
-      withinBound &= bin == null || commitAll(bin.mergeBuffer());
-    }
+    boolean withinBound = updates.size() == 0 || commitUpdates();
+    updates.endRound();
     removals.endRound();
     frozen.clean(chain.wantedTail());
     return withinBound;
   }
 
-  private boolean commitAll(LongMap merged) {
+  private boolean commitUpdates() {
     boolean withinBound = true;
-    for (int at = merged.firstFrom(0); at >= 0; at = merged.after(at)) {
-      withinBound &= commitUpdate(merged.slots(), at);
+    long[] keys = new long[Math.min(BATCH, updates.size())];
+    int[] places = new int[keys.length];
+    for (int at = updates.firstFrom(0); at >= 0; ) {
+      int count = 0;
+      for (; at >= 0 && count < keys.length; at = updates.after(at)) {
+        keys[count] = updates.slots()[at];
+        places[count++] = at;
+      }
+      frozen.warm(keys, 0, count);
+      for (int i = 0; i < count; i++) {
+        withinBound &= commitUpdate(updates.slots(), places[i]);
+      }
     }
-    merged.endRound();
     return withinBound;
   }
 
@@ -192,7 +219,6 @@ public final class HashedPartition implements NumberPartition {
 
   @Override
   public long bytes() {
-    long pending = Arrays.stream(updates).mapToLong(bin -> bin == null ? 0 : bin.bytes()).sum();
-    return frozen.bytes() + pending + removals.bytes() + changed.bytes();
+    return frozen.bytes() + updates.bytes() + removals.bytes() + changed.bytes();
   }
 }

@@ -15,6 +15,7 @@ final class LogIndex {
   private static final int ADDRESS_BITS = 40;
   private static final int TAG_BITS = Long.SIZE - ADDRESS_BITS;
   private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
+  private static final int SHORT_RECORD_BYTES = LogRecord.sizeFor(Long.BYTES, Long.BYTES);
   private static final long[] EMPTY = new long[1];
 
   private final Log log;
@@ -59,6 +60,33 @@ final class LogIndex {
       }
     }
     return ABSENT;
+  }
+
+  /** Loads the slots of some hashes, and then the records that they lead to. Overwrites them. */
+  void warm(long[] hashes, int count) {
+    long seen = 0;
+    for (int i = 0; i < count; i++) {
+      long[] slots = shards[shard(hashes[i])];
+      seen += slots[home(tag(hashes[i]), slots)];
+    }
+    int found = 0;
+    for (int i = 0; i < count; i++) {
+      long[] slots = shards[shard(hashes[i])];
+      long tag = tag(hashes[i]);
+      int at = home(tag, slots);
+      while (slots[at] != 0 && slots[at] >>> ADDRESS_BITS != tag) {
+        at = next(at, slots);
+      }
+      hashes[found] = address(slots[at]);
+      found += slots[at] == 0 ? 0 : 1;
+    }
+    for (int i = 0; i < found; i++) {
+      byte[] slab = log.slab(hashes[i]);
+      int at = Log.offset(hashes[i]);
+      seen += slab[at] + slab[Math.min(at + SHORT_RECORD_BYTES, slab.length) - 1];
+    }
+    // Stored only so that the loads are not optimised away.
+    hashes[0] = seen;
   }
 
   void insert(long hash, long address) {

@@ -1,5 +1,6 @@
 package tessera.engine.table.log;
 
+import tessera.engine.table.primitive.LongMap;
 import java.util.function.LongConsumer;
 import tessera.api.Partitioner;
 import tessera.engine.table.primitive.Bytes;
@@ -12,7 +13,11 @@ import tessera.engine.table.primitive.LongList;
  * memory and old segments alike. Any number of threads may read while none writes.
  */
 final class LogMap {
-  private static final long SEED = 0x2545f4914f6cdd1dL;
+  private static final long SEED = LongMap.INDEX_SEED;
+
+  /** A map with fewer keys is taken to be in the cache already. */
+  private static final int CACHED_KEYS = 4 << 10;
+
   private static final int TOLERATED_GARBAGE_BYTES = 4 << 10;
 
   /** How many live bytes cleaning may copy for each that was written or became garbage. */
@@ -57,9 +62,16 @@ final class LogMap {
     return index.find(hash(key), key);
   }
 
-  /** The shard of the index that holds a long key. */
-  static int shardOf(long key) {
-    return LogIndex.shard(hash(key));
+  /** Loads what finding some long keys will read, so that their cache misses overlap. */
+  void warm(long[] keys, int from, int to) {
+    if (size < CACHED_KEYS) {
+      return;
+    }
+    long[] found = new long[to - from];
+    for (int i = 0; i < found.length; i++) {
+      found[i] = hash(keys[from + i]);
+    }
+    index.warm(found, found.length);
   }
 
   private static long hash(long key) {
@@ -200,7 +212,7 @@ final class LogMap {
     seal = log.head();
   }
 
-  private static long hash(byte[] key, int from, int length) {
+  static long hash(byte[] key, int from, int length) {
     long hash = SEED + length;
     int at = from;
     for (; at + Long.BYTES <= from + length; at += Long.BYTES) {

@@ -14,14 +14,33 @@ import tessera.engine.table.partition.TablePartition;
 
 /** A partition of any keys and values. They stay encoded, except while two values merge. */
 public final class ObjectPartition<K, V> implements TablePartition {
+  private static final int LEAST_BIN_BYTES = 64 << 10;
+
+  /** How much a bin grows before it is combined again, so that all combining takes linear time. */
+  private static final int GROWTH = 3;
+
+  private static final int MAX_GROWTH_BYTES = 256 << 20;
+
   private final ObjectTable<K, V> table;
   private final LogMap frozen = new LogMap();
   private final LogChain chain = new LogChain(frozen);
-  private final LogMap updates = new LogMap();
-  private final LogMap removals = new LogMap();
+
+  /**
+   * This round's writes, by shard of the index (radix partitioning). A write is only appended. A bin
+   * is combined when it has grown enough, and at the commit, while it and its shard are in the
+   * cache.
+   */
+  private final @Nullable WriteBuffer[] bins = new WriteBuffer[LogIndex.SHARDS];
+
+  /** The length at which each bin is next combined, if that is more than the least. */
+  private final int[] limits = new int[LogIndex.SHARDS];
+
+  private final WriteCombiner<K, V> combiner;
+  private boolean keeping;
 
   public ObjectPartition(ObjectTable<K, V> table) {
     this.table = table;
+    combiner = new WriteCombiner<>(table);
   }
 
   @Override
@@ -32,7 +51,7 @@ public final class ObjectPartition<K, V> implements TablePartition {
   /** A copy of the key's frozen value. */
   public @Nullable V get(byte[] key) {
     long address = frozen.find(key, 0, key.length);
-    return address == LogIndex.ABSENT ? null : valueOf(frozen, address);
+    return address == LogIndex.ABSENT ? null : valueOf(address);
   }
 
   /** The same, still encoded and not copied: the buffer's remaining bytes, for this round only. */
@@ -55,75 +74,79 @@ public final class ObjectPartition<K, V> implements TablePartition {
               table
                   .keyCodec()
                   .decode(slab, LogRecord.keyAt(slab, at), LogRecord.keyLength(slab, at));
-          visitor.accept(key, valueOf(frozen, address));
+          visitor.accept(key, valueOf(address));
         });
   }
 
-  /** Merges a value, which directly follows its key, into the pending version. */
-  public synchronized void merge(byte[] bytes, int keyAt, int keyLength, int valueLength) {
-    mergeInto(updates, true, bytes, keyAt, keyLength, valueLength);
-    updates.clean(0);
+  /** Adds the rest of a message, which is writes as a {@link WriteBuffer} holds them. */
+  public synchronized void receive(ByteBuffer writes) {
+    byte[] bytes = writes.array();
+    int end = writes.arrayOffset() + writes.limit();
+    for (int at = writes.arrayOffset() + writes.position(), size; at < end; at += size) {
+      size = WriteBuffer.checkedSize(bytes, at, end);
+      int shard = LogIndex.shard(WriteBuffer.hash(bytes, at));
+      WriteBuffer bin = bins[shard];
+      if (bin == null) {
+        bin = new WriteBuffer();
+        bins[shard] = bin;
+      }
+      if (bin.length() + size > Math.max(LEAST_BIN_BYTES, limits[shard])) {
+        combiner.combine(bin);
+        long length = bin.length() + size;
+        limits[shard] = Math.toIntExact(Math.min(GROWTH * length, length + MAX_GROWTH_BYTES));
+      }
+      bin.append(bytes, at, size);
+    }
   }
 
-  public synchronized void remove(byte[] bytes, int keyAt, int keyLength) {
-    removals.put(removals.find(bytes, keyAt, keyLength), bytes, keyAt, keyLength, bytes, 0, 0);
+  @Override
+  public synchronized void keep() {
+    keeping = true;
   }
 
   @Override
   public synchronized boolean commit() {
-    if (table.lifetime() == Lifetime.ROUND) {
+    if (table.lifetime() == Lifetime.ROUND && !keeping) {
       frozen.clear();
     }
-    removals.forEach(this::commitRemoval);
-    updates.forEach(this::commitUpdate);
-    removals.clear();
-    updates.clear();
+    keeping = false;
+    for (WriteBuffer bin : bins) {
+      if (bin != null) {
+        combiner.forEachKey(bin, this::commitKey);
+        bin.endRound();
+      }
+    }
+    Arrays.fill(limits, 0);
+    combiner.endRound();
     frozen.clean(chain.wantedTail());
     return true;
   }
 
-  private void commitRemoval(long address) {
-    byte[] slab = removals.log().slab(address);
-    int keyAt = LogRecord.keyAt(slab, Log.offset(address));
-    int keyLength = LogRecord.keyLength(slab, Log.offset(address));
-    if (updates.find(slab, keyAt, keyLength) == LogIndex.ABSENT) {
-      frozen.remove(slab, keyAt, keyLength);
-    }
-  }
-
-  private void commitUpdate(long address) {
-    byte[] slab = updates.log().slab(address);
-    int at = Log.offset(address);
-    int keyAt = LogRecord.keyAt(slab, at);
-    int keyLength = LogRecord.keyLength(slab, at);
-    boolean kept = removals.size() == 0 || removals.find(slab, keyAt, keyLength) == LogIndex.ABSENT;
-    mergeInto(frozen, kept, slab, keyAt, keyLength, LogRecord.valueLength(slab, at));
-  }
-
-  private void mergeInto(
-      LogMap map, boolean kept, byte[] bytes, int keyAt, int keyLength, int valueLength) {
-    long found = map.find(bytes, keyAt, keyLength);
-    int valueAt = keyAt + keyLength;
-    if (found == LogIndex.ABSENT || !kept) {
-      map.put(found, bytes, keyAt, keyLength, bytes, valueAt, valueLength);
+  private void commitKey(WriteCombiner<K, V>.Group key) {
+    byte[] bytes = key.array();
+    if (key.isOnlyRemoved()) {
+      frozen.remove(bytes, key.keyAt(), key.keyLength());
       return;
     }
-    Codec<V> codec = table.valueCodec();
-    V update = codec.decode(bytes, valueAt, valueLength);
-    byte[] merged = codec.encode(table.merge().apply(valueOf(map, found), update));
-    EntryLimits.checkValue(
-        table, () -> table.keyCodec().decode(bytes, keyAt, keyLength), merged.length);
-    byte[] slab = map.log().slab(found);
-    int from = LogRecord.valueAt(slab, Log.offset(found));
-    int to = from + LogRecord.valueLength(slab, Log.offset(found));
-    // An update that changes nothing, such as a URL found again, leaves nothing to save.
-    if (!Arrays.equals(slab, from, to, merged, 0, merged.length)) {
-      map.put(found, bytes, keyAt, keyLength, merged, 0, merged.length);
+    long found = frozen.find(bytes, key.keyAt(), key.keyLength());
+    boolean present = found != LogIndex.ABSENT;
+    key.resolve(present && !key.replaces() ? valueOf(found) : null);
+    // A write that changes nothing, such as a URL found again, leaves nothing to save.
+    if (!present || !holds(found, key.value(), key.valueAt(), key.valueLength())) {
+      frozen.put(
+          found, bytes, key.keyAt(), key.keyLength(), key.value(), key.valueAt(), key.valueLength());
     }
   }
 
-  private V valueOf(LogMap map, long address) {
-    byte[] slab = map.log().slab(address);
+  private boolean holds(long address, byte[] value, int at, int length) {
+    byte[] slab = frozen.log().slab(address);
+    int from = LogRecord.valueAt(slab, Log.offset(address));
+    int to = from + LogRecord.valueLength(slab, Log.offset(address));
+    return Arrays.equals(slab, from, to, value, at, at + length);
+  }
+
+  private V valueOf(long address) {
+    byte[] slab = frozen.log().slab(address);
     int at = Log.offset(address);
     return table
         .valueCodec()
@@ -147,6 +170,7 @@ public final class ObjectPartition<K, V> implements TablePartition {
 
   @Override
   public long bytes() {
-    return frozen.bytes() + updates.bytes() + removals.bytes();
+    long pending = Arrays.stream(bins).mapToLong(bin -> bin == null ? 0 : bin.bytes()).sum();
+    return frozen.bytes() + pending + combiner.bytes();
   }
 }

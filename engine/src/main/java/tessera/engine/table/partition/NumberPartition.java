@@ -17,11 +17,17 @@ public interface NumberPartition extends TablePartition {
   /** Visits what the last commit added or changed. Only for values of one element. */
   void forEachChanged(Visitor visitor);
 
-  /** Merges entries, each a little-endian key and value, into the pending version. */
-  void merge(byte[] entries, int at, int count);
+  /** Reads some of an array's keys, as {@link #read} would, into the same places of the others. */
+  void readAll(long[] keys, int from, int to, long[] values, boolean[] present);
 
-  /** Marks little-endian keys, whose frozen values the commit will drop. */
-  void remove(byte[] keys, int at, int count);
+  /** Merges entries, each a key followed by its value, into the pending version. */
+  void merge(long[] entries, int count);
+
+  /** The same for entries that are each a key, the index of one element, and that element. */
+  void mergeElements(long[] entries, int count);
+
+  /** Marks keys whose frozen values the commit will drop. */
+  void remove(long[] keys, int count);
 
   /** Takes one entry, whose value starts at {@code values[at]}. */
   @FunctionalInterface

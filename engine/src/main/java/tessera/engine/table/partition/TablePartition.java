@@ -12,6 +12,9 @@ public interface TablePartition {
   /** How many entries the frozen version holds. */
   long size();
 
+  /** Makes the next commit keep the frozen entries, even in a table of one round. */
+  void keep();
+
   /**
    * Makes the pending version the frozen one.
    *

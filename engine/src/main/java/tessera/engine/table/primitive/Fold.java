@@ -30,7 +30,15 @@ public final class Fold {
   private final double unit;
   private final double limit;
 
+  /** Whether values are the raw bits of doubles, which are not ordered as longs are. */
+  private final boolean rawDoubles;
+
   private Fold(String name, Kind kind, long identity, LongBinaryOperator operator, double bound) {
+    this(name, kind, identity, operator, bound, kind == Kind.ADD_DOUBLES);
+  }
+
+  private Fold(String name, Kind kind, long identity, LongBinaryOperator operator, double bound, boolean rawDoubles) {
+    this.rawDoubles = rawDoubles;
     this.name = name;
     this.kind = kind;
     this.identity = identity;
@@ -68,7 +76,7 @@ public final class Fold {
               Kind.CUSTOM,
               raw(custom.identity()),
               (a, b) -> raw(custom.operator().applyAsDouble(cooked(a), cooked(b))),
-              0);
+              0, true);
     };
   }
 
@@ -89,6 +97,11 @@ public final class Fold {
       return Math.max(bits, other);
     }
     return kind == Kind.ADD_DOUBLES ? addDoubles(bits, other) : operator.applyAsLong(bits, other);
+  }
+
+  /** Compares the numbers that two values stand for. */
+  public int compare(long bits, long other) {
+    return rawDoubles ? Long.compare(ordered(bits), ordered(other)) : Long.compare(bits, other);
   }
 
   /** The bits of an update to a merge of doubles. Throws if an exact sum cannot take it. */

@@ -1,5 +1,6 @@
 package tessera.engine.table.primitive;
 
+import tessera.api.Partitioner;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
 
@@ -8,8 +9,14 @@ import java.util.function.ObjIntConsumer;
  * its value, so a lookup is one cache miss. Key 0 marks a free slot, and has a slot of its own.
  */
 public final class LongMap {
+  /** With the length of a key added, the seed of the hash in a table's index. */
+  public static final long INDEX_SEED = 0x2545f4914f6cdd1dL;
+
   private static final int MIN_CAPACITY = 8;
-  private static final int BATCH = 128;
+  private static final int BATCH = 256;
+
+  /** Fewer keys than this are not worth a pass of their own. */
+  private static final int LEAST_PASS = 16;
 
   /** A map up to this size is taken to be in the cache already. */
   private static final int CACHED_LONGS = 4 << 10;
@@ -20,17 +27,19 @@ public final class LongMap {
    */
   public enum Use {
     COMBINING(0x9e3779b97f4a7c15L),
-    PENDING(0xd6e8feb86659fd93L),
+    /** Hashes as a table's index does, so that slot order visits one shard of that at a time. */
+    PENDING(INDEX_SEED + Long.BYTES),
+    PUTTING(0xd6e8feb86659fd93L),
     CACHING(0xa0761d6478bd642fL);
 
-    private final long multiplier;
+    private final long seed;
 
-    Use(long multiplier) {
-      this.multiplier = multiplier;
+    Use(long seed) {
+      this.seed = seed;
     }
   }
 
-  private final long multiplier;
+  private final long seed;
   private final int stride;
   private long[] slots = {};
   private int shift;
@@ -40,13 +49,16 @@ public final class LongMap {
   private int peak;
   private boolean hasZero;
 
+  // For each entry of a batch that is not merged yet: where it is, and the slot to try next.
+  private int[] waiting = {};
+  private int[] places = {};
+
   /** Written only so that the loads that warm the cache are not optimised away. */
   long warmed;
 
   public LongMap(Use use, int width) {
-    multiplier = use.multiplier;
+    seed = use.seed;
     stride = 1 + width;
-    allocate(MIN_CAPACITY);
   }
 
   /** How many entries fit before a map needs more than about this many bytes. */
@@ -56,7 +68,7 @@ public final class LongMap {
   }
 
   private static int roomIn(int capacity) {
-    return capacity / 8 * 5;
+    return (int) (capacity * 5L / 8);
   }
 
   public int size() {
@@ -72,6 +84,9 @@ public final class LongMap {
   public int find(long key) {
     if (key == 0) {
       return hasZero ? end : -1;
+    }
+    if (size == 0) {
+      return -1;
     }
     int at = probe(key);
     return slots[at] == 0 ? -1 : at;
@@ -95,39 +110,109 @@ public final class LongMap {
   /** Merges the entries at the front of an array, each a key followed by its value. */
   public void mergeAll(long[] entries, int count, Fold fold) {
     for (int done = 0; done < count; done += BATCH) {
-      int start = done * stride;
-      int stop = start + Math.min(BATCH, count - done) * stride;
-      if (slots.length > CACHED_LONGS) {
-        warm(entries, start, stop);
-      }
-      for (int entry = start; entry < stop; entry += stride) {
-        int at = add(entries[entry]);
-        if (stride == 2) {
-          mergeElement(at, 1, entries[entry + 1], fold);
-        } else {
-          for (int i = 1; i < stride; i++) {
-            mergeElement(at, i, entries[entry + i], fold);
-          }
+      int batch = Math.min(BATCH, count - done);
+      if (slots.length > CACHED_LONGS && batch >= LEAST_PASS) {
+        mergeInPasses(entries, done * stride, batch, fold);
+      } else {
+        for (int i = done; i < done + batch; i++) {
+          merge(entries, i * stride, fold);
         }
       }
     }
   }
 
-  private void mergeElement(int added, int element, long bits, Fold fold) {
-    if (added < 0) {
-      slots[~added + element] = bits;
-    } else {
-      slots[added + element] = fold.apply(slots[added + element], bits);
+  private void merge(long[] entries, int entry, Fold fold) {
+    int at = add(entries[entry]);
+    for (int i = 1; i < stride; i++) {
+      if (at < 0) {
+        slots[~at + i] = entries[entry + i];
+      } else {
+        slots[at + i] = fold.apply(slots[at + i], entries[entry + i]);
+      }
     }
   }
 
-  /** Probing mispredicts, which would take cache misses one at a time. This loop overlaps them. */
-  private void warm(long[] entries, int start, int stop) {
+  /**
+   * A probing loop mispredicts its branches, and so takes cache misses one at a time. Here one pass
+   * loads the slots, and each later one tries one slot for every key that is left, without a branch.
+   */
+  private void mergeInPasses(long[] entries, int start, int count, Fold fold) {
+    while (stride == 2 && size + count > room) {
+      grow();
+    }
+    int left = findHomes(entries, start, count, fold);
+    warm(left);
+    while (left >= LEAST_PASS && stride == 2 && fold.kind() != Fold.Kind.CUSTOM) {
+      left = tryOneSlotEach(entries, left, fold);
+    }
+    for (int i = 0; i < left; i++) {
+      merge(entries, waiting[i], fold);
+    }
+  }
+
+  private int findHomes(long[] entries, int start, int count, Fold fold) {
+    if (waiting.length == 0) {
+      waiting = new int[BATCH];
+      places = new int[BATCH];
+    }
+    int left = 0;
+    for (int entry = start; entry < start + count * stride; entry += stride) {
+      if (entries[entry] == 0) {
+        merge(entries, entry, fold);
+      } else {
+        waiting[left] = entry;
+        places[left++] = home(entries[entry]);
+      }
+    }
+    return left;
+  }
+
+  /** The second load is for a probe that runs into the next cache line. */
+  private void warm(int count) {
+    long[] cells = slots;
     long seen = 0;
-    for (int entry = start; entry < stop; entry += stride) {
-      seen += slots[home(entries[entry])];
+    for (int i = 0; i < count; i++) {
+      seen += cells[places[i]] + cells[Math.min(places[i] + 5, end)];
     }
     warmed = seen;
+  }
+
+  /** Returns how many entries found another key in their slot. The masks are all ones or zero. */
+  private int tryOneSlotEach(long[] entries, int count, Fold fold) {
+    long[] cells = slots;
+    int left = 0;
+    int added = 0;
+    for (int i = 0; i < count; i++) {
+      int entry = waiting[i];
+      int at = places[i];
+      long key = entries[entry];
+      long held = cells[at];
+      long used = (held | -held) >> 63;
+      long taken = used & ((held ^ key) | -(held ^ key)) >> 63;
+      long before = cells[at + 1];
+      long value = entries[entry + 1];
+      long merged = (fold.apply(before, value) & used) | (value & ~used);
+      cells[at] = held | (key & ~used);
+      cells[at + 1] = (before & taken) | (merged & ~taken);
+      waiting[left] = entry;
+      places[left] = (at + 2) & (end - 1);
+      left -= (int) taken;
+      added -= (int) ~used;
+    }
+    size += added;
+    return left;
+  }
+
+  /** Sets the value of an entry's key to the entry's, unless it already has a greater one. */
+  public void putIfGreater(long[] entries, int entry, Fold fold) {
+    int at = add(entries[entry]);
+    int order = at < 0 ? 1 : 0;
+    for (int i = 1; i < stride && order == 0; i++) {
+      order = fold.compare(entries[entry + i], slots[at + i]);
+    }
+    if (order > 0) {
+      System.arraycopy(entries, entry, slots, at < 0 ? ~at : at, stride);
+    }
   }
 
   /** The place of the first key at or after this one, or -1. Start from 0. */
@@ -149,7 +234,7 @@ public final class LongMap {
     if (size == 0) {
       return;
     }
-    long[] batch = new long[Math.min(size, BATCH) * stride];
+    long[] batch = new long[Math.clamp(2 * BATCH / stride, 1, size) * stride];
     int length = 0;
     for (int at = firstFrom(0); at >= 0; at = after(at)) {
       for (int i = 0; i < stride; i++) {
@@ -189,8 +274,7 @@ public final class LongMap {
   }
 
   private int home(long key) {
-    long hash = key * multiplier;
-    return (int) (((hash ^ (hash >>> 32)) * multiplier) >>> shift) * stride;
+    return (int) (Long.reverseBytes(Partitioner.mix(key ^ seed)) >>> shift) * stride;
   }
 
   private int probe(long key) {
@@ -204,13 +288,21 @@ public final class LongMap {
   private void grow() {
     long[] old = slots;
     int oldEnd = end;
-    allocate(Math.multiplyExact(2, end / stride));
+    allocate(Math.max(2, Math.multiplyExact(2, end / stride)));
     for (int at = 0; at < oldEnd; at += stride) {
       if (old[at] != 0) {
-        System.arraycopy(old, at, slots, probe(old[at]), stride);
+        int to = probe(old[at]);
+        if (stride == 2) {
+          slots[to] = old[at];
+          slots[to + 1] = old[at + 1];
+        } else {
+          System.arraycopy(old, at, slots, to, stride);
+        }
       }
     }
-    System.arraycopy(old, oldEnd, slots, end, stride);
+    if (hasZero) {
+      System.arraycopy(old, oldEnd, slots, end, stride);
+    }
   }
 
   private void allocate(int capacity) {
