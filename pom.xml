@@ -20,6 +20,7 @@
     <module>cli</module>
     <module>interop</module>
     <module>examples/personalised</module>
+    <module>examples/jobs</module>
     <module>bench/jmh</module>
   </modules>
 

@@ -1,0 +1,91 @@
+package org.example;
+
+import static org.example.Clicks.FEATURES_EACH;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The block product and the regression on one thread, to time the jobs against. Given {@code
+ * product} or {@code regression}, it prints what that job writes with its default options.
+ */
+public final class PlainLoops {
+  private PlainLoops() {}
+
+  public static void main(String[] arguments) {
+    if (arguments[0].equals("product")) {
+      product(6144, 768, 1).forEach(System.out::println);
+      return;
+    }
+    double[] weights = regression(new Clicks(1, 20), 1_000_000, 8, 400, 0.2);
+    StringBuilder lines = new StringBuilder();
+    for (int feature = 0; feature < weights.length; feature++) {
+      if (weights[feature] != 0) {
+        lines.append(feature).append(' ').append(weights[feature]).append('\n');
+      }
+    }
+    System.out.print(lines);
+  }
+
+  private static List<String> product(int size, int side, long seed) {
+    int blocks = size / side;
+    double[][][][] a = matrix(blocks, side, 2 * seed);
+    double[][][][] b = matrix(blocks, side, 2 * seed + 1);
+    List<String> lines = new ArrayList<>();
+    for (int i = 0; i < blocks; i++) {
+      for (int j = 0; j < blocks; j++) {
+        double[][] c = new double[side][side];
+        for (int k = 0; k < blocks; k++) {
+          BlockProduct.multiplyAdd(a[i][k], b[k][j], c);
+        }
+        lines.add(i + " " + j + " " + BlockProduct.checksum(c));
+      }
+    }
+    return lines;
+  }
+
+  private static double[][][][] matrix(int blocks, int side, long seed) {
+    double[][][][] matrix = new double[blocks][blocks][side][side];
+    for (int row = 0; row < blocks * side; row++) {
+      for (int j = 0; j < blocks; j++) {
+        double[] values = matrix[row / side][j][row % side];
+        for (int column = 0; column < side; column++) {
+          values[column] = BlockProduct.element(seed, row, (long) j * side + column);
+        }
+      }
+    }
+    return matrix;
+  }
+
+  /** The weights by feature. */
+  static double[] regression(Clicks data, int batchSize, int batches, int rounds, double rate) {
+    int[][] features = new int[batches][batchSize * FEATURES_EACH];
+    boolean[][] labels = new boolean[batches][batchSize];
+    for (int batch = 0; batch < batches; batch++) {
+      for (int i = 0; i < batchSize; i++) {
+        long number = (long) batch * batchSize + i;
+        labels[batch][i] = data.example(number, features[batch], i * FEATURES_EACH);
+      }
+    }
+    double[] weights = new double[1 << data.featureBits()];
+    for (int round = 0; round < rounds; round++) {
+      step(features[round % batches], labels[round % batches], weights, rate / batchSize);
+    }
+    return weights;
+  }
+
+  private static void step(int[] features, boolean[] labels, double[] weights, double step) {
+    double[] changes = new double[labels.length];
+    for (int example = 0; example < labels.length; example++) {
+      for (int i = 0; i < FEATURES_EACH; i++) {
+        changes[example] += weights[features[example * FEATURES_EACH + i]];
+      }
+    }
+    for (int example = 0; example < labels.length; example++) {
+      changes[example] = step * ((labels[example] ? 1 : 0) - 1 / (1 + Math.exp(-changes[example])));
+    }
+    for (int i = 0; i < features.length; i++) {
+      weights[features[i]] += changes[i / FEATURES_EACH];
+    }
+  }
+}
