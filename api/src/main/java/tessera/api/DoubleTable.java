@@ -11,7 +11,9 @@ public record DoubleTable(
     /** Sends an update, which is merged into the key's value by the next round. */
     void update(long key, double value);
 
-    /** Replaces the key's value by the next round. Of several puts in a round, the greatest wins. */
+    /**
+     * Replaces the key's value by the next round. Of several puts in a round, the greatest wins.
+     */
     void put(long key, double value);
 
     /** Starts to read many keys, as {@link #get} would. The array may be reused at once. */

@@ -1,19 +1,14 @@
 package tessera.api;
 
-import java.nio.charset.StandardCharsets;
-import tessera.api.encoding.ByteSource;
-import tessera.api.encoding.ByteSink;
 import java.io.DataInput;
-import java.io.DataInputStream;
 import java.io.DataOutput;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Objects;
+import tessera.api.encoding.ByteSink;
+import tessera.api.encoding.ByteSource;
 
 /** The byte-level work behind {@link Codec}'s constants. */
 final class Encoding {
@@ -150,5 +145,4 @@ final class Encoding {
     ByteBuffer.wrap(bytes).asFloatBuffer().get(values);
     return values;
   }
-
 }

@@ -11,7 +11,9 @@ public record LongTable(int index, String name, Keys keys, Merge.OfLongs merge, 
     /** Sends an update, which is merged into the key's value by the next round. */
     void update(long key, long value);
 
-    /** Replaces the key's value by the next round. Of several puts in a round, the greatest wins. */
+    /**
+     * Replaces the key's value by the next round. Of several puts in a round, the greatest wins.
+     */
     void put(long key, long value);
 
     /** Starts to read many keys, as {@link #get} would. The array may be reused at once. */

@@ -1,6 +1,7 @@
 package tessera.api;
 
 import java.util.List;
+
 /**
  * A kernel's hold on its partition and the rest of the job. It and its views may be used only on
  * the kernel's own thread, and only until the kernel returns. A read, update or output line from
@@ -60,8 +61,8 @@ public interface Partition {
   }
 
   /**
-   * Keeps this partition's entries of a {@link Lifetime#ROUND} table for one more round. Any updates
-   * of this round are merged into them, as in a table that lasts.
+   * Keeps this partition's entries of a {@link Lifetime#ROUND} table for one more round. Any
+   * updates of this round are merged into them, as in a table that lasts.
    */
   void keep(Table table);
 }

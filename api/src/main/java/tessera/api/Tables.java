@@ -55,7 +55,13 @@ public interface Tables {
   default <K, V> ObjectTable<K, V> objects(
       String name, Codec<K> keyCodec, Codec<V> valueCodec, BinaryOperator<V> merge) {
     return objects(
-        name, keyCodec, valueCodec, new KeyHash<>(keyCodec), Partitioner.hash(), merge, Lifetime.JOB);
+        name,
+        keyCodec,
+        valueCodec,
+        new KeyHash<>(keyCodec),
+        Partitioner.hash(),
+        merge,
+        Lifetime.JOB);
   }
 
   /**
@@ -90,8 +96,9 @@ public interface Tables {
   <T> Aggregate<T> aggregate(String name, Codec<T> codec, BinaryOperator<T> merge);
 
   /**
-   * An aggregate of the k greatest values that kernels offer in a round. Among values that the order
-   * cannot tell apart, the least encoding comes first, so the result is the same in every run.
+   * An aggregate of the k greatest values that kernels offer in a round. Among values that the
+   * order cannot tell apart, the least encoding comes first, so the result is the same in every
+   * run.
    */
   default <T> TopK<T> topK(String name, int k, Codec<T> codec, Comparator<? super T> order) {
     return TopK.declare(this, name, k, codec, order);

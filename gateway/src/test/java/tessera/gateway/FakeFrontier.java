@@ -1,6 +1,5 @@
 package tessera.gateway;
 
-import tessera.api.PendingRead;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import tessera.api.Derived;
 import tessera.api.ObjectTable;
 import tessera.api.Partition;
 import tessera.api.Partitioner;
+import tessera.api.PendingRead;
 import tessera.api.Service;
 import tessera.engine.job.Arguments;
 import tessera.engine.job.Declarations;

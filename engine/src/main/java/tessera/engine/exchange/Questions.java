@@ -1,9 +1,9 @@
 package tessera.engine.exchange;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import tessera.engine.task.Scope;
 import tessera.engine.task.TaskQueue;

@@ -1,6 +1,5 @@
 package tessera.engine.kernel;
 
-import tessera.api.Table;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Aggregate;
 import tessera.api.Derived;
@@ -13,6 +12,7 @@ import tessera.api.ObjectTable;
 import tessera.api.Output;
 import tessera.api.Partition;
 import tessera.api.Shared;
+import tessera.api.Table;
 import tessera.api.VectorTable;
 import tessera.engine.kernel.view.DoubleView;
 import tessera.engine.kernel.view.KernelRun;

@@ -111,7 +111,8 @@ final class Round implements Step {
     try {
       Parcels.Kind kind = Parcels.readKind(parcel);
       switch (kind) {
-        case UPDATES, REMOVALS, PUTS, ELEMENTS -> addressee(workshop.tables().all(), parcel).receive(kind, parcel);
+        case UPDATES, REMOVALS, PUTS, ELEMENTS ->
+            addressee(workshop.tables().all(), parcel).receive(kind, parcel);
         case PREPARED -> exchangeFor(parcel).receive(parcel);
         case FRAGMENT -> fragments.receive(parcel).ifPresent(this::receive);
       }

@@ -1,9 +1,9 @@
 package tessera.engine.table;
 
-import tessera.api.Codec;
-import tessera.api.KeyHash;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import tessera.api.Codec;
+import tessera.api.KeyHash;
 import tessera.api.ObjectTable;
 import tessera.api.Partitioner;
 import tessera.engine.step.Placement;

@@ -1,9 +1,8 @@
 package tessera.engine.table;
 
-import org.jspecify.annotations.Nullable;
-import tessera.engine.table.primitive.LongMap;
 import java.nio.ByteBuffer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Partitioner;
 import tessera.api.Table;
 import tessera.engine.step.Placement;
@@ -11,6 +10,7 @@ import tessera.engine.table.dense.DensePartition;
 import tessera.engine.table.partition.NumberPartition;
 import tessera.engine.table.primitive.Bytes;
 import tessera.engine.table.primitive.Fold;
+import tessera.engine.table.primitive.LongMap;
 
 /** A table of longs, doubles or vectors: to the engine, each value is some longs. */
 public final class NumberTable extends HeldTable<NumberPartition> {
@@ -68,7 +68,8 @@ public final class NumberTable extends HeldTable<NumberPartition> {
   public void receive(Parcels.Kind kind, ByteBuffer parcel) {
     int stride = strideOf(kind);
     Packing packing = Packing.read(parcel, stride);
-    int most = Math.max(1, Math.min(BATCH_LONGS / stride, parcel.remaining() / packing.entryBytes()));
+    int most =
+        Math.max(1, Math.min(BATCH_LONGS / stride, parcel.remaining() / packing.entryBytes()));
     long[] entries = new long[most * stride];
     while (parcel.hasRemaining()) {
       int partition = Parcels.readBelow(parcel, Integer.MAX_VALUE);

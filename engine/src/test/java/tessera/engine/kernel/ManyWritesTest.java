@@ -126,7 +126,8 @@ class ManyWritesTest {
             .mapToLong(
                 parcel ->
                     IntStream.rangeClosed(0, parcel.length - hot.length)
-                        .filter(at -> Arrays.equals(parcel, at, at + hot.length, hot, 0, hot.length))
+                        .filter(
+                            at -> Arrays.equals(parcel, at, at + hot.length, hot, 0, hot.length))
                         .count())
             .sum();
     assertThat(sent).isBetween(1L, 60L);
@@ -141,7 +142,8 @@ class ManyWritesTest {
             p.of(counts)
                 .forEach(
                     (key, _) ->
-                        assertThat(Partitioner.hash().partitionOf(Codec.STRING.hash(key), p.count()))
+                        assertThat(
+                                Partitioner.hash().partitionOf(Codec.STRING.hash(key), p.count()))
                             .isEqualTo(p.index())));
   }
 

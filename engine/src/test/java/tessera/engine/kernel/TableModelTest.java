@@ -1,13 +1,11 @@
 package tessera.engine.kernel;
 
-import java.util.function.Supplier;
-import java.util.Arrays;
-import tessera.api.PendingRead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,6 +15,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +30,7 @@ import tessera.api.Merge;
 import tessera.api.ObjectTable;
 import tessera.api.Partition;
 import tessera.api.Partitioner;
+import tessera.api.PendingRead;
 import tessera.api.Table;
 import tessera.api.Tables;
 import tessera.api.VectorTable;
@@ -163,7 +163,8 @@ class TableModelTest {
           if (kept) {
             partition.keep(table);
           }
-          long[] fetchedKeys = LongStream.generate(this::anyKey).limit(everyOperation ? 20 : 0).toArray();
+          long[] fetchedKeys =
+              LongStream.generate(this::anyKey).limit(everyOperation ? 20 : 0).toArray();
           Supplier<List<Long>> fetched = fetch(partition, fetchedKeys);
           for (int i = 0; i < operations; i++) {
             long key = anyKey();
@@ -183,7 +184,10 @@ class TableModelTest {
           LongStream.generate(this::anyKey).limit(5).forEach(key -> checkRead(partition, key));
           checkRead(partition, 1);
           assertThat(fetched.get())
-              .isEqualTo(Arrays.stream(fetchedKeys).mapToObj(key -> model.values.getOrDefault(key, 0L)).toList());
+              .isEqualTo(
+                  Arrays.stream(fetchedKeys)
+                      .mapToObj(key -> model.values.getOrDefault(key, 0L))
+                      .toList());
           scan(partition, (key, value) -> assertThat(seen.put(key, value)).isNull());
           if (table instanceof LongTable longs) {
             partition
@@ -196,7 +200,8 @@ class TableModelTest {
     advanceModel(updates, removals, puts, kept);
   }
 
-  private void advanceModel(Map<Long, Long> updates, Set<Long> removals, Map<Long, Long> puts, boolean kept) {
+  private void advanceModel(
+      Map<Long, Long> updates, Set<Long> removals, Map<Long, Long> puts, boolean kept) {
     Map<Long, Long> before = table.lifetime() == Lifetime.JOB ? model.values : emptyTable();
     Map<Long, Long> after = new HashMap<>(kept ? model.values : before);
     removals.forEach(key -> after.compute(key, (_, _) -> dense() ? Long.valueOf(0) : null));

@@ -21,7 +21,6 @@ import tessera.engine.step.Snapshot;
 import tessera.engine.table.dense.DensePartition;
 import tessera.engine.table.log.HashedPartition;
 import tessera.engine.table.partition.NumberPartition;
-import tessera.engine.table.primitive.Bytes;
 import tessera.engine.table.primitive.Fold;
 import tessera.engine.wire.WireException;
 

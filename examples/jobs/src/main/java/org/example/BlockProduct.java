@@ -16,8 +16,8 @@ import tessera.api.VectorTable;
 
 /**
  * The product of two square matrices, block by block, as in the Piccolo paper (Power and Li, OSDI
- * 2010). The owner of a block of the product fetches the next pair of blocks while it multiplies the
- * present pair. The matrices are pseudo-random, and the output is a checksum for each block.
+ * 2010). The owner of a block of the product fetches the next pair of blocks while it multiplies
+ * the present pair. The matrices are pseudo-random, and the output is a checksum for each block.
  *
  * <p>A table's key is one row of one block, and all rows of a block are in one partition.
  */

@@ -3,8 +3,8 @@ package org.example;
 import tessera.api.Partitioner;
 
 /**
- * Made-up training data. An example is a set of features, of which number n occurs about as often as
- * 1/n, and a label that follows a hidden linear model.
+ * Made-up training data. An example is a set of features, of which number n occurs about as often
+ * as 1/n, and a label that follows a hidden linear model.
  *
  * @param featureBits features are numbers below 2 to this power
  */

@@ -1,9 +1,5 @@
 package tessera.simulation.formats;
 
-import tessera.api.ObjectTable;
-import tessera.engine.table.log.WriteBuffer;
-import tessera.engine.table.EncodedTable;
-import tessera.engine.table.Packing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -20,13 +16,17 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Codec;
+import tessera.api.ObjectTable;
 import tessera.api.Partitioner;
 import tessera.engine.record.JobRecord;
 import tessera.engine.record.Slot;
 import tessera.engine.record.Term;
+import tessera.engine.table.EncodedTable;
 import tessera.engine.table.HeldTable;
 import tessera.engine.table.NumberTable;
+import tessera.engine.table.Packing;
 import tessera.engine.table.Parcels;
+import tessera.engine.table.log.WriteBuffer;
 import tessera.engine.wire.PieceName;
 import tessera.engine.wire.Wire;
 

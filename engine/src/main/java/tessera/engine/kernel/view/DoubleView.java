@@ -1,7 +1,7 @@
 package tessera.engine.kernel.view;
 
-import tessera.api.PendingRead;
 import tessera.api.DoubleTable;
+import tessera.api.PendingRead;
 import tessera.engine.table.partition.NumberPartition;
 
 /** A table of doubles, as one kernel sees it. */
@@ -27,13 +27,15 @@ public final class DoubleView extends NumberView implements DoubleTable.View {
 
   @Override
   public PendingRead<double[]> fetch(long... keys) {
-    return fetch(keys, bits -> {
-      double[] values = new double[bits.length];
-      for (int i = 0; i < bits.length; i++) {
-        values[i] = fold.toDouble(bits[i]);
-      }
-      return values;
-    });
+    return fetch(
+        keys,
+        bits -> {
+          double[] values = new double[bits.length];
+          for (int i = 0; i < bits.length; i++) {
+            values[i] = fold.toDouble(bits[i]);
+          }
+          return values;
+        });
   }
 
   @Override

@@ -1,7 +1,7 @@
 package tessera.engine.kernel.view;
 
-import tessera.api.PendingRead;
 import tessera.api.LongTable;
+import tessera.api.PendingRead;
 import tessera.engine.table.partition.NumberPartition;
 
 /** A table of longs, as one kernel sees it. */

@@ -1,8 +1,8 @@
 package tessera.engine.kernel.view;
 
 import java.util.function.Function;
-import tessera.api.PendingRead;
 import tessera.api.LongKeyed;
+import tessera.api.PendingRead;
 import tessera.api.Table;
 import tessera.engine.table.access.NumberReads;
 import tessera.engine.table.access.NumberUpdates;

@@ -1,11 +1,11 @@
 package tessera.engine.kernel.view;
 
-import java.util.List;
-import tessera.api.PendingRead;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import tessera.api.ObjectTable;
+import tessera.api.PendingRead;
 import tessera.engine.table.access.ObjectReads;
 import tessera.engine.table.access.ObjectUpdates;
 import tessera.engine.table.log.ObjectPartition;

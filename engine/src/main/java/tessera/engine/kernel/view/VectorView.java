@@ -1,8 +1,8 @@
 package tessera.engine.kernel.view;
 
-import tessera.engine.table.access.NumberUpdates;
 import tessera.api.PendingRead;
 import tessera.api.VectorTable;
+import tessera.engine.table.access.NumberUpdates;
 
 /** A table of vectors, as one kernel sees it. */
 public final class VectorView extends NumberView implements VectorTable.View {

@@ -1,9 +1,7 @@
 package tessera.engine.table.access;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Arrays;
 import tessera.engine.table.NumberTable;
 import tessera.engine.table.Parcels;
 import tessera.engine.table.partition.NumberPartition;

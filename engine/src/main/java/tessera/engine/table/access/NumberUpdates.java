@@ -134,7 +134,9 @@ public final class NumberUpdates implements TableAccess {
   private long magnitudeOfBatch() {
     long total = 0;
     for (int entry = 0; entry < batched; entry += stride) {
-      total = Fold.addMagnitudes(total, stride == 2 ? Math.abs(batch[entry + 1]) : magnitudeOf(batch, entry));
+      total =
+          Fold.addMagnitudes(
+              total, stride == 2 ? Math.abs(batch[entry + 1]) : magnitudeOf(batch, entry));
     }
     return total;
   }
@@ -166,6 +168,12 @@ public final class NumberUpdates implements TableAccess {
 
   @Override
   public long bytes() {
-    return combiner.bytes() + outgoingUpdates.bytes() + removals.bytes() + outgoingRemovals.bytes() + puts.bytes() + outgoingPuts.bytes() + elements.bytes();
+    return combiner.bytes()
+        + outgoingUpdates.bytes()
+        + removals.bytes()
+        + outgoingRemovals.bytes()
+        + puts.bytes()
+        + outgoingPuts.bytes()
+        + elements.bytes();
   }
 }

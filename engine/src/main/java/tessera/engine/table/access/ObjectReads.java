@@ -1,18 +1,17 @@
 package tessera.engine.table.access;
 
-import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import tessera.engine.step.Lane;
 import tessera.engine.table.EncodedTable;
 import tessera.engine.table.Parcels;

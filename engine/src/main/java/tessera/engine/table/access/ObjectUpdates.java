@@ -12,9 +12,9 @@ import tessera.engine.table.log.WriteBuffer;
 import tessera.engine.table.log.WriteCombiner;
 
 /**
- * One thread's writes to a table of objects. They are encoded into a buffer, so the caller may go on
- * changing its keys and values. A full buffer is combined if a sample shows that its keys repeat,
- * and is sent unless that has freed most of it.
+ * One thread's writes to a table of objects. They are encoded into a buffer, so the caller may go
+ * on changing its keys and values. A full buffer is combined if a sample shows that its keys
+ * repeat, and is sent unless that has freed most of it.
  */
 public final class ObjectUpdates<K, V> implements TableAccess {
   private static final int ROOM = Lane.MAX_PARCEL_BYTES - Parcels.HEADER_BYTES - Integer.BYTES;
@@ -22,7 +22,9 @@ public final class ObjectUpdates<K, V> implements TableAccess {
   /** A prime, so as not to fall into step with the kernel's own loops. */
   private static final int WRITES_PER_HOT_KEY_SAMPLE = 251;
 
-  /** So many repeats in a sample mean a key with 0.5% of the writes, or many that repeat a little. */
+  /**
+   * So many repeats in a sample mean a key with 0.5% of the writes, or many that repeat a little.
+   */
   private static final int REPEATS_WORTH_COMBINING = 4;
 
   private static final int SAMPLE_SIZE = 1024;
@@ -119,7 +121,9 @@ public final class ObjectUpdates<K, V> implements TableAccess {
     for (int i = 0; i < count; i++) {
       partitions[i] =
           table.partitionOfKey(
-              writes, WriteBuffer.keyAt(writes, places[i]), WriteBuffer.keyLength(writes, places[i]));
+              writes,
+              WriteBuffer.keyAt(writes, places[i]),
+              WriteBuffer.keyLength(writes, places[i]));
     }
     int[] order = outbox.sorter().orderOf(partitions, count);
     for (int from = 0; from < count; ) {

@@ -1,11 +1,11 @@
 package tessera.engine.table.access;
 
-import java.util.function.BooleanSupplier;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import tessera.engine.table.HeldTable;
 

@@ -1,6 +1,5 @@
 package tessera.engine.table.access;
 
-import tessera.engine.table.Packing;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -8,8 +7,8 @@ import java.util.stream.IntStream;
 import tessera.engine.step.Lane;
 import tessera.engine.step.Placement;
 import tessera.engine.table.NumberTable;
+import tessera.engine.table.Packing;
 import tessera.engine.table.Parcels;
-import tessera.engine.table.primitive.Bytes;
 
 /**
  * Sorts entries by owner and partition, so that a sender's memory does not grow with the number of
@@ -17,7 +16,8 @@ import tessera.engine.table.primitive.Bytes;
  */
 final class Sorter {
   private static final int RUN_HEADER_BYTES = 2 * Integer.BYTES;
-  private static final int ROOM = Lane.MAX_PARCEL_BYTES - Parcels.HEADER_BYTES - Packing.HEADER_BYTES;
+  private static final int ROOM =
+      Lane.MAX_PARCEL_BYTES - Parcels.HEADER_BYTES - Packing.HEADER_BYTES;
 
   private final Outbox outbox;
   private final Placement placement;

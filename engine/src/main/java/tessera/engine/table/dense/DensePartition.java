@@ -1,14 +1,13 @@
 package tessera.engine.table.dense;
 
-import java.util.Objects;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Lifetime;
 import tessera.engine.step.Snapshot;
 import tessera.engine.table.partition.NumberPartition;
-import tessera.engine.table.primitive.Bytes;
 import tessera.engine.table.primitive.Fold;
 
 /**
@@ -34,8 +33,9 @@ public final class DensePartition implements NumberPartition {
   private final long firstKey;
   private final long keySpan;
 
-  /** Whether every key of that range is present, so that an index is a subtraction. */
-  private final boolean consecutive;
+  /** Made on first use, if it suits the keys. A race builds it twice, and its fields are final. */
+  private @Nullable KeyBitmap bitmap;
+
   private long[] frozen;
   private long[] pending;
   private long[] touched;
@@ -59,7 +59,6 @@ public final class DensePartition implements NumberPartition {
     }
     firstKey = ownKeys.count() == 0 ? 0 : ownKeys.id(0);
     keySpan = ownKeys.count() == 0 ? 0 : ownKeys.id(ownKeys.count() - 1) - firstKey;
-    consecutive = keySpan == ownKeys.count() - 1L && ownKeys.count() > 0;
     int elements = ownKeys.count() * width;
     frozen = identities(new long[elements]);
     pending = identities(new long[elements]);
@@ -127,14 +126,16 @@ public final class DensePartition implements NumberPartition {
   }
 
   private void indexesOf(long[] keys, int count, int[] indexes) {
-    if (!consecutive) {
+    if (!KeyBitmap.suits(ownKeys.count(), keySpan)) {
       ownKeys.indexesOf(keys, count, indexes);
       return;
     }
-    for (int i = 0; i < count; i++) {
-      long offset = keys[i] - firstKey;
-      indexes[i] = Long.compareUnsigned(offset, keySpan) <= 0 ? (int) offset : -1;
+    KeyBitmap known = bitmap;
+    if (known == null) {
+      known = new KeyBitmap(ownKeys);
+      bitmap = known;
     }
+    known.indexesOf(keys, count, indexes);
   }
 
   @Override
@@ -168,8 +169,9 @@ public final class DensePartition implements NumberPartition {
     for (int done = 0; done < count; done += BATCH) {
       int batch = findBatch(entries, done, count, stride);
       for (int i = 0; i < batch; i++) {
-        mergeValue(indexFound(i), entries, (done + i) * stride);
+        positions[i] = (done + i) * stride;
       }
+      mergeFound(entries, batch);
     }
   }
 
@@ -194,13 +196,18 @@ public final class DensePartition implements NumberPartition {
     return batch;
   }
 
-  private void mergeValue(int index, long[] entries, int at) {
+  /** Merges the entries at the first few {@link #positions} into the keys that were found. */
+  private void mergeFound(long[] entries, int count) {
     if (width == 1) {
-      mergeAt(index, entries[at + 1]);
+      for (int i = 0; i < count; i++) {
+        mergeAt(indexFound(i), entries[positions[i] + 1]);
+      }
       return;
     }
-    for (int element = 0; element < width; element++) {
-      mergeAt(index * width + element, entries[at + 1 + element]);
+    for (int i = 0; i < count; i++) {
+      for (int element = 0; element < width; element++) {
+        mergeAt(indexFound(i) * width + element, entries[positions[i] + 1 + element]);
+      }
     }
   }
 
@@ -219,7 +226,8 @@ public final class DensePartition implements NumberPartition {
         long key = entries[at];
         long offset = key - firstKey;
         // Unsigned offset > keySpan, without a branch: the borrow of keySpan - offset.
-        int outside = (int) (((~keySpan & offset) | (~(keySpan ^ offset) & (keySpan - offset))) >>> 63);
+        int outside =
+            (int) (((~keySpan & offset) | (~(keySpan ^ offset) & (keySpan - offset))) >>> 63);
         wanted[candidates] = key;
         positions[candidates] = at;
         otherPositions[others] = at;
@@ -227,9 +235,7 @@ public final class DensePartition implements NumberPartition {
         others += outside;
       }
       indexesOf(wanted, candidates, found);
-      for (int i = 0; i < candidates; i++) {
-        mergeValue(indexFound(i), entries, positions[i]);
-      }
+      mergeFound(entries, candidates);
       for (int i = 0; i < others; i++, left += stride) {
         if (width == 1) {
           entries[left] = entries[otherPositions[i]];

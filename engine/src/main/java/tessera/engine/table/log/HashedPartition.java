@@ -1,10 +1,9 @@
 package tessera.engine.table.log;
 
-import java.util.Objects;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import tessera.api.Lifetime;
 import tessera.engine.step.Snapshot;
 import tessera.engine.table.partition.NumberPartition;

@@ -1,10 +1,10 @@
 package tessera.engine.table.log;
 
-import tessera.engine.table.primitive.LongMap;
 import java.util.function.LongConsumer;
 import tessera.api.Partitioner;
 import tessera.engine.table.primitive.Bytes;
 import tessera.engine.table.primitive.LongList;
+import tessera.engine.table.primitive.LongMap;
 
 /**
  * A map of encoded keys and values, held as a {@link Log} that is also what gets saved. Records

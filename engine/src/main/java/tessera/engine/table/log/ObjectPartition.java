@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import tessera.api.Codec;
 import tessera.api.Lifetime;
 import tessera.api.ObjectTable;
 import tessera.engine.step.Snapshot;
@@ -26,8 +25,8 @@ public final class ObjectPartition<K, V> implements TablePartition {
   private final LogChain chain = new LogChain(frozen);
 
   /**
-   * This round's writes, by shard of the index (radix partitioning). A write is only appended. A bin
-   * is combined when it has grown enough, and at the commit, while it and its shard are in the
+   * This round's writes, by shard of the index (radix partitioning). A write is only appended. A
+   * bin is combined when it has grown enough, and at the commit, while it and its shard are in the
    * cache.
    */
   private final @Nullable WriteBuffer[] bins = new WriteBuffer[LogIndex.SHARDS];
@@ -134,7 +133,13 @@ public final class ObjectPartition<K, V> implements TablePartition {
     // A write that changes nothing, such as a URL found again, leaves nothing to save.
     if (!present || !holds(found, key.value(), key.valueAt(), key.valueLength())) {
       frozen.put(
-          found, bytes, key.keyAt(), key.keyLength(), key.value(), key.valueAt(), key.valueLength());
+          found,
+          bytes,
+          key.keyAt(),
+          key.keyLength(),
+          key.value(),
+          key.valueAt(),
+          key.valueLength());
     }
   }
 

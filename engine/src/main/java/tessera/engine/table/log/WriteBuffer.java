@@ -10,9 +10,9 @@ import tessera.engine.table.primitive.Bytes;
 import tessera.engine.wire.WireException;
 
 /**
- * Encoded writes to a table of objects, one after another. A write has the same bytes on its sender,
- * on the network and on its owner: the low 32 bits of its key's hash, and then a {@link LogRecord}
- * whose state is the operation.
+ * Encoded writes to a table of objects, one after another. A write has the same bytes on its
+ * sender, on the network and on its owner: the low 32 bits of its key's hash, and then a {@link
+ * LogRecord} whose state is the operation.
  */
 public final class WriteBuffer {
   public static final int UPDATE = 0;

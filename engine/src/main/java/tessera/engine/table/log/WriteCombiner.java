@@ -10,8 +10,8 @@ import tessera.api.encoding.ByteSink;
 
 /**
  * Groups the writes in a {@link WriteBuffer} by key, and merges each group. Every value is decoded
- * once and the result encoded once, so no decoded value outlives its group. One thread at a time may
- * use it.
+ * once and the result encoded once, so no decoded value outlives its group. One thread at a time
+ * may use it.
  */
 public final class WriteCombiner<K, V> {
   private static final int NONE = -1;

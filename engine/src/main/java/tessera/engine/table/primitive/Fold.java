@@ -37,7 +37,13 @@ public final class Fold {
     this(name, kind, identity, operator, bound, kind == Kind.ADD_DOUBLES);
   }
 
-  private Fold(String name, Kind kind, long identity, LongBinaryOperator operator, double bound, boolean rawDoubles) {
+  private Fold(
+      String name,
+      Kind kind,
+      long identity,
+      LongBinaryOperator operator,
+      double bound,
+      boolean rawDoubles) {
     this.rawDoubles = rawDoubles;
     this.name = name;
     this.kind = kind;
@@ -76,7 +82,8 @@ public final class Fold {
               Kind.CUSTOM,
               raw(custom.identity()),
               (a, b) -> raw(custom.operator().applyAsDouble(cooked(a), cooked(b))),
-              0, true);
+              0,
+              true);
     };
   }
 

@@ -1,8 +1,8 @@
 package tessera.engine.table.primitive;
 
-import tessera.api.Partitioner;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
+import tessera.api.Partitioner;
 
 /**
  * A map from longs to a fixed number of longs, for what lasts one round. Each key lies just before
@@ -134,7 +134,8 @@ public final class LongMap {
 
   /**
    * A probing loop mispredicts its branches, and so takes cache misses one at a time. Here one pass
-   * loads the slots, and each later one tries one slot for every key that is left, without a branch.
+   * loads the slots, and each later one tries one slot for every key that is left, without a
+   * branch.
    */
   private void mergeInPasses(long[] entries, int start, int count, Fold fold) {
     while (stride == 2 && size + count > room) {
