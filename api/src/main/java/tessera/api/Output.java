@@ -103,7 +103,8 @@ public record Output(String location, boolean overwrite, Format format, Compress
 
     /**
      * Adds a field of text that is encoded already. In a job's output the bytes are copied as they
-     * are, even if they are not valid UTF-8, and text files allocate nothing for them.
+     * are, even if they are not valid UTF-8, and text files allocate nothing for them. A line break
+     * among them fails a job whose output is text.
      */
     default Lines add(byte[] utf8, int offset, int length) {
       return add(new String(utf8, offset, length, StandardCharsets.UTF_8));

@@ -143,6 +143,36 @@ class ColumnsAndCsvTest {
     assertThatThrownBy(() -> bad.check(61)).hasMessageContaining("62 bad records");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "target,src",
+        "destination,origin",
+        "dst_id,src_id",
+        "toNode,fromNode",
+        "src,weight,target",
+        "weight,u,v",
+        "u,cost,v",
+        ",u,v",
+        "Unnamed: 0,u,v",
+        "id,u,v",
+        "day,u,target"
+      })
+  void namesThatContradictTheirPositionsAreRefused(String header) {
+    String record = header.replaceAll("[^,]+|^", "1");
+    assertThatThrownBy(() -> numbers("a.csv", "--header", header + "~" + record, 100))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("--columns");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"FromNodeId,ToNodeId", "src_id,dst_id", "u,v", "id,neighbour", "town,store"})
+  void namesThatAgreeWithTheirPositionsOrSayNothingAreReadInOrder(String header)
+      throws IOException {
+    assertThat(numbers("a.csv", "--header", header + "~1,2", 100).lines()).hasSize(1);
+  }
+
   @Test
   void aListOfVerticesMayLackTheHeaderThatTheEdgesHave() throws IOException {
     FileInput vertices = Read.input("edges", "--header", "--columns", "a,b").auxiliary("file");

@@ -23,6 +23,7 @@ class ListingTest {
     "_delta_log/00000000000000000000.json, a Delta Lake table",
     ".hoodie/hoodie.properties, a Hudi table",
     "metadata/00001-5c1b.metadata.json, an Iceberg table",
+    "snapshot/snapshot-1, a Paimon table",
     "_spark_metadata/0, a Spark streaming query"
   })
   void aTableIsRefusedHoweverItsFilesAreNamed(String marker, String format) throws IOException {
@@ -32,8 +33,13 @@ class ListingTest {
     assertThat(Read.links(directory.resolve("lake"), 100)).hasSize(3);
     write("lake/table/" + marker, "{}");
     Files.createSymbolicLink(directory.resolve("link"), directory.resolve("lake/table/data"));
+    Files.createDirectory(directory.resolve("links"));
+    Files.createSymbolicLink(
+        directory.resolve("links/one"), directory.resolve("lake/table/part-1"));
     for (String input :
         List.of(
+            "links",
+            "links/one",
             "lake",
             "lake/table",
             "lake/table/data/day=1",
@@ -46,6 +52,25 @@ class ListingTest {
           .isInstanceOf(BadInputException.class)
           .hasMessageContainingAll("lake/table is ", format);
     }
+  }
+
+  @Test
+  void aTransactionalHiveTableIsRefused() throws IOException {
+    write("table/base_0000005/000000_0", "1 2\n");
+    write("table/delta_0000001_0000001_0000/000000_0", "1 2\n");
+    assertThatThrownBy(() -> Read.links(directory.resolve("table"), 100))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("a transactional Hive table");
+  }
+
+  @Test
+  void aFileThatIsReachedTwiceThroughALinkIsRefused() throws IOException {
+    write("crawl/day1/a", "1 2\n");
+    Files.createSymbolicLink(directory.resolve("crawl/latest"), Path.of("day1"));
+    assertThatThrownBy(() -> Read.links(directory.resolve("crawl"), 100))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContainingAll("day1/a", "latest/a", "twice");
+    assertThat(Read.links(directory.resolve("crawl/latest"), 100)).containsExactly("1 2");
   }
 
   @Test

@@ -298,6 +298,13 @@ class RoundTest {
   }
 
   @Test
+  void anEncodedFieldWithALineBreakIsRefusedInATextFile() {
+    byte[] id = {'a', '\n', 'b'};
+    assertThat(failureOf(partition -> partition.of(OUTPUT).add(id, 0, 3).endLine()).message())
+        .contains("line break", "--output-format parquet");
+  }
+
+  @Test
   void aViewThatOutlivesItsKernelIsRefused() {
     List<LongTable.View> views = new ArrayList<>();
     workers.round(partition -> views.add(partition.of(counts)));

@@ -3,10 +3,12 @@ package tessera.storage.links;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.storage.links.LinkSource.Columns;
 import tessera.storage.records.Schema;
@@ -26,6 +28,16 @@ record ColumnChoice(Schema schema, Columns kind, List<String> requested, boolean
   /** Weights are sometimes stored as strings, or in types that cannot be read. */
   private static final Pattern WEIGHT_LIKE =
       Pattern.compile("(?i)w|wt|.*(weight|cost|dist|length|price|score|value|duration).*");
+
+  private static final Pattern WORD_BOUNDARY = Pattern.compile("[^A-Za-z]+|(?<=[a-z])(?=[A-Z])");
+  private static final Pattern SOURCE_WORD =
+      Pattern.compile("(src|source|from|origin|start)(id|node|url)?");
+  private static final Pattern TARGET_WORD =
+      Pattern.compile("(dst|dest|destination|target|tgt|to|end)(id|node|url)?");
+
+  /** What pandas, R and databases call a column of row numbers. */
+  private static final Pattern ROW_NUMBER =
+      Pattern.compile("(?i)|unnamed.*|index|row.*|(edge.?)?id");
 
   /** How a line without a header is described in an error. */
   static String layout(Columns kind) {
@@ -91,7 +103,9 @@ record ColumnChoice(Schema schema, Columns kind, List<String> requested, boolean
       }
     }
     int width = schema.fields().size();
-    if (schema.format() != Schema.Format.PARQUET && (width == 2 || width == 3)) {
+    if (schema.format() != Schema.Format.PARQUET
+        && (width == 2 || width == 3)
+        && namesAllowOrder()) {
       return List.of(0, 1);
     }
     boolean commas =
@@ -103,6 +117,25 @@ record ColumnChoice(Schema schema, Columns kind, List<String> requested, boolean
                 commas
                     ? "if the file is CSV, add --csv or name it *.csv"
                     : "choose source and target with --columns A,B"));
+  }
+
+  /** Whether nothing in the names speaks against source, target and weight, in that order. */
+  private boolean namesAllowOrder() {
+    boolean three = schema.fields().size() == 3;
+    for (int column = 0; column < schema.fields().size(); column++) {
+      String name = schema.fields().get(column).name();
+      List<String> words =
+          Stream.of(WORD_BOUNDARY.split(name)).map(word -> word.toLowerCase(Locale.ROOT)).toList();
+      boolean source = words.stream().anyMatch(SOURCE_WORD.asMatchPredicate());
+      boolean target = words.stream().anyMatch(TARGET_WORD.asMatchPredicate());
+      boolean notAnId = WEIGHT_LIKE.matcher(name).matches() || ROW_NUMBER.matcher(name).matches();
+      if ((source && column != 0)
+          || (target && column != 1)
+          || (three && column < 2 && notAnId && !source && !target)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Refuses to go on without a weight if some column may be it: all distances would be wrong. */
@@ -117,8 +150,12 @@ record ColumnChoice(Schema schema, Columns kind, List<String> requested, boolean
     }
     for (int column = 0; column < schema.fields().size(); column++) {
       String name = schema.nameOf(column);
+      ValueType type = schema.typeOf(column);
       boolean possible =
-          !parquet || schema.typeOf(column).isNumber() || WEIGHT_LIKE.matcher(name).matches();
+          !parquet
+              || type.isNumber()
+              || type == ValueType.NESTED
+              || WEIGHT_LIKE.matcher(name).matches();
       // pandas adds its row numbers under such a name.
       if (possible && !ids.contains(column) && !name.startsWith("__index_level_")) {
         String ends = ids.stream().map(schema::nameOf).collect(Collectors.joining(","));

@@ -51,7 +51,7 @@ final class Column {
 
   static ValueType typeOf(Type field) {
     if (!(field instanceof PrimitiveType column) || field.isRepetition(Type.Repetition.REPEATED)) {
-      return ValueType.OTHER;
+      return ValueType.NESTED;
     }
     LogicalTypeAnnotation meaning = column.getLogicalTypeAnnotation();
     if (meaning instanceof DecimalLogicalTypeAnnotation

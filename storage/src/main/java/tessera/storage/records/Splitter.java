@@ -3,10 +3,8 @@ package tessera.storage.records;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.engine.job.Glob;
@@ -31,7 +29,9 @@ final class Splitter {
   private final long targetBytes;
   private final TableFormats tables;
   private final List<Split> splits = new ArrayList<>();
-  private final Set<String> added = new HashSet<>();
+
+  /** Each file's location in the input, by its location without symbolic links. */
+  private final Map<String, String> added = new HashMap<>();
 
   Splitter(FileStore files, FileInput input, long targetBytes) {
     this.files = files;
@@ -93,10 +93,18 @@ final class Splitter {
     }
   }
 
-  private void addFile(Entry file, Map<String, List<Block>> blocksByFile) {
-    if (!added.add(file.location())) {
+  private void addFile(Entry file, Map<String, List<Block>> blocksByFile) throws IOException {
+    String resolved = files.resolveLinks(file.location());
+    String earlier = added.put(resolved, file.location());
+    if (earlier != null) {
       throw new BadInputException(
-          file.location() + ": more than one --input holds this file, which would count it twice");
+          earlier.equals(file.location())
+              ? earlier + ": more than one --input holds this file, which would count it twice"
+              : "%s and %s are one file, which would count twice; name inputs that hold it once"
+                  .formatted(earlier, file.location()));
+    }
+    if (!resolved.equals(file.location())) {
+      tables.refuseIfInside(resolved);
     }
     List<Block> blocks = blocksByFile.getOrDefault(file.location(), List.of());
     boolean parquet = file.name().endsWith(".parquet");

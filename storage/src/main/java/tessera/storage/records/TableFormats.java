@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import tessera.api.BadInputException;
 import tessera.engine.port.FileStore;
 import tessera.engine.port.FileStore.Entry;
@@ -18,20 +19,32 @@ import tessera.storage.remote.Address;
  * rows are current, so reading all its files would bring back deleted rows and repeat others.
  */
 final class TableFormats {
-  private static final String ICEBERG_MARKER = "metadata";
+  /**
+   * A format whose root holds a directory of a certain name.
+   *
+   * @param proof for a name that could be anybody's, what one of that directory's files is called
+   */
+  private record Format(String description, Optional<String> proof) {}
 
   /** By the name of the directory that marks a table's root. */
-  private static final Map<String, String> FORMATS =
+  private static final Map<String, Format> FORMATS =
       new TreeMap<>(
           Map.of(
-              "_delta_log",
-              "a Delta Lake table",
-              ".hoodie",
-              "a Hudi table",
+              "_delta_log", new Format("a Delta Lake table", Optional.empty()),
+              ".hoodie", new Format("a Hudi table", Optional.empty()),
               "_spark_metadata",
-              "the output of a Spark streaming query",
-              ICEBERG_MARKER,
-              "an Iceberg table"));
+                  new Format("the output of a Spark streaming query", Optional.empty()),
+              "metadata",
+                  new Format(
+                      "an Iceberg table",
+                      Optional.of(".*\\.metadata\\.json(\\.gz)?|snap-.*\\.avro")),
+              "snapshot", new Format("a Paimon table", Optional.of("snapshot-\\d+"))));
+
+  /** Hive has no marker, but keeps each transaction in a directory named after its number. */
+  private static final Pattern HIVE_TRANSACTION =
+      Pattern.compile("(base|delta|delete_delta)_\\d{7}(_v?\\d+)*");
+
+  private static final Format HIVE = new Format("a transactional Hive table", Optional.empty());
 
   private final FileStore files;
   private final Set<String> checkedAncestors = new HashSet<>();
@@ -81,17 +94,19 @@ final class TableFormats {
   }
 
   private void refuseIfMarker(String directory, Entry child) throws IOException {
-    String format = child.directory() ? FORMATS.get(child.name()) : null;
-    if (format != null && (!child.name().equals(ICEBERG_MARKER) || isIcebergMetadata(child))) {
+    Format format =
+        HIVE_TRANSACTION.matcher(child.name()).matches() ? HIVE : FORMATS.get(child.name());
+    if (child.directory()
+        && format != null
+        && (format.proof.isEmpty() || holds(child, format.proof.get()))) {
       throw new BadInputException(
           ("%s is %s. Its files may hold deleted or repeated rows, and Tessera cannot read its"
                   + " log; export the rows to plain Parquet in another directory")
-              .formatted(directory, format));
+              .formatted(directory, format.description));
     }
   }
 
-  private boolean isIcebergMetadata(Entry directory) throws IOException {
-    return files.list(directory.location()).stream()
-        .anyMatch(file -> file.name().matches(".*\\.metadata\\.json(\\.gz)?|snap-.*\\.avro"));
+  private boolean holds(Entry directory, String name) throws IOException {
+    return files.list(directory.location()).stream().anyMatch(file -> file.name().matches(name));
   }
 }

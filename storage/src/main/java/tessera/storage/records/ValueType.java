@@ -10,7 +10,9 @@ public enum ValueType {
   UINT64("uint64"),
   /** A float, a double or a decimal. */
   REAL("double"),
-  /** Something that cannot be read, such as a date or a list. */
+  /** A struct, a map or a list. */
+  NESTED("nested"),
+  /** Something else that cannot be read, such as a date. */
   OTHER("other");
 
   private final String displayName;

@@ -62,6 +62,9 @@ abstract sealed class PartFile implements Closeable permits PartLines, PartRows 
 
   abstract void add(byte[] text, int offset, int length);
 
+  /** Throws if these bytes would not stay within their line. */
+  void checkField(byte[] text, int offset, int length) {}
+
   abstract void addUnsigned(long value);
 
   abstract void endLine();

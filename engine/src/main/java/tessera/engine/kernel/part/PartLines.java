@@ -3,6 +3,7 @@ package tessera.engine.kernel.part;
 import java.io.IOException;
 import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
+import tessera.api.BadInputException;
 import tessera.api.Output;
 import tessera.engine.port.FileStore;
 import tessera.engine.port.OutputServices;
@@ -58,6 +59,16 @@ final class PartLines extends PartFile {
       System.arraycopy(text, offset + done, buffer, length, now);
       length += now;
       done += now;
+    }
+  }
+
+  @Override
+  void checkField(byte[] text, int offset, int count) {
+    for (int i = offset; i < offset + count; i++) {
+      if (text[i] == '\n' || text[i] == '\r') {
+        throw new BadInputException(
+            "an id or other field holds a line break, which a text file cannot show; add --output-format parquet");
+      }
     }
   }
 
