@@ -160,7 +160,7 @@ class Head:
     def check(self, case):
         """Compares with a known answer. Where there is none, the first run's becomes the answer."""
         job = ["--jar", KIT / "rig.jar", "DigestJob", "--input", case.output, "--checkpoint-every", 0]
-        notes = summary.values(self.run_job(f"{case.name}-digest", job, 45), "note", "message")
+        notes = summary.values(self.run_job(f"{case.name}-digest", job, case.deadline), "note", "message")
         if not notes:
             return "answer=UNCHECKED"
         # The sum's last digits depend on the order of adding; the hash covers every bit.
