@@ -25,6 +25,9 @@ The record can change while an epoch restores from it. The pieces that the epoch
 over, and a restore that fails on them is repeated with the new ones. A batch job's epoch is left to itself: it saves
 everything again as soon as it is set up.
 
+A worker's own heap is 512 MiB, and a segment may be larger. Its checksum covers all of it, so a long segment is read twice:
+once to find a good source and to work out checksums for its parts, and once to copy those.
+
 A name says nothing about a disk, since a worker with a configured name can come back empty. So each worker process is
 asked to check its copies against their checksums, once the job has had no epoch for 10 s.
 

@@ -5,6 +5,20 @@ workers stopped a serving job for the 186 s until that worker was killed. On 90 
 checkpoint take 7.2 s instead of 0.8. Besides, a checkpoint kept a third array of values for the rest of the job: 240 MB at
 30M vertices a worker. [stripes](stripes.md) has the earlier work on what a checkpoint costs.
 
+**The aim of half the time, and of half a round, is missed.** `bench/checkpoints` with 400M `web` links on a quiet 32-core
+machine, three runs each in turn. All ranks were bit-identical. The later commit also has other work, such as the new edge layout.
+
+| Workers | Commit | Checkpoint, s | In rounds | Added to the job's rounds, s | The job without them, s |
+|---|---|---|---|---|---|
+| 4 of 4 cores | ce631d0 | 0.315, 0.354, 0.380 | 2.3 to 2.9 | 1.15, 1.16, 0.71 | 6.9 to 7.6 |
+| | 01bee5a | 0.231, 0.228, 0.267 | 1.8 to 2.0 | 0.84, 0.16, 1.06 | 6.7 to 7.0 |
+| 8 of 1 core | ce631d0 | 0.256, 0.281, 0.266 | 0.8 to 1.3 | 0.04, 1.76, 1.58 | 11.0 to 13.9 |
+| | 01bee5a | 0.221, 0.259, 0.274 | 1.0 to 1.2 | 0.42, 2.01, 1.55 | 11.5 to 13.2 |
+
+There all workers share one disk, and a checkpoint writes about 330 MB to it. A disk of the same kind took 0.32 s for that
+much from `dd`, so the disk probably sets these times; that was not tested. Rounds also drifted between jobs by more than
+checkpoints add, so the last two columns say little. Machines with a disk each have to decide both figures.
+
 ## Not waiting for the slowest holder
 
 | Option | Verdict |
@@ -23,6 +37,9 @@ had held the writer up for as long as the rest had taken, and 0.1 s at least. Wi
 machine, its checkpoints took 0.33 to 0.35 s against 0.27 to 0.32 s for ce631d0. Traces on a busy machine showed healthy holders
 answering 0.1 to 0.2 s after the others, and backups that only added work; that these caused the whole loss was not shown.
 The rule is now twice as long as the rest took, and never less than 0.1 s plus the stripe's bytes at 25 MB/s.
+
+With one of seven workers' incoming link at 20 Mbit/s, its writers planned backups in the first checkpoint. The detector of slow
+machines then took that worker out, so what later checkpoints would have cost was not seen.
 
 A test with a hung disk found a relative: a restore waited for ever on the worker's own disk, although other copies answered.
 That read now has a deadline too, and the own disk is waited for only when nothing else has the bytes.
@@ -52,10 +69,11 @@ full. The stored bytes are the same.
 
 For 1,000 workers the root of the tree decoded and encoded every report, the leader did so again, and the manifest of 166 KB went
 to ZooKeeper in three requests, one after another. Reports now travel as opaque bytes and leave out chains that did not change.
-The index by holder is made when a worker asks for it, and a value of up to 256 KiB takes one request.
+The index by holder is made when a worker asks for it, and a value of up to 256 KiB takes one request. Run on one
+busy core for 1,000 made-up reports, the root's and the leader's steps took 31 ms instead of 48, and 200 instead of 350 in a fresh JVM.
 
 **The leader's work still grows with the number of workers.** A record of constant size would name an index on the workers' disks.
-That index must be durable before the record is written, which adds a round of syncs to save about 20 ms. It was not built.
+That index must be durable before the record is written, which adds a round of syncs to save about 30 ms. It was not built.
 
 ## Not built
 

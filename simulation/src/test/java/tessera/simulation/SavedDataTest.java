@@ -140,6 +140,7 @@ class SavedDataTest {
     var _ = worker(2).disk().health().fill();
     updateEveryKey(10 * SECOND);
     assertThat(job.events().getLast().get("survives_lost_disks")).contains("2");
+    assertThat(statusOf(worker(2)).problem()).contains("No space left");
     assertThat(ask(drain(worker(2)))).isInstanceOf(Reply.Accepted.class);
     worker(2).kill();
     worker(0).kill();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -16,19 +17,29 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import tessera.api.Job;
+import tessera.api.Kernel;
 import tessera.engine.checkpoint.Manifest;
 import tessera.engine.exchange.Tuning;
 import tessera.engine.wire.Event;
+import tessera.engine.wire.JobSpec;
+import tessera.engine.wire.JobState;
 import tessera.engine.wire.Wire;
 import tessera.jobs.pagerank.PageRank;
 import tessera.simulation.cluster.Cluster;
+import tessera.simulation.cluster.Interception;
 import tessera.simulation.cluster.Shape;
 import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.cluster.Submission;
 import tessera.simulation.invariant.Lines;
+import tessera.simulation.world.Chance;
 import tessera.simulation.world.Disk;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
+import tessera.simulation.world.Pace;
 import tessera.simulation.world.Timeline;
+import tessera.simulation.world.World;
 
 /** Every way of losing two disks, under a checkpoint all of whose pieces are striped. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -137,6 +148,65 @@ class StripesTest {
     assertThat(recorded.getFirst().pieces())
         .hasSize(workers)
         .noneMatch(piece -> piece.holders().contains("worker-1"));
+  }
+
+  /** Its segments are longer than a worker may hold at once, so they are copied in parts. */
+  @ParameterizedTest
+  @EnumSource(names = {"GONE", "EMPTY"})
+  void stripesOfAFailedJobAreRepairedBeforeTwoMoreDisksAreLost(Harm harm) {
+    try (World world = new World(new Chance(1), Pace.USUAL)) {
+      Cluster cluster = new Cluster(world, DIRECT);
+      JOB.inputs().forEach(world.shared()::put);
+      AtomicBoolean broken = new AtomicBoolean();
+      cluster.offer("job", () -> failingWhile(broken));
+      List<String> options = new ArrayList<>(JOB.options());
+      options.addAll(List.of("--output", SoleJob.OUTPUT));
+      Submission job =
+          new Submission(
+              cluster,
+              new JobSpec("job", 1, "job", new byte[0], options, World.SHARED, 6, 1, "", 6));
+      job.onRound(4, () -> broken.set(job.events().stream().noneMatch(StripesTest::isFailure)));
+      job.submit();
+      world.timeline().runUntil(() -> job.state().stopped(), 60 * Timeline.SECOND);
+      assertThat(job.state()).isEqualTo(JobState.FAILED);
+
+      for (int first : new int[] {0, 2}) {
+        cluster.workers().subList(first, first + 2).forEach(worker -> harm.strike(cluster, worker));
+        world.timeline().runFor(30 * Timeline.SECOND);
+      }
+      broken.set(false);
+      job.resume();
+      world.timeline().runUntil(() -> job.state().stopped(), 60 * Timeline.SECOND);
+
+      assertThat(job.events().stream().map(Event::kind)).doesNotContain("checkpoint_lost");
+      SoleJob.Ending ending =
+          new SoleJob.Ending(
+              job.state(), job.failure(), job.events(), world.shared().filesIn(SoleJob.OUTPUT));
+      assertThat(ranks(ending)).isEqualTo(CLEAN);
+    }
+  }
+
+  private static boolean isFailure(Event event) {
+    return event.kind().equals("failed");
+  }
+
+  private static Job failingWhile(AtomicBoolean broken) {
+    return Interception.of(
+        new PageRank(),
+        (method, arguments) -> {
+          if (method.equals("kernel")) {
+            arguments[2] = failingWhile(broken, (Kernel.Body<?>) arguments[2]);
+          }
+        });
+  }
+
+  private static <A> Kernel.Body<A> failingWhile(AtomicBoolean broken, Kernel.Body<A> body) {
+    return (partition, argument) -> {
+      if (broken.get()) {
+        throw new IllegalStateException("the kernel was told to fail");
+      }
+      body.run(partition, argument);
+    };
   }
 
   private record LossOfTwoAfterFirstCheckpoint(Cluster cluster, List<Manifest> recorded)

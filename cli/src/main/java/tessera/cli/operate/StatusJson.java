@@ -62,6 +62,7 @@ public final class StatusJson {
         .put("memory_bytes", worker.processes().memoryBytes())
         .put("free_memory_bytes", worker.processes().freeBytes())
         .put("excluded", worker.excluded())
+        .put("problem", worker.problem())
         .put("slow", worker.slow())
         .put("table_bytes", tableBytes(worker));
   }

@@ -67,7 +67,7 @@ public final class StatusText {
 
   private static String remarks(Status.Worker worker) {
     String slow = worker.slow().isEmpty() ? "" : "has a slow " + worker.slow();
-    return Stream.of(worker.excluded(), slow)
+    return Stream.of(worker.excluded(), slow, worker.problem())
         .filter(remark -> !remark.isEmpty())
         .collect(Collectors.joining("; "));
   }

@@ -100,6 +100,7 @@ final class ThousandWorkers implements Source {
         4,
         number == 90 ? "is drained" : "",
         number == 617 ? "processor" : "",
+        "",
         List.of(progress));
   }
 }

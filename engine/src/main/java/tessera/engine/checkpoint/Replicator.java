@@ -2,6 +2,7 @@ package tessera.engine.checkpoint;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +23,8 @@ import tessera.engine.wire.Wire;
 
 /**
  * A worker's part in {@link Rereplication}: it copies pieces to its own disk, and checks those that
- * it has. It does one task at a time, and holds one segment in memory. Lives on the loop.
+ * it has. It does one task at a time, and holds a bounded part of one segment in memory. Lives on
+ * the loop.
  */
 public final class Replicator {
   /**
@@ -37,7 +39,8 @@ public final class Replicator {
       Manifest.Piece piece,
       List<Manifest.Segment> segments,
       Optional<PieceName> copyAs,
-      Map<String, String> addresses) {}
+      Map<String, String> addresses,
+      int partBytes) {}
 
   private final PieceStore store;
   private final String self;
@@ -98,19 +101,33 @@ public final class Replicator {
     PieceSources sources =
         PieceSources.outsideAnEpoch(scope, store, work.dataset, self, work.addresses);
     directory.files().makeDirectory(directory.location());
-    try (FileStore.Writer file = directory.files().create(directory.locationOf(name))) {
+    try (FileStore.Writer file = directory.files().createUncached(directory.locationOf(name))) {
       for (Manifest.Segment segment : work.segments) {
-        SegmentSearch search = new SegmentSearch(sources, work.piece, segment, _ -> {});
-        Optional<InputStream> bytes = search.find();
-        if (bytes.isEmpty()) {
+        if (!transfer(work, sources, segment, file)) {
           return Optional.of("no good copy is within reach");
         }
-        bytes.get().transferTo(file);
-        search.release();
       }
       file.commit();
     }
     return Optional.empty();
+  }
+
+  /** Returns whether all of the segment was found. */
+  private static boolean transfer(
+      Work work, PieceSources sources, Manifest.Segment segment, OutputStream file)
+      throws IOException {
+    Optional<List<Manifest.Segment>> parts =
+        new SegmentParts(sources, work.piece, work.partBytes).of(segment);
+    for (Manifest.Segment part : parts.orElse(List.of())) {
+      SegmentSearch search = new SegmentSearch(sources, work.piece, part, _ -> {});
+      Optional<InputStream> bytes = search.find();
+      if (bytes.isEmpty()) {
+        return false;
+      }
+      bytes.get().transferTo(file);
+      search.release();
+    }
+    return parts.isPresent();
   }
 
   /** Returns what is wrong. A stripe has no checksum of its own, so only its length is checked. */

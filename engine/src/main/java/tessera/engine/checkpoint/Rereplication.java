@@ -79,6 +79,11 @@ public final class Rereplication {
     /** A piece is never moved to fewer disks than this. */
     int leastCopies();
 
+    /** How much of a segment a worker may hold in memory. A longer one is read twice. */
+    default int partBytes() {
+      return 48 << 20;
+    }
+
     /** Records these pieces in the place of their sources, and keeps both until that is done. */
     void relocate(List<Manifest.Relocation> relocations);
 
@@ -380,7 +385,8 @@ public final class Rereplication {
         worker.progressTick = roster.now();
       }
       Replicator.Work work =
-          new Replicator.Work(dataset.id(), piece, segmentsOf(piece), copyAs, addresses);
+          new Replicator.Work(
+              dataset.id(), piece, segmentsOf(piece), copyAs, addresses, dataset.partBytes());
       ReplicaTask task =
           new ReplicaTask(stamps.getAsLong(), Wire.encode(Replicator.Work.class, work));
       worker.tasks.put(task.id(), new Task(task, piece, copyAs.isPresent()));

@@ -14,7 +14,6 @@ import tessera.engine.wire.Payload;
  * own: a corrupt one is the one without which the segment passes its checksum.
  */
 final class StripedSegment {
-  private static final int NONE = -1;
 
   private final Stripes stripes;
   private final Manifest.Segment segment;
@@ -46,11 +45,11 @@ final class StripedSegment {
    * @param corrupt is told of a stripe that had to be left out
    */
   Optional<List<ByteBuffer>> add(int stripe, List<Payload> cells, IntConsumer corrupt) {
-    cellsByStripe.put(stripe, cells);
+    put(stripe, cells);
     for (int leftOut = stripes.width(); leftOut >= 0; leftOut--) {
       boolean present = cellsByStripe.containsKey(leftOut);
       if (cellsByStripe.size() - (present ? 1 : 0) == stripes.width()) {
-        List<ByteBuffer> bytes = assemble(leftOut == stripes.width() ? NONE : leftOut);
+        List<ByteBuffer> bytes = assembleWithout(leftOut);
         if (segment.matches(bytes)) {
           if (present) {
             corrupt.accept(leftOut);
@@ -62,7 +61,12 @@ final class StripedSegment {
     return Optional.empty();
   }
 
-  private List<ByteBuffer> assemble(int rebuilt) {
+  void put(int stripe, List<Payload> cells) {
+    cellsByStripe.put(stripe, cells);
+  }
+
+  /** The segment, unchecked, from all stripes but one, which may be the parity. */
+  List<ByteBuffer> assembleWithout(int rebuilt) {
     List<ByteBuffer> bytes = new ArrayList<>();
     for (long at = start, place = 0; at < end; at += stripes.cellBytes(), place++) {
       int stripe = (int) (place % stripes.width());

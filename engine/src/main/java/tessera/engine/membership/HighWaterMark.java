@@ -1,5 +1,6 @@
 package tessera.engine.membership;
 
+import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -35,6 +36,7 @@ public final class HighWaterMark {
   private final Scope scope;
   private Mark seen = new Mark(0, 0, 0);
   private boolean writing;
+  private volatile String writeProblem = "";
 
   public HighWaterMark(Ports ports, String stateDirectory) {
     files = ports.files();
@@ -67,6 +69,11 @@ public final class HighWaterMark {
     return seen;
   }
 
+  /** Why the mark cannot be written, in words that follow the worker's name; or empty. */
+  public String writeProblem() {
+    return writeProblem;
+  }
+
   /** Takes a leader's mark, unless it is behind. */
   public boolean advanceTo(Mark mark) {
     if (mark.term() < seen.term() || mark.revision() < seen.revision()) {
@@ -90,6 +97,10 @@ public final class HighWaterMark {
             writer.write(Wire.encode(Stored.class, new Stored(mark, Stored.checkOf(mark))));
             writer.commit();
             files.move(Map.of(location + ".new", location));
+            writeProblem = "";
+          } catch (IOException e) {
+            writeProblem = "cannot write to its disk: " + e.getMessage();
+            throw e;
           } finally {
             scope.sleep(WRITE_INTERVAL);
             scope.post(() -> written(mark));
@@ -99,7 +110,7 @@ public final class HighWaterMark {
 
   private void written(Mark mark) {
     writing = false;
-    if (!mark.equals(seen)) {
+    if (!mark.equals(seen) || !writeProblem.isEmpty()) {
       write();
     }
   }

@@ -292,6 +292,12 @@ public final class JobRun {
       return Math.max(Readiness.leastWorkers(record), Math.min(Holders.COPIES, members));
     }
 
+    /** Tests make this small, so that small segments are copied in parts too. */
+    @Override
+    public int partBytes() {
+      return Math.max(64, cluster.tuning().inFlightBytes());
+    }
+
     @Override
     public void relocate(List<Manifest.Relocation> relocations) {
       recovery.saving().relocate(relocations);

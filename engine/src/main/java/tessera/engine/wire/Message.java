@@ -41,7 +41,8 @@ public sealed interface Message {
       Processes processes,
       Mark seen,
       List<JobProgress> jobs,
-      List<ReplicaReport> replicaReports)
+      List<ReplicaReport> replicaReports,
+      String diskProblem)
       implements Message {}
 
   /**

@@ -42,6 +42,7 @@ public record Status(List<Controller> controllers, List<Worker> workers, List<Jo
    *
    * @param excluded why it is given no partitions for now, or empty
    * @param slow which resource of its machine is slow or lately was, or empty
+   * @param problem why its disk takes no writes, or empty
    * @param jobs its latest word on each job, by {@link Job#id}
    */
   public record Worker(
@@ -53,6 +54,7 @@ public record Status(List<Controller> controllers, List<Worker> workers, List<Jo
       int partitions,
       String excluded,
       String slow,
+      String problem,
       List<Message.JobProgress> jobs) {}
 
   /**

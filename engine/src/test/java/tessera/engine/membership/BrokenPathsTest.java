@@ -62,7 +62,8 @@ class BrokenPathsTest {
             Processes.NONE,
             new Message.Mark(1, 1, 1),
             List.of(progress),
-            List.of()));
+            List.of(),
+            ""));
   }
 
   private List<Member> culprits() {

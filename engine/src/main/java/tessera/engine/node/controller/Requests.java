@@ -187,6 +187,7 @@ final class Requests {
         jobs.all().stream().mapToInt(job -> job.partitionsOf(worker)).sum(),
         excluded.orElse(""),
         cluster.slowMachines().verdictOn(worker).map(each -> each.resource().label()).orElse(""),
+        heartbeat.diskProblem(),
         heartbeat.jobs());
   }
 }

@@ -80,7 +80,8 @@ public final class WorkerNode {
             executors.processes(),
             mark.seen(),
             executors.progress(),
-            replicator.reports()));
+            replicator.reports(),
+            mark.writeProblem()));
   }
 
   private void directed(Message.Directive directive) {
