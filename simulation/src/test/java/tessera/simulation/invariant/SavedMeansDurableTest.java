@@ -1,0 +1,47 @@
+package tessera.simulation.invariant;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tessera.jobs.ledger.Ledger;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.fault.Damage;
+import tessera.simulation.workload.LedgerWorkload;
+import tessera.simulation.world.Machine;
+
+class SavedMeansDurableTest {
+  private final List<Boolean> excused = new ArrayList<>();
+
+  @Test
+  void destroyedCheckpointDoesNotExcuseTheLossOfALaterOne() {
+    List<String> options = new LedgerWorkload.Size(60, 3, 10, 10).options();
+    new SoleJob(Ledger::new, options, Map.of())
+        .run(
+            3,
+            3,
+            1,
+            stage -> {
+              SavedMeansDurable saved = new SavedMeansDurable(stage.cluster(), new Damage());
+              stage.submission().onRound(10, () -> eraseAllOnce(stage.cluster(), saved));
+              stage.submission().onRound(40, () -> excused.add(saved.isRuined("job")));
+            })
+        .requireDone();
+
+    assertThat(excused).containsExactly(true, false);
+  }
+
+  private void eraseAllOnce(Cluster cluster, SavedMeansDurable saved) {
+    if (excused.isEmpty()) {
+      for (Machine worker : cluster.workers()) {
+        worker.kill();
+        worker.disk().erase();
+        cluster.start(worker);
+      }
+      excused.add(saved.isRuined("job"));
+    }
+  }
+}
