@@ -13,7 +13,7 @@ import tessera.graph.layout.BlockSizes;
  * The memory that a graph will take. The bytes for each edge, key and vertex mirror the {@code
  * layout} and {@code exchange} packages, and a test holds them together.
  */
-public record GraphEstimate(GraphInput input, Census census) implements InputEstimate {
+public record GraphEstimate(GraphInput input, GraphSample sample) implements InputEstimate {
   /** A slot, and a share of the row's number in each piece of a long row. */
   private static final double GROUPED_EDGE_BYTES = 2.15;
 
@@ -44,14 +44,14 @@ public record GraphEstimate(GraphInput input, Census census) implements InputEst
   @Override
   public Map<String, Long> counts() {
     Map<String, Long> counts = new LinkedHashMap<>();
-    counts.put("pages", census.pages());
+    counts.put("pages", sample.vertices());
     counts.put("links", (long) edges());
     return counts;
   }
 
   @Override
   public long keys() {
-    return census.pages();
+    return sample.vertices();
   }
 
   @Override
@@ -65,7 +65,7 @@ public record GraphEstimate(GraphInput input, Census census) implements InputEst
   }
 
   private double layoutBytes(int workers) {
-    double vertices = census.pages();
+    double vertices = sample.vertices();
     double keys = keys(workers, workers);
     double bytes = vertices * (Character.BYTES + weightBytes() + gapBytes());
     bytes += keys * packedKeyBytes(keys / workers);
@@ -85,7 +85,7 @@ public record GraphEstimate(GraphInput input, Census census) implements InputEst
 
   /** What a round's values pass through. */
   private double bufferBytes(int workers) {
-    double blocks = Math.min(BlockSizes.DEFAULT.blockVertices() + 1, census.pages());
+    double blocks = Math.min(BlockSizes.DEFAULT.blockVertices() + 1, sample.vertices());
     double entries =
         Scatter.heldValues(binned(workers) / workers, sources() / workers, BlockSizes.DEFAULT);
     // Besides the hubs' values, a thread has a block of values and one of totals.
@@ -107,32 +107,32 @@ public record GraphEstimate(GraphInput input, Census census) implements InputEst
   }
 
   private double external(int workers) {
-    return edges() * census.externalFraction(workers * Assignment.partitionsPerWorker(workers));
+    return edges() * sample.externalFraction(workers * Assignment.partitionsPerWorker(workers));
   }
 
   /** The external edges that do not come from hubs. */
   private double binned(int workers) {
     long hubs =
         (long) workers * BlockSizes.DEFAULT.hubBlocks() * BlockSizes.DEFAULT.blockVertices();
-    return external(workers) * (1 - census.fractionFrom(hubs));
+    return external(workers) * (1 - sample.fractionFrom(hubs));
   }
 
   /** The distinct targets of the workers' external edges, if so many shared them. */
   private double keys(int workers, int sharers) {
-    return census.keys(external(workers), sharers);
+    return sample.keys(external(workers), sharers);
   }
 
   private double edges() {
-    return census.links() * (input.undirected() ? 2.0 : 1.0);
+    return sample.edges() * (input.undirected() ? 2.0 : 1.0);
   }
 
   private double sources() {
-    return input.undirected() ? census.pages() : census.sources();
+    return input.undirected() ? sample.vertices() : sample.sources();
   }
 
   /** What {@code Vertices} keeps of an id: the gaps within its frame of 64. */
   private double gapBytes() {
-    return Math.ceil((idBits() - log2(census.pages()) + 6) / Byte.SIZE);
+    return Math.ceil((idBits() - log2(sample.vertices()) + 6) / Byte.SIZE);
   }
 
   /** Ascending ids are packed by their differences, seven bits to a byte, or as a bitmap. */
@@ -143,7 +143,7 @@ public record GraphEstimate(GraphInput input, Census census) implements InputEst
 
   /** The dictionary numbers text ids densely. */
   private double idBits() {
-    return input.ids() == GraphInput.Ids.TEXT ? log2(census.pages()) : census.idBits();
+    return input.ids() == GraphInput.Ids.TEXT ? log2(sample.vertices()) : sample.idBits();
   }
 
   private boolean sendsAlong() {

@@ -5,23 +5,23 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Sorts the targets of stretches that come source by source into those nearby and those elsewhere.
+ * Sorts the targets of excerpts that come source by source into those nearby and those elsewhere.
  */
 final class Neighbourhoods {
-  /** A site may reach past the end of a stretch, by up to this many times its length. */
+  /** A site may reach past the end of an excerpt, by up to this many times its length. */
   private static final int REACH = 16;
 
-  /** For each page of a stretch that is a target there, how many of its links point at it. */
+  /** For each vertex of an excerpt that is a target there, how many of its edges point at it. */
   final IntStream.Builder inDegrees = IntStream.builder();
 
   final LongStream.Builder elsewhere = LongStream.builder();
   long sources;
-  final LongStream.Builder pages = LongStream.builder();
+  final LongStream.Builder vertices = LongStream.builder();
 
-  /** In input sorted by source, a stretch's pages are those within the range of its sources. */
-  void addSorted(Stretch stretch, double allIds) {
-    Counts own = addSources(stretch);
-    Counts targets = Counts.of(stretch.targets());
+  /** In input sorted by source, an excerpt's vertices are those within the range of its sources. */
+  void addSorted(Excerpt excerpt, double allIds) {
+    Counts own = addSources(excerpt);
+    Counts targets = Counts.of(excerpt.targets());
     long first = own.ids()[0];
     long last = own.ids()[own.ids().length - 1];
     double reach = Math.min(REACH * ((double) last - first), allIds / 100);
@@ -35,10 +35,10 @@ final class Neighbourhoods {
     }
   }
 
-  /** Otherwise they are its sources, and the targets that it repeats and no other stretch has. */
-  void addUnsorted(Stretch stretch, Counts allTargets) {
-    Counts own = addSources(stretch);
-    Counts targets = Counts.of(stretch.targets());
+  /** Otherwise they are its sources, and the targets that it repeats and no other excerpt has. */
+  void addUnsorted(Excerpt excerpt, Counts allTargets) {
+    Counts own = addSources(excerpt);
+    Counts targets = Counts.of(excerpt.targets());
     for (int i = 0; i < targets.ids().length; i++) {
       long id = targets.ids()[i];
       int times = targets.times()[i];
@@ -50,17 +50,17 @@ final class Neighbourhoods {
     }
   }
 
-  private Counts addSources(Stretch stretch) {
-    Counts own = Counts.of(stretch.sources());
+  private Counts addSources(Excerpt excerpt) {
+    Counts own = Counts.of(excerpt.sources());
     sources += own.ids().length;
-    Arrays.stream(own.ids()).forEach(pages);
+    Arrays.stream(own.ids()).forEach(vertices);
     return own;
   }
 
   private void addNearby(Counts own, long id, int times) {
     inDegrees.add(times);
     if (own.timesOf(id) == 0) {
-      pages.add(id);
+      vertices.add(id);
     }
   }
 

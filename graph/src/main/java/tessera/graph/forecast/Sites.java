@@ -7,7 +7,7 @@ import java.util.stream.LongStream;
 
 /**
  * Counts the vertices of a crawl that comes site by site, from a sample in which the high half of
- * each id stands for its host. Only a site that the sample holds whole shows all of its pages.
+ * each id stands for its host. Only a site that the sample holds whole shows all of its vertices.
  */
 final class Sites {
   /** With fewer edges than this in the average run of one host, hosts are interleaved. */
@@ -16,23 +16,23 @@ final class Sites {
   private Sites() {}
 
   /** The number of vertices, unless the sample does not come site by site. */
-  static OptionalDouble vertices(List<Stretch> stretches, long allEdges) {
+  static OptionalDouble vertices(List<Excerpt> excerpts, long allEdges) {
     long sites = 0;
     long siteEdges = 0;
     long siteVertices = 0;
     LongStream.Builder elsewhere = LongStream.builder();
-    for (Stretch stretch : stretches) {
-      long[] sources = stretch.sources();
+    for (Excerpt excerpt : excerpts) {
+      long[] sources = excerpt.sources();
       int start = 0;
       for (int edge = 0; edge < sources.length; edge++) {
-        if (!sameHost(sources[edge], stretch.targets()[edge])) {
-          elsewhere.add(stretch.targets()[edge]);
+        if (!sameHost(sources[edge], excerpt.targets()[edge])) {
+          elsewhere.add(excerpt.targets()[edge]);
         }
         if (!sameHost(sources[edge], sources[start])) {
           if (start > 0) {
             sites++;
             siteEdges += edge - start;
-            siteVertices += ownVertices(stretch, start, edge);
+            siteVertices += ownVertices(excerpt, start, edge);
           }
           start = edge;
         }
@@ -41,18 +41,18 @@ final class Sites {
     if (sites == 0 || siteEdges < MIN_EDGES_PER_SITE * sites) {
       return OptionalDouble.empty();
     }
-    Variety others = Variety.of(elsewhere.build().toArray());
-    double scale = (double) allEdges / stretches.stream().mapToLong(Stretch::size).sum();
-    // Targets on other hosts are mostly crawled pages too, and must not count twice.
+    DistinctCount others = DistinctCount.of(elsewhere.build().toArray());
+    double scale = (double) allEdges / excerpts.stream().mapToLong(Excerpt::size).sum();
+    // Targets on other hosts are mostly crawled vertices too, and must not count twice.
     return OptionalDouble.of(
         Math.max(
             (double) allEdges * siteVertices / siteEdges, others.among(scale * others.drawn())));
   }
 
-  private static long ownVertices(Stretch stretch, int from, int to) {
-    long host = stretch.sources()[from];
+  private static long ownVertices(Excerpt excerpt, int from, int to) {
+    long host = excerpt.sources()[from];
     return LongStream.concat(
-            Arrays.stream(stretch.sources(), from, to), Arrays.stream(stretch.targets(), from, to))
+            Arrays.stream(excerpt.sources(), from, to), Arrays.stream(excerpt.targets(), from, to))
         .filter(id -> sameHost(id, host))
         .distinct()
         .count();

@@ -14,7 +14,7 @@ import tessera.graph.GraphInput;
 import tessera.graph.VertexValues;
 import tessera.graph.dictionary.NameSample;
 import tessera.graph.dictionary.TextGraphTable;
-import tessera.graph.forecast.Census;
+import tessera.graph.forecast.GraphSample;
 import tessera.graph.forecast.GraphEstimate;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.names.NamedGraphTable;
@@ -52,11 +52,11 @@ public final class GraphProvider implements InputProvider {
     }
     GraphInput input = NamedGraphTable.edgesOf(graph.input(), files);
     if (input.ids() == GraphInput.Ids.NUMBERS) {
-      return Optional.of(new GraphEstimate(input, Census.take(Storage.links(files), input)));
+      return Optional.of(new GraphEstimate(input, GraphSample.take(Storage.links(files), input)));
     }
     NameSample names = new NameSample(Storage.links(files));
-    Census census = Census.take(names, input);
+    GraphSample sample = GraphSample.take(names, input);
     return Optional.of(
-        names.addTo(new GraphEstimate(input, census), census.links(), input.weighted()));
+        names.addTo(new GraphEstimate(input, sample), sample.edges(), input.weighted()));
   }
 }

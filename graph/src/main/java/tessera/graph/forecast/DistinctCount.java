@@ -10,17 +10,17 @@ import java.util.SplittableRandom;
  * falls from 1 towards 0, and is taken to follow {@code exp(-c * drawn^bend)}, fitted at the whole
  * sample and at an eighth of it. That fits ids of equal popularity and power laws alike.
  */
-record Variety(double drawn, double distinct, double novelty, double bend) {
+record DistinctCount(double drawn, double distinct, double novelty, double bend) {
   private static final int THINNING = 8;
   private static final int STEPS = 200;
 
-  static Variety of(long[] ids) {
+  static DistinctCount of(long[] ids) {
     Counts all = Counts.of(ids);
     // Not every eighth, which would never take both of two equal ids in a row.
     SplittableRandom random = new SplittableRandom(1);
     Counts few = Counts.of(Arrays.stream(ids).filter(_ -> random.nextInt(THINNING) == 0).toArray());
     double bend = Math.log(Math.log(all.novelty()) / Math.log(few.novelty())) / Math.log(THINNING);
-    return new Variety(
+    return new DistinctCount(
         ids.length,
         all.ids().length,
         all.novelty(),

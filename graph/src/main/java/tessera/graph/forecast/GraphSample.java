@@ -14,112 +14,112 @@ import tessera.storage.records.Split;
 /**
  * What a sample says of a graph's shape.
  *
- * <p>If links come in no order, the sample is a fair one, and distinct ids are extrapolated. If
- * they come source by source, each stretch is a neighbourhood seen whole: its own pages grow in
+ * <p>If edges come in no order, the sample is a fair one, and distinct ids are extrapolated. If
+ * they come source by source, each excerpt is a neighbourhood seen whole: its own vertices grow in
  * step with the input, and only the targets elsewhere are extrapolated.
  */
-public final class Census {
+public final class GraphSample {
   private static final long SPLIT_BYTES = 2 << 20;
   private static final int REACHES = 1 << 16;
 
-  private final long links;
+  private final long edges;
   private final double scale;
-  private final double pages;
+  private final double vertices;
   private final double sources;
   private final int idBits;
 
-  /** Whether links come source by source. */
+  /** Whether edges come source by source. */
   private final boolean grouped;
 
   /** Whether their sources ascend, so that nearby targets stay on their worker. */
   private final boolean sorted;
 
-  private final Variety elsewhere;
+  private final DistinctCount elsewhere;
 
-  /** How many sampled links each source has, ascending. */
+  /** How many sampled edges each source has, ascending. */
   private final int[] outDegrees;
 
-  /** For each sampled target in its own neighbourhood, how many links point at it. */
+  /** For each sampled target in its own neighbourhood, how many edges point at it. */
   private final int[] inDegreesNearby;
 
   /** How far each of some sampled edges goes, as a fraction of all ids. */
   private final double[] reaches;
 
-  private Census(List<Stretch> stretches, long links, boolean urls) {
-    this.links = links;
+  private GraphSample(List<Excerpt> excerpts, long edges, boolean urls) {
+    this.edges = edges;
     long[] allSources =
-        stretches.stream().flatMapToLong(each -> Arrays.stream(each.sources())).toArray();
+        excerpts.stream().flatMapToLong(each -> Arrays.stream(each.sources())).toArray();
     long[] allTargets =
-        stretches.stream().flatMapToLong(each -> Arrays.stream(each.targets())).toArray();
+        excerpts.stream().flatMapToLong(each -> Arrays.stream(each.targets())).toArray();
     long[] allIds =
         LongStream.concat(Arrays.stream(allSources), Arrays.stream(allTargets)).toArray();
-    scale = (double) links / allSources.length;
+    scale = (double) edges / allSources.length;
     reaches = reaches(allSources, allTargets);
-    idBits = Stretch.spanBits(allIds, 0, allIds.length);
+    idBits = Excerpt.spanBits(allIds, 0, allIds.length);
     outDegrees = Arrays.stream(Counts.of(allSources).times()).sorted().toArray();
     LongSummaryStatistics extremes = Arrays.stream(allIds).summaryStatistics();
     double span = 1.0 + extremes.getMax() - extremes.getMin();
-    sorted = stretches.stream().mapToLong(Stretch::descents).sum() < allSources.length / 1000.0;
-    grouped = stretches.stream().mapToLong(Stretch::repeats).sum() >= allSources.length / 3;
+    sorted = excerpts.stream().mapToLong(Excerpt::descents).sum() < allSources.length / 1000.0;
+    grouped = excerpts.stream().mapToLong(Excerpt::repeats).sum() >= allSources.length / 3;
     if (grouped) {
       Neighbourhoods found = new Neighbourhoods();
       if (sorted) {
-        stretches.forEach(stretch -> found.addSorted(stretch, span));
+        excerpts.forEach(excerpt -> found.addSorted(excerpt, span));
       } else {
         Counts targets = Counts.of(allTargets);
-        stretches.forEach(stretch -> found.addUnsorted(stretch, targets));
+        excerpts.forEach(excerpt -> found.addUnsorted(excerpt, targets));
       }
       inDegreesNearby = found.inDegrees.build().toArray();
       long[] others = found.elsewhere.build().toArray();
-      elsewhere = Variety.of(others);
+      elsewhere = DistinctCount.of(others);
       sources = scale * found.sources;
-      double usual = pagesOfGrouped(Counts.of(found.pages.build().toArray()), others);
-      pages = urls ? Sites.vertices(stretches, links).orElse(usual) : Math.min(span, usual);
+      double usual = verticesOfGrouped(Counts.of(found.vertices.build().toArray()), others);
+      vertices = urls ? Sites.vertices(excerpts, edges).orElse(usual) : Math.min(span, usual);
     } else {
       inDegreesNearby = new int[0];
-      elsewhere = Variety.of(allTargets);
-      sources = Variety.of(allSources).among((double) links);
-      pages = Math.min(span, Variety.of(allIds).among(2.0 * links));
+      elsewhere = DistinctCount.of(allTargets);
+      sources = DistinctCount.of(allSources).among((double) edges);
+      vertices = Math.min(span, DistinctCount.of(allIds).among(2.0 * edges));
     }
   }
 
   /**
-   * Targets elsewhere are the pages of other stretches as often as sampled ones turn up among them.
-   * The rest are strangers that no stretch would count, such as pages that were never crawled.
+   * Targets elsewhere are the vertices of other excerpts as often as sampled ones turn up among them.
+   * The rest are vertices that no excerpt would count, such as pages that were never crawled.
    */
-  private double pagesOfGrouped(Counts own, long[] targetsElsewhere) {
+  private double verticesOfGrouped(Counts own, long[] targetsElsewhere) {
     long recaptured =
         Arrays.stream(Counts.of(targetsElsewhere).ids()).filter(id -> own.timesOf(id) > 0).count();
-    double strangers =
+    double unsampled =
         Math.max(0, 1 - scale * recaptured / Math.max(1, elsewhere.distinct()))
-            * elsewhere.among(linksElsewhere());
-    double natives = scale * own.ids().length;
-    // Without an order, the rest of a large site passes for strangers, and would count twice.
-    return sorted ? natives + strangers : Math.max(natives, strangers);
+            * elsewhere.among(edgesElsewhere());
+    double sampled = scale * own.ids().length;
+    // Without an order, the rest of a large site passes for such vertices, and would count twice.
+    return sorted ? sampled + unsampled : Math.max(sampled, unsampled);
   }
 
-  public static Census take(LinkSource source, GraphInput input) throws IOException {
+  public static GraphSample take(LinkSource source, GraphInput input) throws IOException {
     List<Split> splits = source.split(input.files(), SPLIT_BYTES);
-    List<Stretch> stretches = Stretch.sample(source, splits);
-    if (stretches.isEmpty()) {
+    List<Excerpt> excerpts = Excerpt.sample(source, splits);
+    if (excerpts.isEmpty()) {
       throw new BadInputException(input.location() + ": holds no links");
     }
-    return new Census(
-        stretches,
-        Math.max(source.estimateLinks(splits), stretches.stream().mapToLong(Stretch::size).sum()),
+    return new GraphSample(
+        excerpts,
+        Math.max(source.estimateLinks(splits), excerpts.stream().mapToLong(Excerpt::size).sum()),
         input.ids() == GraphInput.Ids.TEXT);
   }
 
   /** Lines of the input. */
-  public long links() {
-    return links;
+  public long edges() {
+    return edges;
   }
 
-  public long pages() {
-    return Math.round(pages);
+  public long vertices() {
+    return Math.round(vertices);
   }
 
-  /** Pages that have links. */
+  /** Vertices that have edges. */
   double sources() {
     return sources;
   }
@@ -145,21 +145,21 @@ public final class Census {
         Arrays.stream(outDegrees, outDegrees.length - sampled, outDegrees.length)
             .mapToLong(degree -> degree - chance)
             .sum();
-    return busiest >= sources ? 1 : Math.min(1, scale * edges / links);
+    return busiest >= sources ? 1 : Math.min(1, scale * edges / edges);
   }
 
   /** The distinct targets of so many external edges, counted on each worker and added up. */
   double keys(double externalEdges, int workers) {
     if (sorted || !grouped) {
-      return workers * Math.min(pages, elsewhere.among(externalEdges / workers));
+      return workers * Math.min(vertices, elsewhere.among(externalEdges / workers));
     }
     double missed = 1 - 1.0 / workers;
     double nearby =
         Arrays.stream(inDegreesNearby)
             .mapToDouble(degree -> workers * (1 - Math.pow(missed, degree)))
             .sum();
-    double all = scale * nearby + workers * elsewhere.among(linksElsewhere() / workers);
-    return Math.min(workers * pages, Math.min(all, externalEdges));
+    double all = scale * nearby + workers * elsewhere.among(edgesElsewhere() / workers);
+    return Math.min(workers * vertices, Math.min(all, externalEdges));
   }
 
   /** The ids' span is taken from the middle of the sources, which a few outliers do not widen. */
@@ -180,7 +180,7 @@ public final class Census {
     return id < 0 ? id + 0x1p64 : id;
   }
 
-  private double linksElsewhere() {
+  private double edgesElsewhere() {
     return scale * elsewhere.drawn();
   }
 }

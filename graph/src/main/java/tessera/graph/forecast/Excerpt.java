@@ -10,33 +10,33 @@ import java.util.stream.IntStream;
 import tessera.storage.links.LinkSource;
 import tessera.storage.records.Split;
 
-/** Some links that follow each other in the input. */
-record Stretch(long[] sources, long[] targets) {
-  private static final int STRETCHES = 64;
-  private static final int MOST_LINKS = 1 << 22;
+/** Some edges that follow each other in the input. */
+record Excerpt(long[] sources, long[] targets) {
+  private static final int EXCERPTS = 64;
+  private static final int MOST_EDGES = 1 << 22;
 
   private static final class Enough extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
 
-  /** Reads a few million links from places spread evenly over the splits. */
-  static List<Stretch> sample(LinkSource source, List<Split> splits) throws IOException {
-    int count = Math.min(STRETCHES, splits.size());
-    List<Stretch> stretches = new ArrayList<>();
+  /** Reads a few million edges from places spread evenly over the splits. */
+  static List<Excerpt> sample(LinkSource source, List<Split> splits) throws IOException {
+    int count = Math.min(EXCERPTS, splits.size());
+    List<Excerpt> excerpts = new ArrayList<>();
     for (long i = 0; i < count; i++) {
       List<Split> region =
           splits.subList(
               (int) (i * splits.size() / count), (int) ((i + 1) * splits.size() / count));
-      Stretch stretch = read(source, region, MOST_LINKS / count);
-      if (stretch.sources.length > 0) {
-        stretches.add(stretch);
+      Excerpt excerpt = read(source, region, MOST_EDGES / count);
+      if (excerpt.sources.length > 0) {
+        excerpts.add(excerpt);
       }
     }
-    return stretches;
+    return excerpts;
   }
 
   /** Reads on through the region, as a split may be short, or hold no start of a row group. */
-  private static Stretch read(LinkSource source, List<Split> region, int most) throws IOException {
+  private static Excerpt read(LinkSource source, List<Split> region, int most) throws IOException {
     LongBuffer sources = LongBuffer.allocate(most);
     LongBuffer targets = LongBuffer.allocate(most);
     try {
@@ -55,7 +55,7 @@ record Stretch(long[] sources, long[] targets) {
     } catch (Enough _) {
       // The only way to stop in the middle of a split, which may be a whole gzip file.
     }
-    return new Stretch(
+    return new Excerpt(
         Arrays.copyOf(sources.array(), sources.position()),
         Arrays.copyOf(targets.array(), targets.position()));
   }
@@ -64,12 +64,12 @@ record Stretch(long[] sources, long[] targets) {
     return sources.length;
   }
 
-  /** How many links have the source of the link before. */
+  /** How many edges have the source of the edge before. */
   long repeats() {
     return IntStream.range(1, size()).filter(i -> sources[i] == sources[i - 1]).count();
   }
 
-  /** How many have a lower source than the link before. */
+  /** How many have a lower source than the edge before. */
   long descents() {
     return IntStream.range(1, size())
         .filter(i -> Long.compareUnsigned(sources[i], sources[i - 1]) < 0)
