@@ -9,11 +9,13 @@ import tessera.graph.layout.BlockSizes;
 /**
  * What all stages of building a group work with.
  *
+ * @param hasWeights whether the graph is weighted and has any weight but 1. If not, none are kept
  * @param heapBytes the worker's whole heap
  * @param releaseMemory says that much memory has become garbage
  */
 public record BuildContext(
     GraphInput input,
+ boolean hasWeights,
     BlockSizes sizes,
     Partitioning partitioning,
     Ranges ranges,
@@ -27,6 +29,6 @@ public record BuildContext(
 
   /** Whether the edges that values are sent along have weights. */
   boolean weighs() {
-    return sendsAlong() && input.weighted();
+    return sendsAlong() && hasWeights;
   }
 }

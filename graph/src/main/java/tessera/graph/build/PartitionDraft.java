@@ -27,6 +27,7 @@ public final class PartitionDraft {
 
   final int partition;
   final long edges;
+  final boolean hasWeights;
   final List<PackedIds> listed;
 
   /** In the order of their ids. */
@@ -40,9 +41,10 @@ public final class PartitionDraft {
 
   private Adjacency.@Nullable Targets targets;
 
-  PartitionDraft(int partition, long edges, List<PackedIds> listed, long least, long most) {
+  PartitionDraft(int partition, long edges, boolean hasWeights, List<PackedIds> listed, long least, long most) {
     this.partition = partition;
     this.edges = edges;
+this.hasWeights = hasWeights;
     this.listed = listed;
     this.least = least;
     this.most = most;
@@ -53,9 +55,9 @@ public final class PartitionDraft {
   }
 
   /** The edges by source. Allocated on first use, when earlier partitions have freed theirs. */
-  synchronized Adjacency.Targets targets(boolean wideIds, boolean weighted) {
+  synchronized Adjacency.Targets targets(boolean wideIds) {
     if (targets == null) {
-      targets = Adjacency.Targets.allocate(Math.toIntExact(edges), wideIds, weighted);
+      targets = Adjacency.Targets.allocate(Math.toIntExact(edges), wideIds, hasWeights);
     }
     return targets;
   }

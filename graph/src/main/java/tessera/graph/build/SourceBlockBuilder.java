@@ -189,7 +189,7 @@ final class SourceBlockBuilder {
       PartitionDraft partition, EdgeBuffer bucket, int firstEdge, int count, Lane lane) {
     int[] degrees = numberSources(count, firstEdge);
     double[] outWeights =
-        context.input().weighted() ? OutWeights.of(bucket, sources, count, lane) : null;
+        context.hasWeights() ? OutWeights.of(bucket, sources, count, lane) : null;
     int tile = shared.lastTile.incrementAndGet();
     char[] hubSlots = chooseHubs(degrees, bucket.edges());
     int firstHub = shared.hubs.getAndAdd(hubSlots.length);
@@ -344,7 +344,7 @@ final class SourceBlockBuilder {
   private void placeBySource(PartitionDraft partition) {
     Adjacency.Targets adjacency =
         partition.targets(
-            Bits.toHold(context.partitioning().most()) > Integer.SIZE, context.input().weighted());
+            Bits.toHold(context.partitioning().most()) > Integer.SIZE);
     for (int i = 0; i < batch.count; i++) {
       adjacency.set(adjacencyCursors[slots[i]]++, batch.targets[i], batch.weights[i]);
     }

@@ -55,7 +55,7 @@ public final class VertexNumbering {
       degrees = new int[count + count / 8];
     }
     Arrays.fill(degrees, 0, count, 0);
-    double[] outWeights = input.weighted() ? new double[count] : null;
+    double[] outWeights = draft.hasWeights ? new double[count] : null;
     List<EdgePartition.Block> blocks = new ArrayList<>();
     for (PartitionDraft.Block block : draft.blocks) {
       lane.checkAborted();
@@ -147,7 +147,7 @@ public final class VertexNumbering {
       starts[vertex + 1] = starts[vertex] + degrees[vertex];
     }
     boolean wideIds = Bits.toHold(partitioning.most()) > Integer.SIZE;
-    return new Adjacency(starts, draft.targets(wideIds, input.weighted()));
+    return new Adjacency(starts, draft.targets(wideIds));
   }
 
   private static int search(Vertices vertices, long id) {

@@ -10,8 +10,8 @@ import java.util.stream.IntStream;
 import tessera.storage.links.LinkSource;
 import tessera.storage.records.Split;
 
-/** Some edges that follow each other in the input. */
-record Excerpt(long[] sources, long[] targets) {
+/** Some edges that follow each other in the input, and whether any has a weight other than 1. */
+record Excerpt(long[] sources, long[] targets, boolean hasWeights) {
   private static final int EXCERPTS = 64;
   private static final int MOST_EDGES = 1 << 22;
 
@@ -20,14 +20,14 @@ record Excerpt(long[] sources, long[] targets) {
   }
 
   /** Reads a few million edges from places spread evenly over the splits. */
-  static List<Excerpt> sample(LinkSource source, List<Split> splits) throws IOException {
+  static List<Excerpt> sample(LinkSource source, List<Split> splits, boolean weighted) throws IOException {
     int count = Math.min(EXCERPTS, splits.size());
     List<Excerpt> excerpts = new ArrayList<>();
     for (long i = 0; i < count; i++) {
       List<Split> region =
           splits.subList(
               (int) (i * splits.size() / count), (int) ((i + 1) * splits.size() / count));
-      Excerpt excerpt = read(source, region, MOST_EDGES / count);
+      Excerpt excerpt = read(source, region, MOST_EDGES / count, weighted);
       if (excerpt.sources.length > 0) {
         excerpts.add(excerpt);
       }
@@ -36,15 +36,17 @@ record Excerpt(long[] sources, long[] targets) {
   }
 
   /** Reads on through the region, as a split may be short, or hold no start of a row group. */
-  private static Excerpt read(LinkSource source, List<Split> region, int most) throws IOException {
+  private static Excerpt read(LinkSource source, List<Split> region, int most, boolean weighted) throws IOException {
     LongBuffer sources = LongBuffer.allocate(most);
     LongBuffer targets = LongBuffer.allocate(most);
+    boolean[] hasWeights = {false};
     try {
       for (Split split : region) {
         source.read(
             split,
-            LinkSource.Columns.LINKS,
-            (from, to, _, count) -> {
+            weighted ? LinkSource.Columns.WEIGHTED_LINKS : LinkSource.Columns.LINKS,
+            (from, to, weights, count) -> {
+ hasWeights[0] |= weighted && Arrays.stream(weights, 0, count).anyMatch(each -> each != 1);
               sources.put(from, 0, Math.min(count, sources.remaining()));
               targets.put(to, 0, Math.min(count, targets.remaining()));
               if (!sources.hasRemaining()) {
@@ -57,7 +59,7 @@ record Excerpt(long[] sources, long[] targets) {
     }
     return new Excerpt(
         Arrays.copyOf(sources.array(), sources.position()),
-        Arrays.copyOf(targets.array(), targets.position()));
+        Arrays.copyOf(targets.array(), targets.position()), hasWeights[0]);
   }
 
   int size() {

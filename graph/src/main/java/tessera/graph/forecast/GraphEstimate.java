@@ -151,7 +151,7 @@ public record GraphEstimate(GraphInput input, GraphSample sample) implements Inp
   }
 
   private int weightBytes() {
-    return input.weighted() ? Double.BYTES : 0;
+    return sample.hasWeights() ? Double.BYTES : 0;
   }
 
   private static double log2(double count) {

@@ -27,6 +27,7 @@ public final class GraphSample {
   private final double vertices;
   private final double sources;
   private final int idBits;
+  private final boolean hasWeights;
 
   /** Whether edges come source by source. */
   private final boolean grouped;
@@ -54,6 +55,7 @@ public final class GraphSample {
     long[] allIds =
         LongStream.concat(Arrays.stream(allSources), Arrays.stream(allTargets)).toArray();
     scale = (double) edges / allSources.length;
+    hasWeights = excerpts.stream().anyMatch(Excerpt::hasWeights);
     reaches = reaches(allSources, allTargets);
     idBits = Excerpt.spanBits(allIds, 0, allIds.length);
     outDegrees = Arrays.stream(Counts.of(allSources).times()).sorted().toArray();
@@ -100,7 +102,7 @@ public final class GraphSample {
 
   public static GraphSample take(LinkSource source, GraphInput input) throws IOException {
     List<Split> splits = source.split(input.files(), SPLIT_BYTES);
-    List<Excerpt> excerpts = Excerpt.sample(source, splits);
+    List<Excerpt> excerpts = Excerpt.sample(source, splits, input.weighted());
     if (excerpts.isEmpty()) {
       throw new BadInputException(input.location() + ": holds no links");
     }
@@ -122,6 +124,11 @@ public final class GraphSample {
   /** Vertices that have edges. */
   double sources() {
     return sources;
+  }
+
+  /** Whether weights are wanted, and any that was sampled is not 1. */
+  boolean hasWeights() {
+    return hasWeights;
   }
 
   /** How many bits the ids span. */

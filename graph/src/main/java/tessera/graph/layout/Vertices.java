@@ -119,6 +119,11 @@ public final class Vertices implements DenseKeys {
     return degree != LARGE ? degree : largeDegrees[Arrays.binarySearch(largeVertices, vertex)];
   }
 
+  /** Whether the graph's edges have weights other than 1. */
+  public boolean hasWeights() {
+    return outWeights != null;
+  }
+
   public double outWeight(int vertex) {
     return outWeights == null ? outDegree(vertex) : outWeights[vertex];
   }

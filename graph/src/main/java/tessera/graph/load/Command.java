@@ -26,8 +26,9 @@ sealed interface Command {
    * @param wanted ascending
    * @param buckets how many buckets of sources each partition is to have
    * @param edges how many all workers are expected to send
+   * @param hasWeights whether weights are wanted, and any is not 1
    */
-  record Shuffle(Partitioning partitioning, int[] wanted, int buckets, long edges)
+  record Shuffle(Partitioning partitioning, int[] wanted, int buckets, long edges, boolean hasWeights)
       implements Command {}
 
   /**

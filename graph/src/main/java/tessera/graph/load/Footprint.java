@@ -6,7 +6,7 @@ import tessera.engine.step.Placement;
 import tessera.graph.GraphInput;
 
 /** A lower bound on the heap that a graph needs, and the refusal of one that cannot fit. */
-record Footprint(GraphInput input, long edges, long vertices) {
+record Footprint(GraphInput input, boolean hasWeights, long edges, long vertices) {
   /** A degree, and two versions of one table. */
   private static final int VERTEX_BYTES = 18;
 
@@ -42,7 +42,7 @@ record Footprint(GraphInput input, long edges, long vertices) {
   }
 
   private double needed() {
-    int weight = input.weighted() ? Double.BYTES : 0;
+    int weight = hasWeights ? Double.BYTES : 0;
     int edgeBytes =
         (input.use() == GraphInput.Use.FOLLOW ? 0 : Character.BYTES + weight)
             + (input.use() == GraphInput.Use.SEND_ALONG ? 0 : Integer.BYTES + weight);

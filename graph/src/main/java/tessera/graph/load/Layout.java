@@ -12,6 +12,7 @@ import tessera.graph.source.EdgeSource;
  * What is recorded of a load: enough to tell which splits a lost partition came from.
  *
  * @param packedBytes what all edges take while they load
+ * @param hasWeights whether weights are wanted, and any is not 1
  * @param firstRanges for each split, the range of its lowest source
  * @param lastRanges that of its highest, or -1 if it is empty
  * @param checksums of each split, as it was first read
@@ -19,6 +20,7 @@ import tessera.graph.source.EdgeSource;
 record Layout(
     long splitBytes,
     long packedBytes,
+boolean hasWeights,
     Partitioning partitioning,
     int[] firstRanges,
     int[] lastRanges,
@@ -34,7 +36,7 @@ record Layout(
       first[extent.split()] = extent.count() == 0 ? 0 : ranges.rangeOf(extent.least());
       last[extent.split()] = extent.count() == 0 ? -1 : ranges.rangeOf(extent.most());
     }
-    return new Layout(splitBytes, read.packedBytes(), partitioning, first, last, checksums);
+    return new Layout(splitBytes, read.packedBytes(), read.hasWeights(), partitioning, first, last, checksums);
   }
 
   /** Those of the splits that may hold edges or vertices of these partitions. */

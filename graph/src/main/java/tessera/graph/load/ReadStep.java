@@ -39,8 +39,7 @@ final class ReadStep implements Step {
       List<Extent> extents,
       long least,
       long most,
-      long packedBytes,
-      Sample sample,
+      long packedBytes, boolean hasWeights, Sample sample,
       ReadSummary summary) {
     /** One for each split. */
     List<Extent> extentsInOrder() {
@@ -53,6 +52,7 @@ final class ReadStep implements Step {
           Bits.minUnsigned(least, other.least),
           Bits.maxUnsigned(most, other.most),
           packedBytes + other.packedBytes,
+hasWeights || other.hasWeights,
           sample.with(other.sample),
           summary.with(other.summary));
     }
@@ -99,6 +99,11 @@ final class ReadStep implements Step {
         Report.class, Wire.decode(Report.class, report).with(Wire.decode(Report.class, other)));
   }
 
+  private static boolean areOnes(long[] weights, int from, int to) {
+    long one = Double.doubleToRawLongBits(1);
+    return Bits.minUnsigned(weights, from, to) == one && Bits.maxUnsigned(weights, from, to) == one;
+  }
+
   /** One thread's part. */
   private final class Packer {
     private final PackedEdges packed = PackedEdges.blank(reader.input().weighted());
@@ -107,6 +112,7 @@ final class ReadStep implements Step {
     private long least = -1;
     private long most;
     private long packedBytes;
+    private boolean hasWeights;
     private ReadSummary summary = ReadSummary.EMPTY;
 
     // Of the split that is being read.
@@ -132,6 +138,7 @@ final class ReadStep implements Step {
                 if (!split.verticesOnly()) {
                   sampler.addVertices(targets, from, from + length);
                   sampler.addSources(sources, from, from + length);
+hasWeights = hasWeights || (reader.input().weighted() && !areOnes(weights, from, from + length));
                 }
                 keep(buffer);
               });
@@ -157,7 +164,7 @@ final class ReadStep implements Step {
     }
 
     Report report() {
-      return new Report(extents, least, most, packedBytes, sampler.sample(), summary);
+      return new Report(extents, least, most, packedBytes, hasWeights, sampler.sample(), summary);
     }
   }
 }

@@ -119,7 +119,7 @@ final class GraphView implements Graph.View {
           (batch, count, sources, values, firstSlot) -> {
             evaluate(cursor, value, batch.order, count, sent);
             target.addMagnitude(
-                graph.input().weighted()
+                vertices.hasWeights()
                     ? keepForWeighing(target.fold(), sent, batch.order, sources, values, firstSlot)
                     : convert(target.fold(), sent, batch.degrees, sources, values, firstSlot));
           });

@@ -98,7 +98,7 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
                   .filter(each -> each.members().contains(partition))
                   .findFirst()
                   .orElseThrow();
-          boolean weighted = graph.input().weighted() && table instanceof DoubleTable;
+          boolean weighted = partition.vertices().hasWeights() && table instanceof DoubleTable;
           int index = table.index();
           Scatter scatter =
               new Scatter(

@@ -179,6 +179,23 @@ class GraphTableTest {
     assertThat(group.external().hubs()).isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void weightsTakeRoomOnlyIfOneOfThemIsNotOne(boolean oneDiffers) throws IOException {
+    input = new GraphInput("links", Optional.empty(), false, true, Use.BOTH);
+    for (int i = 0; i < 50_000; i++) {
+      source.edges.add(new Edge(i / 50, random.nextInt(1000), oneDiffers && i == 7 ? 0.5 : 1));
+    }
+    List<GraphTable> workers = workers(2);
+    Loaded loaded = table().load(new FakeSteps(workers, evenly(4, 2), random), Optional.empty());
+    // The worker that is left has not seen the one weight that differs.
+    FakeSteps steps = new FakeSteps(workers.subList(1, 2), evenly(4, 1), random);
+    table().load(steps, Optional.of(loaded));
+
+    new Probe(source, input).check(steps);
+    assertThat(workers.getLast().bytes() > 16 * 50_000).isEqualTo(oneDiffers);
+  }
+
   /** One source's internal targets lie further apart than 16 bits can say. */
   @Test
   void internalEdgesMayBeFarApart() throws IOException {
