@@ -20,6 +20,7 @@ are those of the day it was written, often from a busy machine.
 - [uneven-machines](uneven-machines.md): sharing work by speed, reading where the data lies, and moves that do not pay.
 - [text-ids](text-ids.md): an exact, distributed dictionary in front of the loader, and what it keeps so that a death is cheap.
 - [links-speed](links-speed.md): PageRank's bottlenecks in the order found, and those that are left.
+- [edge-layout](edge-layout.md): 16-bit slots, rows grouped by length and propagation blocking; loading in little memory.
 - [relays](relays.md): combining at the relay without a cost to recovery, and choosing between one hop and two.
 - [output-format](output-format.md): formatting and compressing ranks, where bytes cost more than digits.
 - [start-up](start-up.md): what starting six JVMs costs, and the caches that shorten it.

@@ -1,5 +1,7 @@
 # Loading links, and keeping them through a death
 
+The steps are still these. The formats, the sorting and the names have [changed](edge-layout.md): a bundle is now a partition group.
+
 **The problem.** In every native engine that we measured, loading takes several times as long as 30 rounds.
 Ids are any 64-bit numbers in any order, a one-core machine must load 67M links in 4 GiB, and one death
 must not make everyone load again.

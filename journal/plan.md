@@ -5,7 +5,7 @@ the peak of loading is half as much again for one and no higher for the other. P
 targets, are counts of distinct values, which no sample gives directly.
 
 **Choice.** Read 64 stretches, 4M links in all. If links come in no order, extrapolate the curve of distinct ids
-(`Variety`). If they come source by source, scale up each stretch's own pages and extrapolate only the targets
+(`DistinctCount`). If they come source by source, scale up each stretch's own pages and extrapolate only the targets
 elsewhere. Then apply the layout's bytes for each link, key and page. Reading everything would be exact, but costs as
 much as the load; I did not build that.
 
@@ -36,3 +36,16 @@ adds 4 bytes for each key that leaves a worker, and 12 for each that is distinct
 `web` links on 600 workers that is 39 MB each. It errs high, since it takes every such key as relayed and every relay as
 combining, and no run has checked it. The heap that `plan` names did not change for 40B links of either shape, because
 the peak of loading is higher still.
+
+## After the new layout
+
+The tables above are for the [earlier layout](edge-layout.md). Each kind of input now estimates itself (`InputEstimate`). A graph's
+cost depends on how many edges leave their partition, which the sample gives as each edge's distance in ids over a partition's width.
+Loading no longer sets the peak, since it goes in passes when memory is short. The margin for lost workers on a large cluster is
+now one partition more for each, and two workers, since no survivor takes more than one.
+
+| Input | Workers | Planned | Found |
+|---|--:|---|---|
+| `web`, 400M | 1 | 2.13 GB in rounds | 2.20 GB of heap after a collection |
+| `web`, 80M, lines shuffled | 2 | A heap of 419 MB | Runs in 400 MiB |
+| `web`, 40B | 100 | 2.2 GB each; at least 79 workers of 4 GiB, and 91 with room for losses | |

@@ -15,7 +15,7 @@ import tessera.graph.layout.BlockSizes;
  */
 public record BuildContext(
     GraphInput input,
- boolean hasWeights,
+    boolean hasWeights,
     BlockSizes sizes,
     Partitioning partitioning,
     Ranges ranges,

@@ -96,7 +96,7 @@ public final class GroupBuilder {
     return new PartitionDraft(
         inbox.partition(),
         buckets.stream().mapToLong(EdgeBuffer::edges).sum(),
-context.hasWeights(),
+        context.hasWeights(),
         inbox.drainListed(lane),
         range < 0 ? 0 : context.partitioning().leastIn(range),
         range < 0 ? 0 : context.partitioning().mostIn(range));

@@ -41,10 +41,16 @@ public final class PartitionDraft {
 
   private Adjacency.@Nullable Targets targets;
 
-  PartitionDraft(int partition, long edges, boolean hasWeights, List<PackedIds> listed, long least, long most) {
+  PartitionDraft(
+      int partition,
+      long edges,
+      boolean hasWeights,
+      List<PackedIds> listed,
+      long least,
+      long most) {
     this.partition = partition;
     this.edges = edges;
-this.hasWeights = hasWeights;
+    this.hasWeights = hasWeights;
     this.listed = listed;
     this.least = least;
     this.most = most;

@@ -188,8 +188,7 @@ final class SourceBlockBuilder {
   private PartitionDraft.Block buildBlock(
       PartitionDraft partition, EdgeBuffer bucket, int firstEdge, int count, Lane lane) {
     int[] degrees = numberSources(count, firstEdge);
-    double[] outWeights =
-        context.hasWeights() ? OutWeights.of(bucket, sources, count, lane) : null;
+    double[] outWeights = context.hasWeights() ? OutWeights.of(bucket, sources, count, lane) : null;
     int tile = shared.lastTile.incrementAndGet();
     char[] hubSlots = chooseHubs(degrees, bucket.edges());
     int firstHub = shared.hubs.getAndAdd(hubSlots.length);
@@ -343,8 +342,7 @@ final class SourceBlockBuilder {
 
   private void placeBySource(PartitionDraft partition) {
     Adjacency.Targets adjacency =
-        partition.targets(
-            Bits.toHold(context.partitioning().most()) > Integer.SIZE);
+        partition.targets(Bits.toHold(context.partitioning().most()) > Integer.SIZE);
     for (int i = 0; i < batch.count; i++) {
       adjacency.set(adjacencyCursors[slots[i]]++, batch.targets[i], batch.weights[i]);
     }

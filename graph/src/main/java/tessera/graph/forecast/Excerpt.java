@@ -20,7 +20,8 @@ record Excerpt(long[] sources, long[] targets, boolean hasWeights) {
   }
 
   /** Reads a few million edges from places spread evenly over the splits. */
-  static List<Excerpt> sample(LinkSource source, List<Split> splits, boolean weighted) throws IOException {
+  static List<Excerpt> sample(LinkSource source, List<Split> splits, boolean weighted)
+      throws IOException {
     int count = Math.min(EXCERPTS, splits.size());
     List<Excerpt> excerpts = new ArrayList<>();
     for (long i = 0; i < count; i++) {
@@ -36,7 +37,8 @@ record Excerpt(long[] sources, long[] targets, boolean hasWeights) {
   }
 
   /** Reads on through the region, as a split may be short, or hold no start of a row group. */
-  private static Excerpt read(LinkSource source, List<Split> region, int most, boolean weighted) throws IOException {
+  private static Excerpt read(LinkSource source, List<Split> region, int most, boolean weighted)
+      throws IOException {
     LongBuffer sources = LongBuffer.allocate(most);
     LongBuffer targets = LongBuffer.allocate(most);
     boolean[] hasWeights = {false};
@@ -46,7 +48,8 @@ record Excerpt(long[] sources, long[] targets, boolean hasWeights) {
             split,
             weighted ? LinkSource.Columns.WEIGHTED_LINKS : LinkSource.Columns.LINKS,
             (from, to, weights, count) -> {
- hasWeights[0] |= weighted && Arrays.stream(weights, 0, count).anyMatch(each -> each != 1);
+              hasWeights[0] |=
+                  weighted && Arrays.stream(weights, 0, count).anyMatch(each -> each != 1);
               sources.put(from, 0, Math.min(count, sources.remaining()));
               targets.put(to, 0, Math.min(count, targets.remaining()));
               if (!sources.hasRemaining()) {
@@ -59,7 +62,8 @@ record Excerpt(long[] sources, long[] targets, boolean hasWeights) {
     }
     return new Excerpt(
         Arrays.copyOf(sources.array(), sources.position()),
-        Arrays.copyOf(targets.array(), targets.position()), hasWeights[0]);
+        Arrays.copyOf(targets.array(), targets.position()),
+        hasWeights[0]);
   }
 
   int size() {

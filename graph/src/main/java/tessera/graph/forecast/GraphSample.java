@@ -86,8 +86,8 @@ public final class GraphSample {
   }
 
   /**
-   * Targets elsewhere are the vertices of other excerpts as often as sampled ones turn up among them.
-   * The rest are vertices that no excerpt would count, such as pages that were never crawled.
+   * Targets elsewhere are the vertices of other excerpts as often as sampled ones turn up among
+   * them. The rest are vertices that no excerpt would count, such as pages that were never crawled.
    */
   private double verticesOfGrouped(Counts own, long[] targetsElsewhere) {
     long recaptured =

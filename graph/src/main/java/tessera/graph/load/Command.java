@@ -28,7 +28,8 @@ sealed interface Command {
    * @param edges how many all workers are expected to send
    * @param hasWeights whether weights are wanted, and any is not 1
    */
-  record Shuffle(Partitioning partitioning, int[] wanted, int buckets, long edges, boolean hasWeights)
+  record Shuffle(
+      Partitioning partitioning, int[] wanted, int buckets, long edges, boolean hasWeights)
       implements Command {}
 
   /**

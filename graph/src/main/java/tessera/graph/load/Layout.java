@@ -20,7 +20,7 @@ import tessera.graph.source.EdgeSource;
 record Layout(
     long splitBytes,
     long packedBytes,
-boolean hasWeights,
+    boolean hasWeights,
     Partitioning partitioning,
     int[] firstRanges,
     int[] lastRanges,
@@ -36,7 +36,8 @@ boolean hasWeights,
       first[extent.split()] = extent.count() == 0 ? 0 : ranges.rangeOf(extent.least());
       last[extent.split()] = extent.count() == 0 ? -1 : ranges.rangeOf(extent.most());
     }
-    return new Layout(splitBytes, read.packedBytes(), read.hasWeights(), partitioning, first, last, checksums);
+    return new Layout(
+        splitBytes, read.packedBytes(), read.hasWeights(), partitioning, first, last, checksums);
   }
 
   /** Those of the splits that may hold edges or vertices of these partitions. */

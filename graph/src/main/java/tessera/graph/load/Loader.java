@@ -85,7 +85,8 @@ public final class Loader {
         listing.splits().stream()
             .mapToLong(split -> split.verticesOnly() ? 0 : extents.get(split.index()).count())
             .sum();
-    Footprint size = new Footprint(input, read.hasWeights(), edges, read.sample().estimateVertices());
+    Footprint size =
+        new Footprint(input, read.hasWeights(), edges, read.sample().estimateVertices());
     size.check(placement);
 
     CostHistogram costs = new CostHistogram(read.sample());
@@ -153,7 +154,11 @@ public final class Loader {
       throws IOException {
     Map<String, Long> counts = recorded.counts();
     Footprint size =
-        new Footprint(input, layout.hasWeights(), counts.getOrDefault(EDGES, 0L), counts.getOrDefault(VERTICES, 0L));
+        new Footprint(
+            input,
+            layout.hasWeights(),
+            counts.getOrDefault(EDGES, 0L),
+            counts.getOrDefault(VERTICES, 0L));
     size.check(placement);
     EdgeSource.Listing listing = source.list(placement, layout.splitBytes());
     if (listing.fingerprint() != layout.partitioning().input()) {
@@ -182,7 +187,8 @@ public final class Loader {
     List<EdgeSource.Split> unread = notKept;
     for (int[] wanted : passes(partitions, layout.packedBytes())) {
       long edges = size.edges() / placement.partitions() * wanted.length;
-      Command command = new Command.Shuffle(layout.partitioning(), wanted, buckets, edges, layout.hasWeights());
+      Command command =
+          new Command.Shuffle(layout.partitioning(), wanted, buckets, edges, layout.hasWeights());
       List<EdgeSource.Split> feeding = layout.feeding(wanted, unread);
       Map<Integer, List<EdgeSource.Split>> readers =
           feeding.isEmpty() ? Map.of() : source.assign(feeding, placement);

@@ -39,7 +39,9 @@ final class ReadStep implements Step {
       List<Extent> extents,
       long least,
       long most,
-      long packedBytes, boolean hasWeights, Sample sample,
+      long packedBytes,
+      boolean hasWeights,
+      Sample sample,
       ReadSummary summary) {
     /** One for each split. */
     List<Extent> extentsInOrder() {
@@ -52,7 +54,7 @@ final class ReadStep implements Step {
           Bits.minUnsigned(least, other.least),
           Bits.maxUnsigned(most, other.most),
           packedBytes + other.packedBytes,
-hasWeights || other.hasWeights,
+          hasWeights || other.hasWeights,
           sample.with(other.sample),
           summary.with(other.summary));
     }
@@ -138,7 +140,9 @@ hasWeights || other.hasWeights,
                 if (!split.verticesOnly()) {
                   sampler.addVertices(targets, from, from + length);
                   sampler.addSources(sources, from, from + length);
-hasWeights = hasWeights || (reader.input().weighted() && !areOnes(weights, from, from + length));
+                  hasWeights =
+                      hasWeights
+                          || (reader.input().weighted() && !areOnes(weights, from, from + length));
                 }
                 keep(buffer);
               });

@@ -78,7 +78,14 @@ public final class WorkerLoader {
         Ranges ranges = under(partitioning, placement).ranges();
         BuildContext context =
             new BuildContext(
-                input, shuffle.hasWeights(), sizes, partitioning, ranges, read.pool(), heapBytes, releaseMemory);
+                input,
+                shuffle.hasWeights(),
+                sizes,
+                partitioning,
+                ranges,
+                read.pool(),
+                heapBytes,
+                releaseMemory);
         yield new ShuffleStep(context, placement, worker, shuffle, reader, read, drafts::add);
       }
       case Command.ExchangeKeys exchange -> {

@@ -1,0 +1,96 @@
+# The edge layout
+
+**The problem.** Memory set the number of machines: 15 bytes an edge in rounds, so Larkspur's graph needed 179 machines of
+4 GiB. The [earlier layout](links-speed.md) kept a 4-byte source for every edge, sorted by target, and 40 bytes for each
+vertex. A round made five passes over the vertices, and sent even a worker's own totals through a table of keys.
+
+## What was built
+
+| Edges | Held as | Bytes an edge | In a round |
+|---|---|--:|---|
+| Within a partition: 85 to 90% of a crawl | Rows of 16-bit slots, for each block of up to 64K sources | 2.4 | Summed into the table as soon as the kernel has filled the block, which is still in the cache |
+| To another partition | A 16-bit slot and a 16-bit target, by target block and source block | 4, and 8 in a bin | Propagation blocking; totals are sent without keys |
+| The same, from one of a worker's 128K busiest sources | Rows of 16-bit slots, for each target block | 2.4 | Read directly. This is most of `rmat` |
+| The same, to a target with 1/128 of them or more | Rows, for each source block | 2.3 | Summed where they start, so three hubs fill no bins |
+| From a source with 256K edges or more | Its targets, at their owners | 4 | One value for each partition, as before |
+
+A vertex takes 2 bytes for its degree and 0 to 1 for a dense id, beside its tables. No array holds every source's value,
+unless the bins would take more than 28 bytes a source. Then target blocks take turns at smaller bins, and values are kept
+for the later passes.
+
+**"Internal" means "in the same partition", and nothing finer.** We considered counting the edges between each pair of
+blocks and summing only dense pairs directly. The simple rule needs no counts, lets a partition be lost and rebuilt alone,
+and costs little where it is wrong: without locality only one edge in the number of partitions is internal.
+
+**Sources have slots before vertices have indexes.** A partition learns of vertices without edges only when the other
+workers' keys arrive. Slots count sources alone, so the edges are put in place before that, in one go, and afterwards only
+each row's number is rewritten.
+
+## The inner loop
+
+On one core of a busy Intel Xeon, over the internal edges of a `web` graph (7 edges a row). The first two lines are from
+`bench/jmh/run EdgeRounds`; the others are the best of 25 passes in one process, which reads lower.
+
+| Rows as | ns an edge | Bytes an edge |
+|---|--:|--:|
+| Compressed sparse rows, in the order of their targets | 3.0 | |
+| SELL-C-sigma: slices of four rows, four slots in a word (d0630cc; removed in 75490cb) | 1.16 | |
+| The same | 0.94 | 2.34 |
+| The same, with all values in 16 KB | 0.92 | |
+| Pieces of up to 16 edges, grouped by length, in one loop | 0.96 | |
+| Pieces of 1, 2, 3, 4 or 8 edges, with an unrolled loop for each length | 0.74 | 2.49 |
+| The same, with all values in 16 KB | 0.66 | |
+
+The last design was kept, with a loop for every length up to 8. *Wrong guess: that the loop waits for the cache.* Putting
+all values in the first-level cache gained 2%, and reading the totals in order beforehand gained nothing (1.14 against 1.16).
+It is bound by instructions: the compiler hoists range checks only out of a loop with a constant stride, and short inner
+loops spend more on starting than on running.
+
+*Wrong guess: that rows too far apart for 16 bits are rare.* A few far targets in the same partition put the first and last
+rows of every block on the slow, general path, which took a ninth of the summing. Rows are now cut where they grow apart.
+
+## The kernel
+
+A quarter of a crawl's vertices have no edges, at random, so a kernel's test for them was mispredicted. `sendAlong` now visits
+2,048 vertices at a time, those with edges first. Converting values to fixed point and checking the sum's bound took 4 ns a
+vertex in one loop with branches. It is now four loops without any, and the old one runs only where a batch might overflow.
+
+## Loading
+
+The steps are [as they were](links-loading.md): read and sample, cut ranges, shuffle, exchange keys. What changed:
+
+- **Packing.** Each batch of 256 edges takes the shorter of two forms. Differences make a crawl 3.1 bytes an edge.
+- **No sort of the whole.** A batch whose sources lie in one bucket is copied there as it is. A bucket is read twice, to count and
+  to place. Only external edges are distributed again.
+- **Memory is given back on the way.** Buckets are built in six steps, and between them the pool is compacted and its spare
+  slabs dropped, so loading needs little more than the finished layout.
+- **Passes, not spill files.** Packed edges over 60% of the heap are loaded for some partitions at a time, reading the input
+  again for each. That is the path that a recovery takes anyway, so it needed no new mechanism, and it has no disk to fill
+  or to be slow. It costs a parse for each pass, and totals combine only within a pass's partitions. Spilling was not built.
+- **Machines are no longer [timed first](uneven-machines.md).** One detector now deals with slow ones in every phase.
+
+*Wrong guess: that short-lived arrays cost nothing.* Degrees and row ids, kept until the keys arrived, were a seventh of each
+region that the collector had filled with rows, and it does not collect a region that is 85% live. They are now packed, dense
+lists as bitmaps. With that, and no array allocated in a round, an executor with 400M edges and no limit on its heap went from
+3.1 GB resident to 2.7.
+
+## Results
+
+`bench/graph/measure`, in turn with ce631d0 on a quiet AMD EPYC machine, three runs each, seed 7101. All ranks had the same bits.
+This is the first version, d0630cc, with sliced rows.
+
+| | Whole process, s: before | After | Median round, ms: before | After |
+|---|---|---|---|---|
+| 500M `web`, 4 x 4 | 13.0, 13.0, 17.6 | 10.9, 11.6, 12.4 | 188, 205, 216 | 156, 163, 167 |
+| 500M `rmat`, 4 x 4 | 11.9, 13.1, 17.1 | 11.7, 12.6, 13.6 | 170, 190, 205 | 159, 176, 182 |
+| 67M `web`, one core | 17.1, 18.0, 19.7 | 16.2, 17.3, 17.5 | 195, 196, 201 | 149, 161, 162 |
+
+## Left undone
+
+- Values for other workers leave after a worker's kernels have all run, so its internal edges are not summed while they travel.
+  That order would need an array of all values, 8 bytes a source, and a relay could send on its totals no sooner.
+- Unless all weights are 1, each takes 8 bytes, and weighted edges have no unrolled loops.
+- Values that arrive are merged at once, so each sender sweeps the table once. Merging them block by block was not tried.
+- Hashed ids take 16 bytes an edge from parsing until their sources are numbered, which is the peak.
+- An input that is not grouped by source is read whole again after a death. A slow reader's splits are not taken by others.
+- Relays do not combine above about 230M edges on a 4 GiB worker, for lack of memory.
