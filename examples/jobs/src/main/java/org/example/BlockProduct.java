@@ -30,8 +30,8 @@ public final class BlockProduct implements Job {
 
   @Override
   public Program declare(Tables tables, Options options) {
-    int size = (int) options.integer("--size", 4, 1 << 20, 6144);
-    side = (int) options.integer("--block", 4, 4096, 768);
+    int size = (int) options.integer("--size", 4, 1 << 20, 8192);
+    side = (int) options.integer("--block", 4, 4096, 1024);
     long seed = options.integer("--seed", 0, 1L << 20, 1);
     if (size % side != 0 || side % 4 != 0) {
       throw new BadInputException("--block must be a multiple of 4 that divides --size");

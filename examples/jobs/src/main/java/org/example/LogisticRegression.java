@@ -76,7 +76,7 @@ public final class LogisticRegression implements Job {
   public Program declare(Tables tables, Options options) {
     long batchSize = options.integer("--batch-size", 1, 1 << 25, 1_000_000);
     int batches = (int) options.integer("--batches", 1, 1 << 20, 8);
-    long rounds = options.integer("--rounds", 1, 1_000_000, 400);
+    long rounds = options.integer("--rounds", 1, 1_000_000, 300);
     double rate = options.number("--rate", 1e-9, 100, 0.2);
     Clicks data =
         new Clicks(

@@ -14,10 +14,10 @@ public final class PlainLoops {
 
   public static void main(String[] arguments) {
     if (arguments[0].equals("product")) {
-      product(6144, 768, 1).forEach(System.out::println);
+      product(8192, 1024, 1).forEach(System.out::println);
       return;
     }
-    double[] weights = regression(new Clicks(1, 20), 1_000_000, 8, 400, 0.2);
+    double[] weights = regression(new Clicks(1, 20), 1_000_000, 8, 300, 0.2);
     StringBuilder lines = new StringBuilder();
     for (int feature = 0; feature < weights.length; feature++) {
       if (weights[feature] != 0) {

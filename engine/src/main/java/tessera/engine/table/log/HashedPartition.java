@@ -52,7 +52,10 @@ public final class HashedPartition implements NumberPartition {
 
   @Override
   public boolean read(long key, long[] into, int at) {
-    long address = frozen.find(key);
+    return readRecord(frozen.find(key), into, at);
+  }
+
+  private boolean readRecord(long address, long[] into, int at) {
     if (address == LogIndex.ABSENT) {
       Arrays.fill(into, at, at + width, fold.identity());
       return false;
@@ -65,9 +68,9 @@ public final class HashedPartition implements NumberPartition {
   public void readAll(long[] keys, int from, int to, long[] values, boolean[] present) {
     for (int first = from; first < to; first += BATCH) {
       int end = Math.min(to, first + BATCH);
-      frozen.warm(keys, first, end);
+      long[] found = frozen.findAll(keys, first, end);
       for (int i = first; i < end; i++) {
-        present[i] = read(keys[i], values, i * width);
+        present[i] = readRecord(found[i - first], values, i * width);
       }
     }
   }
@@ -82,9 +85,8 @@ public final class HashedPartition implements NumberPartition {
     long[] value = new long[width];
     frozen.forEach(
         address -> {
-          byte[] slab = frozen.log().slab(address);
           copyValue(address, value, 0);
-          visitor.visit(Bytes.getLong(slab, LogRecord.keyAt(slab, Log.offset(address))), value, 0);
+          visitor.visit(frozen.keyAt(address), value, 0);
         });
   }
 
@@ -102,8 +104,10 @@ public final class HashedPartition implements NumberPartition {
   }
 
   private void copyValue(long address, long[] into, int at) {
+    byte[] slab = frozen.log().slab(address);
+    int from = LogRecord.valueAt(slab, Log.offset(address));
     for (int i = 0; i < width; i++) {
-      into[at + i] = element(address, i);
+      into[at + i] = Bytes.getLong(slab, from + i * Long.BYTES);
     }
   }
 
@@ -174,17 +178,16 @@ public final class HashedPartition implements NumberPartition {
         keys[count] = updates.slots()[at];
         places[count++] = at;
       }
-      frozen.warm(keys, 0, count);
+      long[] found = frozen.findAll(keys, 0, count);
       for (int i = 0; i < count; i++) {
-        withinBound &= commitUpdate(updates.slots(), places[i]);
+        withinBound &= commitUpdate(updates.slots(), places[i], found[i]);
       }
     }
     return withinBound;
   }
 
-  private boolean commitUpdate(long[] slots, int at) {
+  private boolean commitUpdate(long[] slots, int at, long found) {
     long key = slots[at];
-    long found = frozen.find(key);
     boolean present = found != LogIndex.ABSENT;
     boolean kept = present && (removals.size() == 0 || removals.find(key) < 0);
     boolean differs = !present;

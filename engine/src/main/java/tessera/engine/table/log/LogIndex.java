@@ -62,14 +62,17 @@ final class LogIndex {
     return ABSENT;
   }
 
-  /** Loads the slots of some hashes, and then the records that they lead to. Overwrites them. */
-  void warm(long[] hashes, int count) {
+  /**
+   * Replaces each of some hashes by the address of the first record that may have it, or by {@link
+   * #ABSENT}. The short loops let the cache misses overlap, first of the slots and then of the
+   * records.
+   */
+  void findCandidates(long[] hashes, int count) {
     long seen = 0;
     for (int i = 0; i < count; i++) {
       long[] slots = shards[shard(hashes[i])];
       seen += slots[home(tag(hashes[i]), slots)];
     }
-    int found = 0;
     for (int i = 0; i < count; i++) {
       long[] slots = shards[shard(hashes[i])];
       long tag = tag(hashes[i]);
@@ -77,16 +80,17 @@ final class LogIndex {
       while (slots[at] != 0 && slots[at] >>> ADDRESS_BITS != tag) {
         at = next(at, slots);
       }
-      hashes[found] = address(slots[at]);
-      found += slots[at] == 0 ? 0 : 1;
+      hashes[i] = slots[at] == 0 ? ABSENT : address(slots[at]);
     }
-    for (int i = 0; i < found; i++) {
-      byte[] slab = log.slab(hashes[i]);
-      int at = Log.offset(hashes[i]);
-      seen += slab[at] + slab[Math.min(at + SHORT_RECORD_BYTES, slab.length) - 1];
+    for (int i = 0; i < count; i++) {
+      if (hashes[i] != ABSENT) {
+        byte[] slab = log.slab(hashes[i]);
+        int at = Log.offset(hashes[i]);
+        seen += slab[at] + slab[Math.min(at + SHORT_RECORD_BYTES, slab.length) - 1];
+      }
     }
     // Stored only so that the loads are not optimised away.
-    hashes[0] = seen;
+    hashes[count] = seen;
   }
 
   void insert(long hash, long address) {

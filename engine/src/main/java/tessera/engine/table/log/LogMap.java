@@ -15,9 +15,6 @@ import tessera.engine.table.primitive.LongMap;
 final class LogMap {
   private static final long SEED = LongMap.INDEX_SEED;
 
-  /** A map with fewer keys is taken to be in the cache already. */
-  private static final int CACHED_KEYS = 4 << 10;
-
   private static final int TOLERATED_GARBAGE_BYTES = 4 << 10;
 
   /** How many live bytes cleaning may copy for each that was written or became garbage. */
@@ -62,16 +59,26 @@ final class LogMap {
     return index.find(hash(key), key);
   }
 
-  /** Loads what finding some long keys will read, so that their cache misses overlap. */
-  void warm(long[] keys, int from, int to) {
-    if (size < CACHED_KEYS) {
-      return;
+  /** As {@link #find} for each of some long keys, and faster. The array has one spare element. */
+  long[] findAll(long[] keys, int from, int to) {
+    long[] found = new long[to - from + 1];
+    for (int i = from; i < to; i++) {
+      found[i - from] = hash(keys[i]);
     }
-    long[] found = new long[to - from];
-    for (int i = 0; i < found.length; i++) {
-      found[i] = hash(keys[from + i]);
+    index.findCandidates(found, to - from);
+    for (int i = from; i < to; i++) {
+      long address = found[i - from];
+      if (address != LogIndex.ABSENT && keyAt(address) != keys[i]) {
+        found[i - from] = find(keys[i]);
+      }
     }
-    index.warm(found, found.length);
+    return found;
+  }
+
+  /** The key of a record, in a map of long keys. */
+  long keyAt(long address) {
+    byte[] slab = log.slab(address);
+    return Bytes.getLong(slab, LogRecord.keyAt(slab, Log.offset(address)));
   }
 
   private static long hash(long key) {
