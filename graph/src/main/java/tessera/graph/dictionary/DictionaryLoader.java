@@ -60,8 +60,8 @@ final class DictionaryLoader {
   /** Sorting a shard of about this size stays in the processor's caches. */
   private static final int NAMES_PER_SHARD = 1 << 16;
 
-  /** Each reader has a buffer for every shard, and keeps a shard's number in 16 bits. */
-  private static final int MAX_SHARDS = 1 << 14;
+  /** Unless there are more workers. Readers have a buffer for each, and small requests cost more. */
+  private static final int MAX_SHARDS = 1 << 12;
 
   private static final int MAX_SHARDS_PER_LANE = 16;
   private static final int SAMPLES_PER_WORKER = 512;

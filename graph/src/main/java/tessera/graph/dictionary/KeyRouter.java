@@ -28,7 +28,7 @@ final class KeyRouter {
   private static final int MAX_REQUEST_BYTES = 24 << 10;
 
   private static final int MIN_REQUEST_BYTES = 2 << 10;
-  private static final int ALL_BUFFERS_BYTES = 16 << 20;
+  private static final int ALL_BUFFERS_BYTES = 32 << 20;
   private static final int[] NO_RANKS = {};
 
   private final int worker;
