@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +25,8 @@ import tessera.storage.links.TextEdges;
  */
 final class Encoder {
   /**
-   * A chunk of so many names ends if they hardly repeat: a larger one would only miss the cache.
+   * So many names fit in the cache. A chunk grows larger only while that may find more repeats: not
+   * if its names hardly repeat, nor once the sources have moved on to another host.
    */
   private static final int SMALL_CHUNK_NAMES = 1 << 14;
 
@@ -47,7 +49,7 @@ final class Encoder {
   private final int number;
   private final SortKeys sortKeys = new SortKeys();
   private final NameBatch batch;
-  private final Queue<UnsentChunk> unsent = new ArrayDeque<>();
+  private final Deque<UnsentChunk> unsent = new ArrayDeque<>();
   private final Queue<SentChunk> sent = new ArrayDeque<>();
   private final List<TextSplit.Contents> splitsRead = new ArrayList<>();
   private @Nullable KeyRouter router;
@@ -64,12 +66,14 @@ final class Encoder {
   private long recordsTaken;
   private long recordsSeen;
 
-  /** For the records of one call from the reader: the index of each name that was looked up. */
-  private int[] indexes = new int[0];
+  private final ByteString lastHost = new ByteString();
 
-  private int[] sourcePositions = new int[0];
-  private int[] targetPositions = new int[0];
-  private int positions;
+  // For one call from the reader: the names to look up, their indexes, and where each record's are.
+  private final int[] nameStarts = new int[2 * TextEdges.CAPACITY];
+  private final int[] nameEnds = new int[2 * TextEdges.CAPACITY];
+  private final int[] indexes = new int[2 * TextEdges.CAPACITY];
+  private final int[] sourcePositions = new int[TextEdges.CAPACITY];
+  private final int[] targetPositions = new int[TextEdges.CAPACITY];
 
   Encoder(Encoding shared, int number, long hashSeed) {
     this.shared = shared;
@@ -199,7 +203,10 @@ final class Encoder {
     recordsTaken = recordsSeen;
     chunkRecords += count - first;
     charge();
-    if (names.bytes() > shared.chunkBytes() || looksShuffled()) {
+    boolean newHost = hostChanged(records);
+    if (names.bytes() > shared.chunkBytes()
+        || looksShuffled()
+        || (newHost && names.size() > SMALL_CHUNK_NAMES)) {
       endChunk(lane);
     }
     if (router == null && shared.isOverBudget()) {
@@ -209,56 +216,56 @@ final class Encoder {
 
   /** Finds or adds the records' names in the chunk. A repeated source is looked up once. */
   private void lookUp(TextEdges records, int first, boolean hasTargets) {
-    int count = records.count();
-    if (sourcePositions.length < count) {
-      sourcePositions = new int[count];
-      targetPositions = new int[count];
-      indexes = new int[2 * count];
-    }
     byte[] bytes = records.bytes();
     int[] starts = records.sourceStarts();
     int[] ends = records.sourceEnds();
     int[] targetStarts = records.targetStarts();
     int[] targetEnds = records.targetEnds();
-    positions = 0;
-    for (int i = first; i < count; i++) {
-      boolean repeated =
-          i > first && Arrays.equals(bytes, starts[i], ends[i], bytes, starts[i - 1], ends[i - 1]);
-      sourcePositions[i] = repeated ? sourcePositions[i - 1] : enqueue(bytes, starts[i], ends[i]);
-      targetPositions[i] =
-          hasTargets ? enqueue(bytes, targetStarts[i], targetEnds[i]) : sourcePositions[i];
-      textBytes += ends[i] - starts[i] + 1 + (hasTargets ? targetEnds[i] - targetStarts[i] + 1 : 0);
+    int count = 0;
+    for (int i = first; i < records.count(); i++) {
+      if (i > first && Arrays.equals(bytes, starts[i], ends[i], bytes, starts[i - 1], ends[i - 1])) {
+        sourcePositions[i] = sourcePositions[i - 1];
+      } else {
+        nameStarts[count] = starts[i];
+        nameEnds[count] = ends[i];
+        sourcePositions[i] = count++;
+      }
+      textBytes += ends[i] - starts[i] + 1;
+      targetPositions[i] = hasTargets ? count : sourcePositions[i];
+      if (hasTargets) {
+        nameStarts[count] = targetStarts[i];
+        nameEnds[count++] = targetEnds[i];
+        textBytes += targetEnds[i] - targetStarts[i] + 1;
+      }
     }
-    flushBatch(bytes);
+    for (int from = 0; from < count; from += NameBatch.CAPACITY) {
+      batch.fill(bytes, nameStarts, nameEnds, from, Math.min(count, from + NameBatch.CAPACITY));
+      names.addAll(bytes, batch, indexes, from);
+    }
   }
 
-  /** Returns where in {@link #indexes} the name's index will be. */
-  private int enqueue(byte[] bytes, int start, int end) {
-    if (batch.count == NameBatch.CAPACITY) {
-      flushBatch(bytes);
-    }
-    batch.add(bytes, start, end);
-    return positions++;
-  }
-
-  private void flushBatch(byte[] bytes) {
-    names.addAll(bytes, batch, indexes, positions - batch.count);
-    batch.count = 0;
+  /** Whether the last of these sources has another host than the last of the call before. */
+  private boolean hostChanged(TextEdges records) {
+    int last = records.count() - 1;
+    ByteString key =
+        sortKeys.toKey(records.bytes(), records.sourceStarts()[last], records.sourceEnds()[last]);
+    key.resize(SortKeys.hostLength(key));
+    boolean changed = key.compareTo(lastHost) != 0;
+    lastHost.set(key.array(), 0, key.length());
+    return changed;
   }
 
   private void endChunk(Lane lane) {
     if (chunkRecords == 0) {
       return;
     }
-    UnsentChunk chunk = new UnsentChunk(names, segments);
     if (router == null) {
-      names.dropIndex();
-      charge();
-      unsent.add(chunk);
-      names = new NameTable();
+      int factor = chargeFactor();
+      unsent.add(new UnsentChunk(names.takeNames(), segments));
+      shared.charge(factor * unsent.getLast().names.bytes() - chargedBytes);
       chargedBytes = 0;
     } else {
-      send(chunk, router, lane);
+      send(new UnsentChunk(names, segments), router, lane);
       names.clear();
     }
     segments = new ArrayList<>();
@@ -267,10 +274,14 @@ final class Encoder {
 
   private void charge() {
     if (router == null) {
-      long bytes = names.bytes() * (looksShuffled() ? SHUFFLED_CHARGE : 1);
+      long bytes = names.bytes() * chargeFactor();
       shared.charge(bytes - chargedBytes);
       chargedBytes = bytes;
     }
+  }
+
+  private int chargeFactor() {
+    return looksShuffled() ? SHUFFLED_CHARGE : 1;
   }
 
   private boolean looksShuffled() {

@@ -32,6 +32,14 @@ final class NameBatch {
     hashes[count++] = hash(bytes, start, end);
   }
 
+  /** Replaces the batch with the names from {@code from} up to {@code to}. */
+  void fill(byte[] bytes, int[] allStarts, int[] allEnds, int from, int to) {
+    count = 0;
+    for (int i = from; i < to; i++) {
+      add(bytes, allStarts[i], allEnds[i]);
+    }
+  }
+
   /** Sixteen bytes for each multiplication, in the manner of wyhash. */
   private int hash(byte[] bytes, int start, int end) {
     long state = secondSeed + end - start;

@@ -21,6 +21,7 @@ final class NameTable {
   private static final int MAX_PAGES = 1 << Integer.SIZE - OFFSET_BITS;
   private static final int MAX_NAMES = 1 << 29;
   private static final int FIRST_SLOT_BITS = 9;
+  private static final int KEPT_SLOT_BITS = 16;
 
   /** No string has address 0, which lets 0 mean an empty slot. */
   private static final int FIRST_OFFSET = 1 << ALIGNMENT_BITS;
@@ -140,11 +141,11 @@ final class NameTable {
     addresses = Arrays.copyOf(addresses, grown.length / 2);
   }
 
-  /** Forgets the names, and keeps the memory that as many more would need. */
+  /** Forgets the names, and keeps the pages and a small hash table for the next ones. */
   void clear() {
-    while (slots.length > 1 << FIRST_SLOT_BITS && slots.length > 8L * size) {
-      slots = new long[slots.length / 2];
-      slotShift++;
+    if (slots.length > 1 << KEPT_SLOT_BITS) {
+      slots = new long[1 << KEPT_SLOT_BITS];
+      slotShift = Long.SIZE - KEPT_SLOT_BITS;
       addresses = new int[slots.length / 2];
     }
     Arrays.fill(slots, 0);
@@ -152,6 +153,19 @@ final class NameTable {
     pageEnd = FIRST_OFFSET;
     pageBytes = pages[0].length;
     size = 0;
+  }
+
+  /** Empties this table into a new one, in which the names can be read but no more be added. */
+  NameTable takeNames() {
+    NameTable taken = new NameTable();
+    taken.pages = pages;
+    taken.pageBytes = pageBytes;
+    taken.addresses = addresses;
+    taken.size = size;
+    taken.dropIndex();
+    pages = new byte[][] {new byte[pages[lastPage].length]};
+    clear();
+    return taken;
   }
 
   /** Frees the hash table. The names can still be read, but no more can be added. */
