@@ -223,14 +223,17 @@ final class Encoder {
     int[] targetEnds = records.targetEnds();
     int count = 0;
     for (int i = first; i < records.count(); i++) {
-      if (i > first && Arrays.equals(bytes, starts[i], ends[i], bytes, starts[i - 1], ends[i - 1])) {
+      int length = ends[i] - starts[i];
+      if (i > first
+          && length == ends[i - 1] - starts[i - 1]
+          && ByteString.equal(bytes, starts[i], bytes, starts[i - 1], length)) {
         sourcePositions[i] = sourcePositions[i - 1];
       } else {
         nameStarts[count] = starts[i];
         nameEnds[count] = ends[i];
         sourcePositions[i] = count++;
       }
-      textBytes += ends[i] - starts[i] + 1;
+      textBytes += length + 1;
       targetPositions[i] = hasTargets ? count : sourcePositions[i];
       if (hasTargets) {
         nameStarts[count] = targetStarts[i];

@@ -82,7 +82,7 @@ final class NameTable {
       if ((int) (slot >>> 32) == hash) {
         byte[] page = page((int) slot);
         int from = start((int) slot);
-        if (Arrays.equals(page, from, from + length(page, from), bytes, start, end)) {
+        if (length(page, from) == end - start && ByteString.equal(page, from, bytes, start, end - start)) {
           return index(page, from);
         }
       }
