@@ -169,6 +169,32 @@ class RecoveryIT {
     assertThat(recoveredFrom()).containsExactly(5L);
   }
 
+  @Test
+  void shuffledUrlsGetTheRanksOfTheNumberedGraphThoughAWorkerIsKilled() throws Exception {
+    String graph = "generate graph --shape web --links 400K --files 9 --output urls --ids urls";
+    Command.start(work, List.of((graph + " --shuffle --compression zstd").split(" "))).succeeds();
+    Files.createFile(bait);
+    Command run =
+        cluster.start(
+            "run",
+            UserJar.held(Work.PAGERANK.type, Work.PAGERANK.roundKernel, 8, bait),
+            List.of("--name", name, "--output", name, "--events", events, "--checkpoint-every", 5),
+            List.of("--input", "urls", "--ids", "text", "--iterations", 12));
+    long victim = run.awaitTrap(bait);
+    awaitSavedRound(5);
+    TestCluster.kill(victim);
+    Files.delete(bait);
+    run.succeeds();
+    // The last digits of a generated URL are its vertex's number.
+    List<String> numbered =
+        Results.lines(work.resolve(name)).stream()
+            .map(line -> line.replaceFirst("^http\\S*-(\\d+)[^\\d ]* ", "$1 "))
+            .sorted()
+            .toList();
+    assertThat(numbered).isEqualTo(UNDISTURBED.get(Work.PAGERANK).stream().sorted().toList());
+    assertThat(recoveredFrom()).containsExactly(5L);
+  }
+
   @ParameterizedTest
   @EnumSource
   void aWorkerKilledDuringOutputChangesNothing(Work job) throws Exception {

@@ -60,7 +60,9 @@ final class DictionaryLoader {
   /** Sorting a shard of about this size stays in the processor's caches. */
   private static final int NAMES_PER_SHARD = 1 << 16;
 
-  /** Unless there are more workers. Readers have a buffer for each, and small requests cost more. */
+  /**
+   * Unless there are more workers. Readers have a buffer for each, and small requests cost more.
+   */
   private static final int MAX_SHARDS = 1 << 12;
 
   private static final int MAX_SHARDS_PER_LANE = 16;

@@ -82,7 +82,8 @@ final class NameTable {
       if ((int) (slot >>> 32) == hash) {
         byte[] page = page((int) slot);
         int from = start((int) slot);
-        if (length(page, from) == end - start && ByteString.equal(page, from, bytes, start, end - start)) {
+        if (length(page, from) == end - start
+            && ByteString.equal(page, from, bytes, start, end - start)) {
           return index(page, from);
         }
       }

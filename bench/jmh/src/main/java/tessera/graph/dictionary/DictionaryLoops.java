@@ -56,7 +56,9 @@ public class DictionaryLoops {
         });
     distinct = lookUpAll();
     List<Splitters.Sample> samples =
-        IntStream.range(0, NAMES / 500).mapToObj(i -> Splitters.Sample.of(key(500 * i), 1)).toList();
+        IntStream.range(0, NAMES / 500)
+            .mapToObj(i -> Splitters.Sample.of(key(500 * i), 1))
+            .toList();
     splitters = new Splitters(Splitters.chooseBounds(samples, 1024));
   }
 
