@@ -65,3 +65,36 @@ leader would suspend the worker, and every other job there would move.
   The outcome now goes to the latest copy of the request.
 - Reporting to the worker at every second tick delayed the slow-machine detector enough to change which workers a job left out.
   Executors report at every tick.
+
+## A large heap of small objects
+
+Four kernels filled a heap of 7.2 GiB with linked arrays of 8 references, on a loaded machine. Filling took 22 s, and the JVM then
+made one full collection of 6.6 s after another: the job failed after 42 and 44 s. A process that is silent but busy, with its
+heap resident, is now killed after the time of one such collection, and the same job failed after 25 s. With a heap several
+times larger, filling it takes more than 30 s by itself.
+
+## What it costs
+
+`bench/isolation`, on 16 cores of a quiet 32-core machine: 500M `web` edges (seed 41), 4 workers of 4 threads, TLS, a checkpoint
+every 5 rounds. Four runs each of 53a99d8 and its parent, in turn. All eight checksums of the ranks were equal.
+
+| Median (range), s | Before | With job processes | Change |
+|---|--:|--:|--:|
+| Fresh processes | 12.5 (11.8 to 14.5) | 12.6 (12.1 to 13.2) | +1% |
+| First run on a cluster | 12.2 (11.8 to 12.4) | 12.2 (11.5 to 12.4) | 0% |
+| Second run | 10.2 (10.0 to 11.3) | 10.1 (9.6 to 10.4) | -1% |
+| Third run | 9.6 (9.2 to 10.0) | 10.1 (10.1 to 10.3) | **+6%** |
+| 2,000 light rounds of the ledger | 22.6 (21.0 to 23.8) | 27.4 (24.0 to 28.3) | **+22%** |
+
+The aim was 5% at most on a cluster that has run the job before. The second and third runs together lose 1%, and the third alone
+misses it. One possible cause is that an executor gives its heap back after each job and must fault it in again; that was not tested.
+It cannot simply be left out, because a frontier that inherited such a process would seem to hold the whole machine.
+
+A light round costs 2.4 ms more. It wakes six more threads, since each direction of the driver's pipe has a writer and a reader
+besides the loop. A Unix socket served by the loops themselves would leave two; it has not been built. Writing from the
+controller's loop directly was rejected, as a paused driver could then block it.
+
+An idle worker is 97 MB resident, an idle executor 122 MB and an idle driver 80 MB.
+
+`faults/check PACKAGE DIR --only hostile_jobs` ran twelve such jobs beside the usual load, on a machine with a load average near 50.
+Each had failed or been cancelled within 7 s, no other job recovered, and the frontier's longest stall was 0.19 s.
