@@ -37,6 +37,7 @@ are those of the day it was written, often from a busy machine.
 - [stripes](stripes.md): what a checkpoint costs on one core, and which ways of making it cheaper paid.
 - [slow-holders](slow-holders.md): backup writes round a slow or full disk, direct I/O, and what a checkpoint pins.
 - [re-replication](re-replication.md): repairing and moving saved data with no job running; a controller with a full disk.
+- [slow-machines](slow-machines.md): one detector for slow processors, disks and links, and what a job does about them.
 - [membership](membership.md): who is dead, slow or out of reach, and one remedy for all three.
 - [go-betweens](go-betweens.md): how controllers hear 1,000 workers on 66 connections, and how an empty round ends.
 - [record-on-zookeeper](record-on-zookeeper.md): who leads, and how a former leader is fenced.

@@ -75,4 +75,5 @@ checksums and syncing were left alone.
 
 **Wrong guess: that placing copies by speed would save 3 s.** It saved about half a second, little more than runs differ.
 Machines differ less in writing than in rounds, and a fast one that was given too many copies became the last to finish.
-The square root was no faster here, but heaps less on any one machine.
+The square root was no faster here, but heaps less on any one machine. Placing copies by speed was
+[later removed](slow-machines.md), with the estimator that it needed.

@@ -39,21 +39,22 @@ asking it cost more. On 600 machines, two of the three runs in fresh processes m
 of the two that found their connections open did. So workers now keep their connections in use between jobs, and a
 new job takes the seats of the last.
 
-**Three places deal with bad paths, and they were not merged.** `Peers` alone looked enough, but it sees only dials. It
-takes a stream's missing acknowledgements to show that an open connection is silent, or that a detour leads nowhere. A
-restore has no streams, since a holder need not be in the epoch, and it starts along the grid so as not to wait for a
-dial at all. This was reasoned, not tried: the timings were tuned on 600 machines, and were left as they were.
+**One class repairs paths.** At first three did: `Peers` saw dials, a stream saw missing acknowledgements, and a restore
+tried four routes of its own, five seconds each. Only the *noticing* differs. So whoever waits for an answer now reports
+for how long, and `PathRepair` does the rest, with the timings that were tuned on 600 machines. A restore still starts along
+the grid, whose paths are open.
+
+**One worker had 97 peers, against a median of 23.** On an overloaded machine every connection is slow to open. A worker's
+first open one leads to its parent in the tree, so all its detours went that way, and the parent dialled every destination.
+The simulator showed the same with handshakes of 1.5 s: 100 against 26. A node now keeps at most four connections that only
+carry detours, and closes them when they are idle. That gave 35 against 23 (`PathsTest`). On 90 VMs, after several jobs with
+slow machines, a machine's Tessera processes had connections to at most 39 others, and the median to 22, DataNodes included.
 
 **Heartbeats go to every controller, and not up the tree**, where a dead inner worker would silence all
 beneath it. So a standby already knows every worker when it takes over. On a large cluster they go through
 [go-betweens](go-betweens.md).
 
-**Stragglers.** A slow machine is a slow owner too, so a backup kernel would not cure it, and it was not
-built. Moving only some of its partitions means rebuilding its route on the very machine that is slow. So
-it gives up all of them, once it has been 2.5 times slower for each partition in three rounds running and
-has cost more than the move is likely to. Skewed data looks the same from outside: if the slowness follows
-the partitions, they are remembered as heavy and nobody is blamed for them again. [Uneven machines](uneven-machines.md) says
-how that cost is reckoned, and how a machine that is slow from the start gets less.
+**Stragglers** have [an entry of their own](slow-machines.md).
 
 **Lost links are read again, not saved.** Three copies of the links would be by far the largest write of
 every night, to serve the few nights with a death, when the input is already durable.

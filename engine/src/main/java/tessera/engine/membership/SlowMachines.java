@@ -1,5 +1,6 @@
 package tessera.engine.membership;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -335,8 +336,10 @@ public final class SlowMachines {
 
   private void publish(long now) {
     for (Machine machine : machines.values()) {
-      if (now >= machine.probationEndTick) {
-        machine.verdict = null;
+      if (machine.verdict != null && now >= machine.probationEndTick) {
+ machine.verdict = null;
+ // It sent no samples while it was left out, so its evidence is old.
+ Arrays.fill(machine.evidence, 0);
       }
     }
     verdicts =

@@ -1,0 +1,92 @@
+# Slow machines
+
+**The problem.** On 90 machines, one disk at 5 MiB/s made the main job 3.2 times as long, and one link at 20 Mbit/s 3.6
+times. A dead machine cost 5 to 8 s. Four estimators existed (a probe before loading, kernel times, late ticks, and weights
+for output), and all watched only the processor. Kernel times also cannot tell a slow machine from a heavy partition, so a
+skewed job moved its partitions once to find out. And the slow machine runs a DataNode, which everyone else reads from and
+writes through.
+
+## What to measure
+
+| Option | Verdict |
+|---|---|
+| Who reaches the barrier last | Not tried. A hub looks the same, and a slow link or DataNode makes its *peers* late |
+| A speed probe before each job | What we had. It misses whatever starts later, and speeds on these VMs last only minutes |
+| Backup tasks, as in MapReduce | Not built. A backup needs the slow worker's partitions, which is the reload that we pay anyway. They do suit [checkpoint writes](slow-holders.md) |
+| What each resource delivers while it is being waited for (kept) | It does not depend on the data, and names the cause |
+
+Each executor samples three costs twice a second (`HealthSampler`), and the leader compares them with the median
+(`SlowMachines`).
+
+| Resource | Cost | Healthy one-core VM | With the fault | An outlier from |
+|---|---|---|---|---|
+| Processor | Time that tasks are runnable, over processor time | 1.3 to 1.9 in rounds; 2 to 8 during output | 5 to 9 in rounds; 8 to 20 during output | 2.8, and 2.8 times the median |
+| Disk | Time that any thread waits, for each MiB | 1 ms or less | 50 to 250 ms | 42 ms, and 8 times the median |
+| Link | The best of three round trips | 2 to 10 ms; up to 500 ms during a checkpoint | 200 to 500 ms | 100 ms, and 5 times the median |
+
+The disk's waiting time is Linux's pressure stall information. The device's own busy counter showed 4 ms for a write that a
+cgroup had throttled to 5 s.
+
+## What to do about it
+
+1. **Storage avoids the machine at once.** HDFS readers reopen their files, and writers start again from their spool.
+2. **A job leaves out the worker** when it can spare it (`WorkerSelection`), and the worker has held it up for an eighth of
+   a set-up (`Rebalancing`).
+
+A slow processor still gets through a round and a checkpoint, so its partitions move at a barrier and nothing is repeated.
+A link at 20 Mbit/s needs 11 s for a round, so there the job rolls back. During output it also rolls back, and keeps the
+finished parts. A worker with a slow disk usually stays, since reads, output and checkpoints all go around it.
+
+## Results
+
+90 one-core VMs that are also DataNodes, 6 billion `web` edges from HDFS to HDFS, TLS, a checkpoint every 5 rounds. **Each
+figure is one run**, and VMs differ by up to a factor of two. The events are in `bench/results/cluster/90-slow-machines/`;
+the letter is the table there. Delay was added from outside the rig, as its kernel had no `netem`.
+
+| Seconds | From the start | From round 15 | During output |
+|---|--:|--:|--:|
+| Disk at 5 MiB/s | 59.2 (i) | not run | 60.6 (i)* |
+| Link at 20 Mbit/s | 68.9 (h) | 60.6 (f) | 57.1 (i)* |
+| 200 ms of delay | 57.2 (i)* | 67.5 (i) | 57.1 (i) |
+| A quarter of the processor | not run | 61.9 (f) | 58.7 (i)* |
+| Disk, link and processor, on three machines | not run | 69.5 (i) | 78.6 (g) |
+
+The starred answers were not checked, for lack of time. Neither was that of the link from the start. All others had the hash of a clean run.
+
+| Table | Build | Clean, T | 1.25 T + 5 | 1.4 T + 5 |
+|---|---|--:|--:|--:|
+| f | Before jobs had processes of their own | 49.4 | 66.8 | |
+| g, h | Fresh executors for every job | 62.3, 67.9 | 89.9 (h) | 92.2 (g) |
+| i | Warm executors | 59.6 | 79.5 | 88.4 |
+
+The clean run of table i flatters the others: it loaded in 16 s, and the later ones in about 12. With 55 s for T the limits
+are 73.8 and 82, and all still hold. The aim of 1.1 T was missed for every fault that began in round 15: there a fault costs 11 to
+14 s, of which 2 to 5 are for noticing, 3 to 4 for reloading, and the rest for repeated rounds.
+
+On 16 VMs, with T near 39 s, a slow processor from the start took 37.5 s. Hashed ids, three hubs and clean runs there gave no verdict.
+
+## What went wrong
+
+- **An idle link looks healthy.** Loading reads locally at first, so a narrow link was found after 11 s, and the whole load
+  was repeated. A job's first probes now follow a megabyte of padding, and it is found after 1.6 s.
+- **A loaded link looks slow.** Round trips reach half a second during a checkpoint. Ignoring loaded links altogether let
+  200 ms of delay go unnoticed for 10 s, so they now count half, and not at all at a hub.
+- **A healthy VM was called slow** during output: its DataNode and the network took four fifths of its core. It was not dropped,
+  because the job ended first. The threshold is now half as high again while the machine's disks are busy. In the nine
+  runs after that, no healthy machine was named. This margin is the thinnest, and has not been tried on 600 machines.
+- **A slow disk went unnoticed for 120 s.** Disks were compared with the median of each machine's *worst* recent cost, and
+  the traces showed idle disks with costs of seconds a MiB, from a stray small write. The median is now of averages.
+- **Wrong guess: that avoiding the DataNode is enough during loading.** The worker then reads all its splits over the
+  network, and loading took 33 s in place of about 20. It is now left out at once.
+- **Three slow machines held all three replicas of some blocks** (16 VMs), and reloading took 101 s from a slow link.
+  Readers now prefer a slow processor to a slow disk, and that to a slow link. That case has not been run again.
+
+## Left undone
+
+- A processor that is slow without being taken away, as when it overheats, is not noticed. Kernel times did notice that.
+  Nor is a worker with fewer threads than the others.
+- The disk counters are the whole machine's: one slow disk among many fast ones is missed, and so is one of several workers on a machine.
+- A machine that runs only a DataNode is not measured.
+- A verdict late in the first load repeats all of it.
+- A new leader starts without verdicts.
+- A silent death is still noticed after about 3 s. Shortening that was not tried.
