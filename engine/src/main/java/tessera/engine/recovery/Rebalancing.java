@@ -218,14 +218,17 @@ final class Rebalancing {
         .or(
             () ->
                 leavers()
-                    .or(() -> newcomers(selection.preferred(eligible)))
+                    .or(() -> newcomers(preferred(eligible)))
                     .map(cause -> new Move(cause, now(), Optional.empty())));
   }
 
   /** The members that the next epoch would do without, once they have cost enough. */
   private Optional<Move> slowMember(List<Member> eligible) {
     SlowMachines detector = cluster.slowMachines();
-    List<Member> preferred = selection.preferred(eligible);
+    if (detector.verdicts().isEmpty()) {
+      return Optional.empty();
+    }
+    List<Member> preferred = preferred(eligible);
     List<Verdict> spared =
         detector.verdicts().stream()
             .filter(each -> epoch.has(each.worker()) && eligible.contains(each.worker()))
@@ -246,6 +249,12 @@ final class Rebalancing {
                         + (spared.size() == 1 ? " is slow" : " are slow"),
                     now(),
                     Optional.of(worst.resource())));
+  }
+
+  /** A worker that has no room for the job's executor cannot stand in for a slow one. */
+  private List<Member> preferred(List<Member> eligible) {
+    return selection.preferred(
+        eligible.stream().filter(worker -> epoch.has(worker) || epoch.couldTakeIn(worker)).toList());
   }
 
   private long patienceTicks(Verdict verdict) {

@@ -1,5 +1,7 @@
 package tessera.engine.recovery;
 
+import tessera.engine.wire.JobSpec;
+import java.util.function.ToLongFunction;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +31,7 @@ final class WorkerSelection {
   private final JobRecord record;
   private final Map<Member, Long> announcedSinceTick = new HashMap<>();
 
-  /** The most that the tables of all jobs have been seen to hold. Between epochs they hold less. */
+  /** The most that the tables have been seen to hold. Between epochs they hold less. */
   private long peakTableBytes;
 
   private boolean leftAnyOut;
@@ -72,21 +74,20 @@ final class WorkerSelection {
     return without(
         verdicts.stream().map(SlowMachines.Verdict::worker).toList(),
         eligible,
-        record.job().serves(),
-        peakTableBytes);
+        record.job().serves(), peakTableBytes, this::heapBytesOf);
   }
 
   /** Leaves out slow workers, in their order, for as long as the rest are enough. */
   static List<Member> without(
-      List<Member> slow, List<Member> eligible, boolean serves, long tableBytes) {
+      List<Member> slow, List<Member> eligible, boolean serves, long tableBytes, ToLongFunction<Member> heapBytesOf) {
     int fewest =
         Math.max(
             Holders.COPIES - (serves ? 0 : 1),
             eligible.size() - Math.max(1, eligible.size() / WORKERS_PER_SPARED));
-    long heapBytes = eligible.stream().mapToLong(Member::heapBytes).sum();
+    long heapBytes = eligible.stream().mapToLong(heapBytesOf).sum();
     List<Member> kept = new ArrayList<>(eligible);
     for (Member worker : slow) {
-      long heapBytesLeft = heapBytes - worker.heapBytes();
+      long heapBytesLeft = heapBytes - heapBytesOf.applyAsLong(worker);
       if (kept.size() > fewest
           && tableBytes <= MOST_MEMORY_SHARE * heapBytesLeft
           && kept.remove(worker)) {
@@ -107,9 +108,19 @@ final class WorkerSelection {
     return any;
   }
 
+  private boolean hasBudget() {
+    return record.spec().memoryBytes() != JobSpec.DEFAULT_MEMORY;
+  }
+
+  private long heapBytesOf(Member worker) {
+    return hasBudget() ? record.spec().memoryBytes() : worker.heapBytes();
+  }
+
+  /** A job without a budget shares its workers' memory with the other jobs. */
   private long tableBytes() {
     return cluster.roster().heartbeats().stream()
         .flatMap(heartbeat -> heartbeat.jobs().stream())
+        .filter(job -> job.job() == record.id || !hasBudget())
         .flatMap(job -> job.tableBytes().values().stream())
         .mapToLong(Long::longValue)
         .sum();
