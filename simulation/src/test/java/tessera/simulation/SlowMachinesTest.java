@@ -116,6 +116,24 @@ class SlowMachinesTest {
     assertThat(workersAfterChanges(ending)).isEmpty();
   }
 
+  /** As when workers share one machine, or one storage network. */
+  @Test
+  void stallOfAllDisksAtOnceBlamesNobody() {
+    SoleJob.Ending ending =
+        run(
+            stage ->
+                from(
+                    10,
+                    stage,
+                    () ->
+                        stage
+                            .cluster()
+                            .workers()
+                            .forEach(each -> each.disk().health().stall(8000 * MILLISECOND))));
+
+    assertThat(verdicts(ending)).isEmpty();
+  }
+
   @Test
   void ownerOfAHeavyPartitionIsReportedAsSlowestButNotBlamed() {
     SoleJob.Ending ending =

@@ -1,7 +1,7 @@
 package tessera.engine.membership;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -141,9 +141,14 @@ public final class SlowMachines {
 
     /** What the other machines' latest samples are compared with. */
     double referenceCost(Resource resource) {
-      return resource == Resource.DISK
-          ? recentDiskSeconds / (recentDiskMib + DISK_PRIOR_MIB)
-          : cost[resource.ordinal()];
+      int index = resource.ordinal();
+      if (resource != Resource.DISK) {
+        return cost[index];
+      }
+      // An average alone would be too slow to show that all disks have stalled together.
+      return Math.max(
+          recentDiskSeconds / (recentDiskMib + DISK_PRIOR_MIB),
+          busy[index] >= LEAST_BUSY ? cost[index] : 0);
     }
   }
 
@@ -337,9 +342,9 @@ public final class SlowMachines {
   private void publish(long now) {
     for (Machine machine : machines.values()) {
       if (machine.verdict != null && now >= machine.probationEndTick) {
- machine.verdict = null;
- // It sent no samples while it was left out, so its evidence is old.
- Arrays.fill(machine.evidence, 0);
+        machine.verdict = null;
+        // It sent no samples while it was left out, so its evidence is old.
+        Arrays.fill(machine.evidence, 0);
       }
     }
     verdicts =

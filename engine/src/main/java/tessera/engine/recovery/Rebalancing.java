@@ -254,7 +254,9 @@ final class Rebalancing {
   /** A worker that has no room for the job's executor cannot stand in for a slow one. */
   private List<Member> preferred(List<Member> eligible) {
     return selection.preferred(
-        eligible.stream().filter(worker -> epoch.has(worker) || epoch.couldTakeIn(worker)).toList());
+        eligible.stream()
+            .filter(worker -> epoch.has(worker) || epoch.couldTakeIn(worker))
+            .toList());
   }
 
   private long patienceTicks(Verdict verdict) {

@@ -1,15 +1,15 @@
 package tessera.engine.recovery;
 
-import tessera.engine.wire.JobSpec;
-import java.util.function.ToLongFunction;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import tessera.engine.checkpoint.Holders;
 import tessera.engine.membership.SlowMachines;
 import tessera.engine.record.JobRecord;
 import tessera.engine.wire.Event.Field;
+import tessera.engine.wire.JobSpec;
 import tessera.engine.wire.Member;
 
 /**
@@ -74,12 +74,18 @@ final class WorkerSelection {
     return without(
         verdicts.stream().map(SlowMachines.Verdict::worker).toList(),
         eligible,
-        record.job().serves(), peakTableBytes, this::heapBytesOf);
+        record.job().serves(),
+        peakTableBytes,
+        this::heapBytesOf);
   }
 
   /** Leaves out slow workers, in their order, for as long as the rest are enough. */
   static List<Member> without(
-      List<Member> slow, List<Member> eligible, boolean serves, long tableBytes, ToLongFunction<Member> heapBytesOf) {
+      List<Member> slow,
+      List<Member> eligible,
+      boolean serves,
+      long tableBytes,
+      ToLongFunction<Member> heapBytesOf) {
     int fewest =
         Math.max(
             Holders.COPIES - (serves ? 0 : 1),

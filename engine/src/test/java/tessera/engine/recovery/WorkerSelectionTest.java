@@ -31,7 +31,8 @@ class WorkerSelectionTest {
     assertThat(without(workers(9), workers(20), false, 0)).hasSize(15);
   }
 
-  private static List<Member> without(List<Member> slow, List<Member> all, boolean serves, long tableBytes) {
+  private static List<Member> without(
+      List<Member> slow, List<Member> all, boolean serves, long tableBytes) {
     return WorkerSelection.without(slow, all, serves, tableBytes, Member::heapBytes);
   }
 

@@ -23,7 +23,8 @@ class DiskStatisticsTest {
     write("sys/block/loop0/stat", STAT);
     write("proc/pressure/io", "some avg10=0.20 total=5000\nfull avg10=0.10 total=4000\n");
 
-    assertThat(new DiskStatistics(root).read()).isEqualTo(new DiskStatistics.Totals(5_000_000, BYTES));
+    assertThat(new DiskStatistics(root).read())
+        .isEqualTo(new DiskStatistics.Totals(5_000_000, BYTES));
   }
 
   @Test
@@ -31,7 +32,8 @@ class DiskStatisticsTest {
     write("sys/block/sda/stat", STAT);
     write("sys/block/sda/device", "");
 
-    assertThat(new DiskStatistics(root).read()).isEqualTo(new DiskStatistics.Totals(7_000_000, BYTES));
+    assertThat(new DiskStatistics(root).read())
+        .isEqualTo(new DiskStatistics.Totals(7_000_000, BYTES));
   }
 
   @Test
