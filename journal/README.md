@@ -9,7 +9,7 @@ are those of the day it was written, often from a busy machine.
 - [input-tables](input-tables.md): the three interfaces on which graphs are a library, and how the engine finds them.
 - [first-use](first-use.md): what got in the way of someone who had only the guides, and what was changed.
 - [table-stores](table-stores.md): how tables are laid out, so that a checkpoint costs what changed and stops no round.
-- [plain-updates](plain-updates.md): combining updates that have no prepared route, in blocks before a hash map.
+- [plain-updates](plain-updates.md): combining, packing and merging updates that have no prepared route; `put`, `fetch` and `keep`.
 
 ## The main job
 

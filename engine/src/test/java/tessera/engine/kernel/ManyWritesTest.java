@@ -26,6 +26,7 @@ import tessera.api.TopK;
 class ManyWritesTest {
   private final Random random = new Random(1);
   private LongTable least;
+  private LongTable dense;
   private DoubleTable doubles;
   private ObjectTable<String, Long> counts;
   private ObjectTable<Long, long[]> lists;
@@ -35,6 +36,7 @@ class ManyWritesTest {
 
   private void declare(Tables tables) {
     least = tables.longs("least", Partitioner.hash(), Merge.min());
+    dense = tables.longs("dense", FakeWorkers.denseKeys(tables), Merge.min());
     doubles = tables.doubles("doubles", Partitioner.hash(), Merge.sum());
     counts = tables.objects("counts", Codec.STRING, Codec.LONG, Long::sum);
     lists = tables.objects("lists", Partitioner.hash(), Codec.LONGS, this::join, Lifetime.JOB);
@@ -70,6 +72,37 @@ class ManyWritesTest {
           assertThat(Arrays.equals(partition.of(least).fetch(keys).await(), values)).isTrue();
         });
     assertThat(found.equals(expected)).isTrue();
+  }
+
+  @Test
+  void aBusyRoundOnADenseTableChangesOnlyTheKeysThatItUpdates() {
+    Map<Long, Long> expected = new HashMap<>();
+    workers.round(
+        partition -> {
+          for (int i = 0; i < 5000; i++) {
+            long key = 3 + 6L * random.nextInt(FakeWorkers.PARTITIONS * FakeWorkers.PAGES_EACH / 2);
+            long value = random.nextLong();
+            partition.of(dense).update(key, value);
+            expected.merge(key, value, Math::min);
+          }
+        });
+    Map<Long, Long> changed = new HashMap<>();
+    workers.round(partition -> partition.of(dense).forEachChanged(changed::put));
+    assertThat(changed).isEqualTo(expected);
+  }
+
+  @Test
+  void aBusyRoundOnADenseTableStillNamesAKeyThatItDoesNotHold() {
+    Throwable thrown =
+        catchThrowable(
+            () ->
+                workers.round(
+                    partition -> {
+                      for (int i = 0; partition.index() == 0 && i < 5000; i++) {
+                        partition.of(dense).update(i == 4000 ? 4 : 3, i);
+                      }
+                    }));
+    assertThat(thrown).rootCause().hasMessageContaining("and 4 is not one");
   }
 
   @Test

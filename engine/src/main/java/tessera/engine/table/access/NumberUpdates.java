@@ -10,11 +10,13 @@ import tessera.engine.table.primitive.LongMap;
 
 /**
  * One thread's updates to a table of numbers. They gather in a small batch. Those for the kernel's
- * own partition of a dense table are merged there at once. The rest pass through a {@link Combiner}
+ * own partition of a dense table go to an {@link OwnKeyCombiner}. The rest pass through a {@link Combiner}
  * to a {@link SendBuffer}, and leave when room runs out or the round's kernels have all run.
  */
 public final class NumberUpdates implements TableAccess {
   private static final int BATCH_LONGS = 1 << 10;
+  private static final int ALWAYS_SAMPLED_BATCHES = 2048;
+  private static final int BATCHES_PER_SAMPLE = 7;
 
   /** Puts and removals seldom repeat a key, so their maps are kept within a core's own cache. */
   private static final int MAX_MAP_BYTES = 512 << 10;
@@ -24,6 +26,7 @@ public final class NumberUpdates implements TableAccess {
   private final Fold fold;
   private final int stride;
   private final int maxEntries;
+  private final OwnKeyCombiner ownKeys;
   private final Combiner combiner;
   private final LongMap removals = new LongMap(LongMap.Use.COMBINING, 0);
   private final LongMap puts;
@@ -33,11 +36,12 @@ public final class NumberUpdates implements TableAccess {
   private final SendBuffer outgoingRemovals;
   private final long[] batch;
   private final Handover handover = new Handover();
-  private @Nullable DensePartition local;
   private int batched;
   private int random;
+  private long batches;
+  private int unsampled;
 
-  /** Of the puts and element updates to an exact sum that the table has not been told of. */
+  /** Of all that this round has sent to an exact sum. */
   private long magnitude;
 
   NumberUpdates(NumberTable table, Outbox outbox, long maxBytes) {
@@ -51,16 +55,19 @@ public final class NumberUpdates implements TableAccess {
     outgoingPuts = new SendBuffer(table, outbox, Parcels.Kind.PUTS);
     puts = new LongMap(LongMap.Use.COMBINING, table.width());
     elements = new ElementUpdates(fold, new SendBuffer(table, outbox, Parcels.Kind.ELEMENTS));
+    ownKeys = new OwnKeyCombiner(fold, table.width(), maxBytes);
     combiner = new Combiner(fold, table.width(), maxBytes, outgoingUpdates);
     batch = new long[Math.clamp(BATCH_LONGS / stride, 1, maxEntries / 4) * stride];
   }
 
   /** Says which partition's kernel sends the updates from now on. */
   public void beginKernel(NumberPartition own) {
-    if (local != null && batched > 0) {
+    if (ownKeys.hasPartition() && batched > 0) {
       flushBatch();
     }
-    local = own instanceof DensePartition dense ? dense : null;
+    handover.begin();
+    ownKeys.moveTo(own instanceof DensePartition dense ? dense : null);
+    handover.end();
   }
 
   /** Updates a value of one element. */
@@ -119,26 +126,39 @@ public final class NumberUpdates implements TableAccess {
     handover.begin();
     int count = batched / stride;
     if (count > 0) {
-      // Not a fixed place in the batch, which would fall into step with the kernel's own loops.
-      random = random * 1_664_525 + 1_013_904_223;
-      table.sample().add(batch[(random >>> 16) % count * stride], count);
+      sample(count);
       if (fold.isExact()) {
-        table.addMagnitude(magnitudeOfBatch());
+        magnitude = Fold.addMagnitudes(magnitude, magnitudeOfBatch(count));
       }
       batched = 0;
-      combiner.add(batch, local == null ? count : local.mergeOwnKeys(batch, count));
+      combiner.add(batch, ownKeys.absorb(batch, count));
     }
     handover.end();
   }
 
-  private long magnitudeOfBatch() {
-    long total = 0;
-    for (int entry = 0; entry < batched; entry += stride) {
-      total =
-          Fold.addMagnitudes(
-              total, stride == 2 ? Math.abs(batch[entry + 1]) : magnitudeOf(batch, entry));
+  /** Threads share the sample's lock, so once a round has shown many batches, few are sampled. */
+  private void sample(int count) {
+    unsampled += count;
+    // Not a fixed place in the batch, which would fall into step with the kernel's own loops.
+    random = random * 1_664_525 + 1_013_904_223;
+    if (++batches <= ALWAYS_SAMPLED_BATCHES || batches % BATCHES_PER_SAMPLE == 0) {
+      table.sample().add(batch[(random >>> 16) % count * stride], unsampled);
+      unsampled = 0;
     }
-    return total;
+  }
+
+  /** The halves are summed apart, so that the loop need not look for an overflow. */
+  private long magnitudeOfBatch(int count) {
+    long upper = 0;
+    long lower = 0;
+    for (int i = 0; i < count; i++) {
+      long each = stride == 2 ? Math.abs(batch[2 * i + 1]) : magnitudeOf(batch, i * stride);
+      upper += each >>> Integer.SIZE;
+      lower += each & 0xffff_ffffL;
+    }
+    return upper > Integer.MAX_VALUE
+        ? Long.MAX_VALUE
+        : Fold.addMagnitudes(upper << Integer.SIZE, lower);
   }
 
   /** A vector counts as its largest element. */
@@ -153,6 +173,7 @@ public final class NumberUpdates implements TableAccess {
   @Override
   public void endRound() {
     flushBatch();
+    ownKeys.moveTo(null);
     combiner.endRound(outbox.senderHash());
     outgoingUpdates.send();
     removals.drain(outgoingRemovals::accept);
@@ -164,11 +185,12 @@ public final class NumberUpdates implements TableAccess {
     elements.endRound();
     table.addMagnitude(magnitude);
     magnitude = 0;
+    batches = 0;
   }
 
   @Override
   public long bytes() {
-    return combiner.bytes()
+    return ownKeys.bytes() + combiner.bytes()
         + outgoingUpdates.bytes()
         + removals.bytes()
         + outgoingRemovals.bytes()

@@ -67,6 +67,15 @@ public final class DensePartition implements NumberPartition {
     chain = new DenseChain(fold.identity(), touched.length);
   }
 
+  public long firstKey() {
+    return firstKey;
+  }
+
+  /** The last key less the first, unsigned. */
+  public long keySpan() {
+    return keySpan;
+  }
+
   /** The frozen values by key index. Read only, and only until this round's commit. */
   public long[] frozen() {
     return frozen;
