@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Codec;
+import tessera.api.Job;
 import tessera.api.Lifetime;
 import tessera.api.LongTable;
 import tessera.api.Merge;
@@ -22,6 +24,7 @@ import tessera.api.Program;
 import tessera.api.Tables;
 import tessera.api.TopK;
 import tessera.api.VectorTable;
+import tessera.simulation.cluster.SoleJob;
 
 /** Puts, fetches, sparse updates, kept tables and top-k on a simulated cluster that crashes. */
 class TableOperationsTest {
@@ -45,6 +48,26 @@ class TableOperationsTest {
             .lines();
 
     assertThat(lines).containsExactly("done");
+  }
+
+  @Test
+  void remoteReadsCountInARoundsTraffic() {
+    Job job =
+        (tables, _) -> {
+          LongTable table = tables.longs("table", (Partitioner) Math::floorMod, Merge.sum());
+          var read =
+              tables.kernel("read", partition -> partition.of(table).fetch(ALL_KEYS).await());
+          tables.output();
+          return controller -> controller.round(read);
+        };
+    Crashes none = Crashes.none();
+    SoleJob.Ending ending = new SoleJob(() -> job, List.of(), Map.of()).run(2, 2, 0, none::arm);
+
+    // Each worker asks for half of the keys: a table's index, 8 bytes a key, and 9 an answer.
+    assertThat(ending.events())
+        .filteredOn(event -> event.kind().equals("round"))
+        .map(event -> event.get("bytes_sent").orElseThrow())
+        .containsExactly(Integer.toString(2 * (4 + KEYS / 2 * 17)));
   }
 
   private static boolean keeps(int round) {

@@ -46,19 +46,17 @@ final class Questions {
     return answer;
   }
 
-  /** The bytes of the questions and answers that came since the last call, relayed ones too. */
+  /** The bytes of the questions and answers that came for this worker since the last call. */
   long takeBytesReceived() {
     return bytesReceived.getAndSet(0);
   }
 
   void received(Question question) {
-    if (question.from() != self) {
-      bytesReceived.addAndGet(question.question().length);
-    }
     if (question.to() != self) {
       streams.send(grid.next(self, question.to()), question);
       return;
     }
+    bytesReceived.addAndGet(question.question().length);
     tasks.add(
         _ -> {
           byte[] answer = answerer.apply(question.question());
@@ -68,11 +66,11 @@ final class Questions {
   }
 
   void received(Response response) {
-    bytesReceived.addAndGet(response.answer().length);
     if (response.to() != self) {
       streams.send(grid.next(self, response.to()), response);
       return;
     }
+    bytesReceived.addAndGet(response.answer().length);
     CompletableFuture<byte[]> answer = open.remove(response.id());
     if (answer != null) {
       answer.complete(response.answer());

@@ -47,7 +47,7 @@ final class EventFields {
     Consumer<Field> add = field -> fields.putIfAbsent(field.name(), field);
     add.accept(Field.of("round", round));
     add.accept(Field.seconds("seconds", nanos));
-    add.accept(Field.of("bytes_sent", step.bytesSent()));
+    add.accept(Field.of("bytes_sent", step.bytesSent() + step.remoteReadBytes()));
     add.accept(Field.seconds("compute_seconds", 1000 * step.computeMicros()));
     add.accept(Field.seconds("exchange_seconds", 1000 * step.exchangeMicros()));
     if (!outcome.keptParts().isEmpty()) {

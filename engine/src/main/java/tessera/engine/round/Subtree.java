@@ -89,6 +89,7 @@ final class Subtree {
         own.step(),
         combiner.apply(own.report(), child.report()),
         own.bytesSent() + child.bytesSent(),
+        own.remoteReadBytes() + child.remoteReadBytes(),
         slower.slowest(),
         slower.computeMicros(),
         slower.exchangeMicros());

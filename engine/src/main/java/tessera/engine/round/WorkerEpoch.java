@@ -129,7 +129,7 @@ public final class WorkerEpoch {
   private void begin() throws IOException {
     files.keep(StorageNeighbours.of(seat.plan(), seat.self()));
     tables.takeOver();
-    report(new Report(0, new byte[0], 0, seat.self(), 0, 0), (own, _) -> own);
+    report(new Report(0, new byte[0], 0, 0, seat.self(), 0, 0), (own, _) -> own);
   }
 
   /** One step, such as a round: send, wait for every parcel, finish, and report. */
@@ -147,7 +147,8 @@ public final class WorkerEpoch {
     long sentNanos = nowNanos();
 
     vitals.doing(Activity.EXCHANGING);
-    long bytesReceived = awaitParcels(order, transfer) + exchange.takeReadBytes();
+    long bytesReceived = awaitParcels(order, transfer);
+    long readBytes = exchange.takeReadBytes();
     // Waiting for others' answers is not computing: it must not make this worker a straggler.
     long exchangeMicros = (nowNanos() - sentNanos + transfer.readNanos()) / 1000;
 
@@ -155,9 +156,11 @@ public final class WorkerEpoch {
     byte[] result = step.finish(transfer.lanes());
     long computeMicros = (nowNanos() - startNanos) / 1000 - exchangeMicros;
 
-    vitals.finished(new Message.Timing(order.step(), computeMicros, exchangeMicros, bytesReceived));
+    vitals.finished(
+        new Message.Timing(order.step(), computeMicros, exchangeMicros, bytesReceived + readBytes));
     report(
-        new Report(order.step(), result, bytesSent, seat.self(), computeMicros, exchangeMicros),
+        new Report(
+            order.step(), result, bytesSent, readBytes, seat.self(), computeMicros, exchangeMicros),
         step::combine);
   }
 

@@ -48,6 +48,7 @@ public sealed interface EpochMessage {
       long step,
       byte[] report,
       long bytesSent,
+      long remoteReadBytes,
       int slowest,
       long computeMicros,
       long exchangeMicros)

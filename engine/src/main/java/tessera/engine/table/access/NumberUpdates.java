@@ -1,6 +1,5 @@
 package tessera.engine.table.access;
 
-import org.jspecify.annotations.Nullable;
 import tessera.engine.table.NumberTable;
 import tessera.engine.table.Parcels;
 import tessera.engine.table.dense.DensePartition;
@@ -10,8 +9,9 @@ import tessera.engine.table.primitive.LongMap;
 
 /**
  * One thread's updates to a table of numbers. They gather in a small batch. Those for the kernel's
- * own partition of a dense table go to an {@link OwnKeyCombiner}. The rest pass through a {@link Combiner}
- * to a {@link SendBuffer}, and leave when room runs out or the round's kernels have all run.
+ * own partition of a dense table go to an {@link OwnKeyCombiner}. The rest pass through a {@link
+ * Combiner} to a {@link SendBuffer}, and leave when room runs out or the round's kernels have all
+ * run.
  */
 public final class NumberUpdates implements TableAccess {
   private static final int BATCH_LONGS = 1 << 10;
@@ -190,7 +190,8 @@ public final class NumberUpdates implements TableAccess {
 
   @Override
   public long bytes() {
-    return ownKeys.bytes() + combiner.bytes()
+    return ownKeys.bytes()
+        + combiner.bytes()
         + outgoingUpdates.bytes()
         + removals.bytes()
         + outgoingRemovals.bytes()

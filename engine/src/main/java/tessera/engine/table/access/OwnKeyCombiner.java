@@ -47,7 +47,9 @@ final class OwnKeyCombiner {
     return partition != null;
   }
 
-  /** Takes the partition's entries from a batch, moves the others to its front, and counts those. */
+  /**
+   * Takes the partition's entries from a batch, moves the others to its front, and counts those.
+   */
   int absorb(long[] entries, int count) {
     if (partition == null) {
       return count;
