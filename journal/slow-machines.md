@@ -76,7 +76,7 @@ On 16 VMs, with T near 39 s, a slow processor from the start took 37.5 s. Hashed
   runs after that, no healthy machine was named. This margin is the thinnest, and has not been tried on 600 machines.
 - **A slow disk went unnoticed for 120 s.** Disks were compared with the median of each machine's *worst* recent cost, and
   the traces showed idle disks with costs of seconds a MiB, from a stray small write. The median is now of averages. The simulator then showed
-  that a stall of all disks at once outran those, so a disk that is busy counts with its latest cost too.
+  that a stall of all disks at once outran those, so no disk is blamed while over a quarter of them are outliers.
 - **Wrong guess: that avoiding the DataNode is enough during loading.** The worker then reads all its splits over the
   network, and loading took 33 s in place of about 20. It is now left out at once.
 - **Three slow machines held all three replicas of some blocks** (16 VMs), and reloading took 101 s from a slow link.

@@ -141,14 +141,9 @@ public final class SlowMachines {
 
     /** What the other machines' latest samples are compared with. */
     double referenceCost(Resource resource) {
-      int index = resource.ordinal();
-      if (resource != Resource.DISK) {
-        return cost[index];
-      }
-      // An average alone would be too slow to show that all disks have stalled together.
-      return Math.max(
-          recentDiskSeconds / (recentDiskMib + DISK_PRIOR_MIB),
-          busy[index] >= LEAST_BUSY ? cost[index] : 0);
+      return resource == Resource.DISK
+          ? recentDiskSeconds / (recentDiskMib + DISK_PRIOR_MIB)
+          : cost[resource.ordinal()];
     }
   }
 
@@ -275,9 +270,13 @@ public final class SlowMachines {
       int index = resource.ordinal();
       double median = median(working, each -> each.referenceCost(resource));
       double slowCost = Math.max(resource.leastSlowCost, resource.leastTimesMedian * median);
+      long outliers = working.stream().filter(each -> isOutlier(each, resource, slowCost)).count();
+      // Idle disks show nothing, so the median misses a stall of storage that machines share.
+      boolean widespread = resource == Resource.DISK && outliers > Math.max(1, working.size() / 4);
       for (Machine machine : sampled) {
         double seconds = SAMPLE_SECONDS * Math.max(LEAST_BUSY, machine.busy[index]);
-        boolean outlier = isOutlier(machine, resource, slowCost) && explained.add(machine);
+        boolean outlier =
+            !widespread && isOutlier(machine, resource, slowCost) && explained.add(machine);
         double change =
             outlier ? seconds * weight(machine, resource, median, hubBytesASecond) : -seconds;
         machine.evidence[index] =
