@@ -41,6 +41,10 @@ The rule is now twice as long as the rest took, and never less than 0.1 s plus t
 With one of seven workers' incoming link at 20 Mbit/s, its writers planned backups in the first checkpoint. The detector of slow
 machines then took that worker out, so what later checkpoints would have cost was not seen.
 
+**Two sick disks.** An independent check filled one disk of seven and hung another, and no striped checkpoint was saved again.
+The full disk's stripe was given to the hung one, since any spare seemed better than a failed write, and a late holder was looked at
+only once. A stripe is now dropped rather than given to a slow spare, and the choice is made again whenever the wait has doubled.
+
 A test with a hung disk found a relative: a restore waited for ever on the worker's own disk, although other copies answered.
 That read now has a deadline too, and the own disk is waited for only when nothing else has the bytes.
 

@@ -175,6 +175,24 @@ class SavedDataTest {
     checkCounts();
   }
 
+  @Test
+  void hungDiskAmongThreeIsNamedAndDelaysSavingUntilThatWorkerIsDrained() {
+    start(4);
+    worker(1).disk().health().stall(10 * PATIENCE);
+    updateEveryKey(SECOND);
+    worker(0).kill();
+    List<Reply> replies = new ArrayList<>();
+    client.ask(updates(), replies::add);
+    world.timeline().runFor(30 * SECOND);
+    assertThat(replies).isEmpty();
+    assertThat(status().jobs().getFirst().detail()).contains("worker-1", "slow");
+
+    assertThat(ask(drain(worker(1)))).isInstanceOf(Reply.Accepted.class);
+    worker(1).kill();
+    await(() -> !replies.isEmpty(), PATIENCE);
+    checkCounts();
+  }
+
   private void start(int workers) {
     cluster = new Cluster(world, new Shape(3, workers, 1, 0, 2 * SECOND, Tuning.DEFAULT));
     client = new Client(cluster, "client", 2 * SECOND);

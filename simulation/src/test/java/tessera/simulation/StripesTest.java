@@ -18,6 +18,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Job;
 import tessera.api.Kernel;
 import tessera.engine.checkpoint.Manifest;
@@ -229,6 +230,40 @@ class StripesTest {
     cluster.workers().stream()
         .filter(worker -> names.contains(cluster.nameOf(worker)))
         .forEach(worker -> Harm.GONE.strike(cluster, worker));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void oneFullAndOneHungDiskAmongSevenStopNoCheckpoint(int hung) {
+    List<String> rounds = List.of("--input", LINKS, "--iterations", "300");
+    SoleJob.Ending ending =
+        new SoleJob(PageRank::new, rounds, Map.of(LINKS, randomLinks()))
+            .run(
+                shape(7, 80),
+                PARTITIONS,
+                1,
+                stage ->
+                    stage
+                        .cluster()
+                        .world()
+                        .addObserver(
+                            new Ambush(
+                                stage.cluster(),
+                                (cluster, _) -> {
+                                  var _ = cluster.workers().getFirst().disk().health().fill();
+                                  cluster
+                                      .workers()
+                                      .get(hung)
+                                      .disk()
+                                      .health()
+                                      .stall(1000 * Timeline.SECOND);
+                                })));
+
+    assertThat(ending.events()).extracting(Event::kind).doesNotContain("fault");
+    assertThat(ending.requireDone().events())
+        .filteredOn(event -> event.kind().equals("checkpoint"))
+        .hasSizeGreaterThan(10)
+        .allSatisfy(event -> assertThat(event.get("survives_lost_disks")).contains("2"));
   }
 
   private static List<Event> survive(

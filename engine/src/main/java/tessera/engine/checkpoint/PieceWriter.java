@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,8 +32,9 @@ import tessera.engine.wire.Plan;
  * <p>A backup goes to a spare holder, and whichever upload of a slot finishes first is reported (a
  * hedged request: Dean and Barroso, "The Tail at Scale"). So a healthy cluster sends no extra byte,
  * and the report names only holders that have synced. The writer's own disk is a holder like any
- * other. If there is no spare, the attempt ends, and the next has fewer stripes. {@code
- * faults/model/backups.pml} checks these rules.
+ * other. If there is no spare, the attempt ends, and the next has fewer stripes. If neither is
+ * possible, both are tried again whenever the wait has doubled. {@code faults/model/backups.pml}
+ * checks these rules.
  */
 final class PieceWriter {
   private static final Logger LOG = LoggerFactory.getLogger(PieceWriter.class);
@@ -46,6 +48,12 @@ final class PieceWriter {
   private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(100).toNanos();
 
   private static final int PATIENCE_NANOS_PER_BYTE = 40;
+
+  private static final int FREE_RESTARTS = 3;
+  private static final int MOST_DOUBLINGS = 10;
+
+  /** {@code status} names a holder that has held the write up for this long. */
+  private static final long REPORTED_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final Duration POLL = Duration.ofMillis(20);
 
@@ -62,7 +70,13 @@ final class PieceWriter {
   private static final int LEAST_CELL_BYTES = 16;
 
   /** What all the attempts of one worker in one epoch share. */
-  record Context(Scope scope, Scheduler scheduler, Plan plan, Copies copies, Spares spares) {}
+  record Context(
+      Scope scope,
+      Scheduler scheduler,
+      Plan plan,
+      Copies copies,
+      Spares spares,
+      Consumer<String> delayed) {}
 
   /** Unwinds a pass when the piece has to be laid out differently. */
   private static final class Restart extends IOException {
@@ -89,7 +103,7 @@ final class PieceWriter {
   private final Spares spares;
   private final PieceName piece;
   private final boolean mayStripe;
-  private final boolean mayRestart;
+  private final int restarts;
   private final Holders holders;
   private final Stripes stripes;
   private final long begunNanos;
@@ -104,11 +118,11 @@ final class PieceWriter {
   private boolean striped;
   private int rowsAhead;
 
-  PieceWriter(Context context, PieceName piece, boolean mayStripe, boolean mayRestart) {
+  PieceWriter(Context context, PieceName piece, boolean mayStripe, int restarts) {
     this.context = context;
     this.piece = piece;
     this.mayStripe = mayStripe;
-    this.mayRestart = mayRestart;
+    this.restarts = restarts;
     scope = context.scope;
     spares = context.spares;
     holders = spares.place(mayStripe);
@@ -210,7 +224,7 @@ final class PieceWriter {
       }
       long idle =
           slots.stream().filter(slot -> slot.isDone() || slot.latest().unanswered() == 0).count();
-      boolean heldUp = 2 * idle >= slots.size() && !awaited.stream().allMatch(Upload::isLate);
+      boolean heldUp = 2 * idle >= slots.size();
       if (heldUp) {
         setTimer();
       }
@@ -230,13 +244,38 @@ final class PieceWriter {
       planned.remove(upload);
       sending.remove(upload);
     } else if (upload.hasFailed()) {
+      avoid(upload, "cannot write");
       if (!replace(slot)) {
         throw giveUp(upload);
       }
-    } else if (!upload.isLate() && upload.heldUpNanos() > patienceWith(upload)) {
+    } else if (upload.isLate()
+        ? upload.isTwiceAsLate()
+        : upload.heldUpNanos() > patienceWith(upload)) {
+      if (!upload.isLate()) {
+        avoid(upload, "is slow to write");
+      }
       upload.markLate();
-      replace(slot);
+      if (!replace(slot) && upload.heldUpNanos() > REPORTED_DELAY_NANOS) {
+        context.delayed.accept(
+            context.plan.nameOf(upload.holder())
+                + " is slow to write, and no other worker can take its copy");
+      }
     }
+  }
+
+  private void avoid(Upload upload, String reason) {
+    spares.avoid(upload);
+    LOG.info(
+        "{} {} piece {}; looking for another holder",
+        context.plan.nameOf(upload.holder()),
+        reason,
+        piece.fileName());
+  }
+
+  /** Each restart past the first few needs twice the wait, or a slow piece might never finish. */
+  private boolean mayRestartFor(Upload upload) {
+    return restarts < FREE_RESTARTS
+        || upload.heldUpNanos() > LEAST_PATIENCE_NANOS << Math.min(restarts, MOST_DOUBLINGS);
   }
 
   private long patienceWith(Upload upload) {
@@ -248,12 +287,6 @@ final class PieceWriter {
   /** Returns whether a backup was planned. An upload that has had all its bytes may still win. */
   private boolean replace(Slot slot) throws Restart {
     Upload upload = slot.latest();
-    spares.avoid(upload);
-    LOG.info(
-        "{} {} piece {}; looking for another holder",
-        context.plan.nameOf(upload.holder()),
-        upload.hasFailed() ? "cannot write" : "is slow to write",
-        piece.fileName());
     // No holder gets two slots, since both would be the same file.
     List<Integer> used =
         slots.stream().flatMap(each -> each.uploads.stream()).map(Upload::holder).toList();
@@ -265,7 +298,7 @@ final class PieceWriter {
       planned.add(slot.latest());
       return true;
     }
-    if (mayRestart && striped && !spares.place(mayStripe).uses(upload.holder())) {
+    if (mayRestartFor(upload) && striped && !spares.place(mayStripe).uses(upload.holder())) {
       throw new Restart();
     }
     return false;

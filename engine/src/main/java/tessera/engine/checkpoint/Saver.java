@@ -28,9 +28,6 @@ import tessera.engine.wire.Wire;
 public final class Saver {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  /** After this many layouts a slow holder is waited for, or the piece might never be finished. */
-  private static final int MOST_RESTARTS = 3;
-
   /** Its own scope, so that a recovery need not wait for a slow disk. */
   private final Scope scope;
 
@@ -116,11 +113,12 @@ public final class Saver {
   private PieceReport writeUntilDurable(
       PieceName piece, boolean mayStripe, List<Snapshot> snapshots) {
     PieceWriter.Context context =
-        new PieceWriter.Context(scope, scheduler, seat.plan(), copies, spares);
+        new PieceWriter.Context(
+            scope, scheduler, seat.plan(), copies, spares, why -> problem = why);
     for (int restarts = 0; ; restarts++) {
       try {
         Optional<PieceReport> report =
-            new PieceWriter(context, piece, mayStripe, restarts < MOST_RESTARTS).write(snapshots);
+            new PieceWriter(context, piece, mayStripe, restarts).write(snapshots);
         if (report.isPresent()) {
           problem = "";
           return report.get();

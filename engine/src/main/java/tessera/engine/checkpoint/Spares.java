@@ -64,11 +64,12 @@ final class Spares {
    */
   Optional<Integer> replacement(
       List<Integer> holders, int slot, boolean striped, List<Integer> excluded) {
-    boolean failed = hasFailed(holders.get(slot));
+    // A stripe can be done without, but a copy cannot, so for a copy even a slow spare will do.
+    boolean required = !striped && hasFailed(holders.get(slot));
     return candidates.stream()
         .filter(spare -> !excluded.contains(spare))
-        .filter(spare -> failed ? !hasFailed(spare) : !isAvoided(spare))
-        .filter(spare -> (failed && !striped) || keepsRacks(holders, slot, spare))
+        .filter(spare -> required ? !hasFailed(spare) : !isAvoided(spare))
+        .filter(spare -> required || keepsRacks(holders, slot, spare))
         .min(
             Comparator.comparing((Integer spare) -> !keepsRacks(holders, slot, spare))
                 .thenComparing(this::isAvoided));

@@ -18,7 +18,7 @@ final class Upload {
   // Only the saving task uses these.
   private long sentBytes;
   private long heldUpNanos;
-  private boolean late;
+  private long lateAtNanos = -1;
 
   Upload(int holder, Scope scope) {
     this.holder = holder;
@@ -84,10 +84,15 @@ final class Upload {
 
   /** Whether the writer has already looked for a spare holder because this one is slow. */
   boolean isLate() {
-    return late;
+    return lateAtNanos >= 0;
+  }
+
+  /** Whether it has held the write up for twice as long as when it was last found late. */
+  boolean isTwiceAsLate() {
+    return heldUpNanos > 2 * lateAtNanos;
   }
 
   void markLate() {
-    late = true;
+    lateAtNanos = heldUpNanos;
   }
 }
