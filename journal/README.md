@@ -60,6 +60,7 @@ are those of the day it was written, often from a busy machine.
 
 ## Other jobs
 
+- [records](records.md): tables of records that a job parses itself, vectors from Parquet, and several outputs.
 - [kmeans-arithmetic](kmeans-arithmetic.md): k-means that is fast, and gives the same bits everywhere.
 - [components-and-paths](components-and-paths.md): less work in each round on graphs as deep as road maps.
 - [frontier-layout](frontier-layout.md): 100M URLs in queue order, in a hash table.

@@ -16,6 +16,7 @@ import tessera.jobs.kmeans.KMeans;
 import tessera.jobs.ledger.Ledger;
 import tessera.jobs.pagerank.PageRank;
 import tessera.jobs.paths.Paths;
+import tessera.jobs.wordcount.WordCount;
 import tessera.node.JarJobLoader;
 import tessera.node.Sidecar;
 
@@ -50,6 +51,11 @@ public final class BundledJobs {
               KMeans::new,
               "--input IN --output OUT (--k K [--seed 1] | --centroids FILE) [--iterations 10] [--tolerance 0]",
               "Clusters .fvecs vectors by Lloyd's algorithm, with the same bits on any workers."),
+          new Entry(
+              "wordcount",
+              WordCount::new,
+              "--input IN --output OUT [--columns TEXT]",
+              "Counts the words of text, which are split at ASCII white space."),
           new Entry(
               "ledger",
               Ledger::new,

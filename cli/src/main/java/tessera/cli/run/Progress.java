@@ -79,6 +79,13 @@ final class Progress {
   }
 
   private static String inputs(Event event) {
+    if (event.get("links").isEmpty()
+        && event.get("vectors").isEmpty()
+        && event.get("files").isPresent()) {
+      return event.get("records").isPresent()
+          ? count(event, "records") + " records"
+          : "the list of " + count(event, "files") + " input files";
+    }
     return event.get("links").isPresent()
         ? count(event, "pages") + " pages and " + count(event, "links") + " links"
         : count(event, "vectors") + " vectors of " + count(event, "dimensions") + " dimensions";

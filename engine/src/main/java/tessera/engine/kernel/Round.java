@@ -99,7 +99,10 @@ final class Round implements Step {
     } catch (Throwable e) {
 
       String where = ", partition " + index;
-      throw lines.failure().map(cause -> at(where, cause)).orElseGet(() -> blame(where, e));
+      throw run.inputFailure()
+          .or(lines::failure)
+          .map(cause -> at(where, cause))
+          .orElseGet(() -> blame(where, e));
     } finally {
       run.end();
       busy.remove(index);

@@ -4,6 +4,8 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReaderImpl;
@@ -14,6 +16,7 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotat
 import org.apache.parquet.schema.LogicalTypeAnnotation.EnumLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.Float16LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.StringLogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
@@ -28,6 +31,9 @@ final class Column {
   private final ValueType type;
   private final int presentLevel;
 
+  /** In a list, the least definition level of an element, which may be null. */
+  private final int elementLevel;
+
   /** For decimals, how many digits follow the point; otherwise -1. */
   private final int scale;
 
@@ -41,7 +47,9 @@ final class Column {
             /* writerVersion= */ null);
     PrimitiveType field = column.getPrimitiveType();
     physicalType = field.getPrimitiveTypeName();
-    type = typeOf(field);
+    type = scalarTypeOf(field);
+    elementLevel =
+        column.getMaxDefinitionLevel() - (field.isRepetition(Type.Repetition.OPTIONAL) ? 1 : 0);
     presentLevel = column.getMaxDefinitionLevel();
     scale =
         field.getLogicalTypeAnnotation() instanceof DecimalLogicalTypeAnnotation decimal
@@ -50,9 +58,44 @@ final class Column {
   }
 
   static ValueType typeOf(Type field) {
-    if (!(field instanceof PrimitiveType column) || field.isRepetition(Type.Repetition.REPEATED)) {
-      return ValueType.NESTED;
+    if (field instanceof PrimitiveType column && !isRepeated(field)) {
+      return scalarTypeOf(column);
     }
+    return elementOf(field).filter(element -> scalarTypeOf(element).isNumber()).isPresent()
+        ? ValueType.NUMBER_LIST
+        : ValueType.NESTED;
+  }
+
+  /** The element of a list of scalars, in the standard layout of three levels or an older one. */
+  private static Optional<PrimitiveType> elementOf(Type field) {
+    if (field instanceof PrimitiveType repeated) {
+      return Optional.of(repeated);
+    }
+    if (isRepeated(field)
+        || !(field.getLogicalTypeAnnotation() instanceof ListLogicalTypeAnnotation)) {
+      return Optional.empty();
+    }
+    return onlyChild(field)
+        .filter(Column::isRepeated)
+        .flatMap(
+            list ->
+                list.isPrimitive()
+                    ? Optional.of(list)
+                    : onlyChild(list).filter(e -> !isRepeated(e)))
+        .filter(Type::isPrimitive)
+        .map(Type::asPrimitiveType);
+  }
+
+  private static Optional<Type> onlyChild(Type group) {
+    List<Type> children = group.asGroupType().getFields();
+    return children.size() == 1 ? Optional.of(children.getFirst()) : Optional.empty();
+  }
+
+  private static boolean isRepeated(Type field) {
+    return field.isRepetition(Type.Repetition.REPEATED);
+  }
+
+  private static ValueType scalarTypeOf(PrimitiveType column) {
     LogicalTypeAnnotation meaning = column.getLogicalTypeAnnotation();
     if (meaning instanceof DecimalLogicalTypeAnnotation
         || meaning instanceof Float16LogicalTypeAnnotation) {
@@ -76,6 +119,10 @@ final class Column {
   /** Reads the next rows into one of the batch's columns. */
   void read(RecordBatch batch, int index, int rows) {
     RecordBatch.Column into = batch.column(index);
+    if (into.type == ValueType.NUMBER_LIST) {
+      readLists(into, rows);
+      return;
+    }
     for (int row = 0; row < rows; row++) {
       into.missing[row] = reader.getCurrentDefinitionLevel() < presentLevel;
       if (!into.missing[row]) {
@@ -87,6 +134,43 @@ final class Column {
       }
       reader.consume();
     }
+  }
+
+  private void readLists(RecordBatch.Column into, int rows) {
+    int count = 0;
+    for (int row = 0; row < rows; row++) {
+      // One level below an element's is an empty list, and any lower is a null.
+      into.missing[row] = reader.getCurrentDefinitionLevel() < elementLevel - 1;
+      into.starts[row] = count;
+      do {
+        int level = reader.getCurrentDefinitionLevel();
+        if (level >= elementLevel) {
+          into.setElement(count++, level < presentLevel ? Double.NaN : number());
+        }
+        reader.consume();
+      } while (reader.getCurrentRepetitionLevel() > 0);
+      into.ends[row] = count;
+    }
+  }
+
+  /** Passes over the next rows. */
+  void skip(long rows) {
+    for (long row = 0; row < rows; row++) {
+      do {
+        if (reader.getCurrentDefinitionLevel() == presentLevel) {
+          reader.skip();
+        }
+        reader.consume();
+      } while (reader.getCurrentRepetitionLevel() > 0);
+    }
+  }
+
+  private double number() {
+    if (type == ValueType.REAL) {
+      return real();
+    }
+    long value = integer();
+    return value < 0 && type == ValueType.UINT64 ? 0x1p64 + (double) value : (double) value;
   }
 
   private void readText(RecordBatch batch, RecordBatch.Column into, int row) {

@@ -2,6 +2,7 @@ package tessera.storage.parquet;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.apache.parquet.ParquetReadOptions;
@@ -14,6 +15,7 @@ import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.schema.MessageType;
 import tessera.api.BadInputException;
 import tessera.storage.records.BadRecordLog;
+import tessera.storage.records.Footer;
 import tessera.storage.records.OpenSplit;
 import tessera.storage.records.RecordBatch;
 import tessera.storage.records.RecordFormat;
@@ -32,23 +34,24 @@ public final class ParquetRecords implements RecordFormat {
     try (ParquetFileReader reader =
         open(input, options().withRange(input.split().start(), input.split().end()))) {
       MessageType all = reader.getFileMetaData().getSchema();
-      List<Schema.Field> fields =
-          all.getFields().stream()
-              .map(field -> new Schema.Field(field.getName(), Column.typeOf(field)))
-              .toList();
-      if (fields.isEmpty()) {
-        throw new BadInputException(location + ": damaged Parquet file: it has no columns");
-      }
-      Schema schema = new Schema(location, Schema.Format.PARQUET, fields);
+      Schema schema = schemaOf(location, all);
       Selection selection = sink.select(schema);
       MessageType wanted =
           new MessageType(all.getName(), selection.columns().stream().map(all::getType).toList());
       refuseMissingCodecs(location, reader.getRowGroups(), wanted);
       RecordBatch batch = new RecordBatch(batchTypes(schema, selection), log, sink);
       reader.setRequestedSchema(wanted);
-      for (PageReadStore next; (next = decode(input, reader::readNextRowGroup)) != null; ) {
-        try (PageReadStore group = next) {
-          readRowGroup(input, group, wanted, batch);
+      RecordSink.RowRange range = sink.rows();
+      for (BlockMetaData block : reader.getRowGroups()) {
+        long first = Math.max(0, block.getRowIndexOffset());
+        if (block.getRowCount() == 0
+            || first >= range.end()
+            || first + block.getRowCount() <= range.first()) {
+          reader.skipNextRowGroup();
+          continue;
+        }
+        try (PageReadStore group = decode(input, reader::readNextRowGroup)) {
+          readRowGroup(input, group, wanted, range, batch);
         }
       }
     } catch (BadRecordLog.LimitExceeded e) {
@@ -56,16 +59,61 @@ public final class ParquetRecords implements RecordFormat {
     }
   }
 
+  private static Schema schemaOf(String location, MessageType all) {
+    List<Schema.Field> fields =
+        all.getFields().stream()
+            .map(field -> new Schema.Field(field.getName(), Column.typeOf(field)))
+            .toList();
+    if (fields.isEmpty()) {
+      throw new BadInputException(location + ": damaged Parquet file: it has no columns");
+    }
+    return new Schema(location, Schema.Format.PARQUET, fields);
+  }
+
+  @Override
+  public Optional<Footer> footer(OpenSplit input) throws IOException {
+    try (ParquetFileReader reader = open(input, options())) {
+      Schema schema = schemaOf(input.split().location(), reader.getFileMetaData().getSchema());
+      Optional<BlockMetaData> first =
+          reader.getRowGroups().stream().filter(group -> group.getRowCount() > 0).findFirst();
+      List<Double> valuesPerRow =
+          schema.fields().stream()
+              .map(field -> first.map(group -> valuesPerRow(group, field.name())).orElse(0.0))
+              .toList();
+      return Optional.of(new Footer(schema, reader.getRecordCount(), valuesPerRow));
+    }
+  }
+
+  private static double valuesPerRow(BlockMetaData group, String column) {
+    return group.getColumns().stream()
+            .filter(chunk -> chunk.getPath().toArray()[0].equals(column))
+            .mapToDouble(ColumnChunkMetaData::getValueCount)
+            .sum()
+        / group.getRowCount();
+  }
+
   private static void readRowGroup(
-      OpenSplit input, PageReadStore group, MessageType wanted, RecordBatch batch)
+      OpenSplit input,
+      PageReadStore group,
+      MessageType wanted,
+      RecordSink.RowRange range,
+      RecordBatch batch)
       throws IOException {
     List<Column> columns =
         decode(
             input,
             () -> wanted.getColumns().stream().map(each -> new Column(each, group)).toList());
-    long firstRow = group.getRowIndexOffset().orElse(0L) + 1;
-    for (long done = 0; done < group.getRowCount(); done += RecordBatch.CAPACITY) {
-      int rows = (int) Math.min(RecordBatch.CAPACITY, group.getRowCount() - done);
+    long firstRow = group.getRowIndexOffset().orElse(0L);
+    long skipped = Math.max(0, range.first() - firstRow);
+    long end = Math.min(group.getRowCount(), range.end() - firstRow);
+    decode(
+        input,
+        () -> {
+          columns.forEach(column -> column.skip(skipped));
+          return columns;
+        });
+    for (long done = skipped; done < end; done += RecordBatch.CAPACITY) {
+      int rows = (int) Math.min(RecordBatch.CAPACITY, end - done);
       decode(
           input,
           () -> {
@@ -74,7 +122,7 @@ public final class ParquetRecords implements RecordFormat {
             }
             return batch;
           });
-      batch.flushRows(firstRow + done, rows);
+      batch.flushRows(firstRow + done + 1, rows);
     }
   }
 

@@ -28,6 +28,8 @@ final class FormatDetection {
     }
   }
 
+  private static final Unsupported JSON = new Unsupported("JSON", "", "json|jsonl|ndjson");
+
   private static final List<Unsupported> UNSUPPORTED =
       List.of(
           new Unsupported("xz", "\\xfd7zXZ\\x00", ""),
@@ -45,12 +47,13 @@ final class FormatDetection {
           new Unsupported("Arrow", "ARROW1\\x00", ""),
           new Unsupported("a SequenceFile", "SEQ" + CONTROL, ""),
           new Unsupported("encrypted Parquet", "PARE" + CONTROL, ""),
-          new Unsupported("JSON", "", "json|jsonl|ndjson"),
+          JSON,
           new Unsupported("UTF-16 text", "\\xff\\xfe.\\x00|\\xfe\\xff\\x00", ""));
 
   private FormatDetection() {}
 
-  static RecordFormat of(OpenSplit input) throws IOException {
+  /** A reader of whole lines takes CSV and JSON as any other text. */
+  static RecordFormat of(OpenSplit input, boolean wholeLines) throws IOException {
     String location = input.split().location();
     byte[] head = input.bytesFrom(0).readNBytes(Compression.MAGIC_BYTES);
     String magic = new String(head, StandardCharsets.ISO_8859_1);
@@ -64,6 +67,9 @@ final class FormatDetection {
             ? name
             : name.substring(0, name.lastIndexOf('.'));
     for (Unsupported format : UNSUPPORTED) {
+      if (wholeLines && format.equals(JSON)) {
+        continue;
+      }
       if (format.magic.matcher(magic).lookingAt() || format.name.matcher(innerName).matches()) {
         throw unsupported(location, format.description);
       }
@@ -74,7 +80,7 @@ final class FormatDetection {
     }
     return new TextFormat(
         compression,
-        input.split().settings().csv() || innerName.endsWith(".csv"),
+        !wholeLines && (input.split().settings().csv() || innerName.endsWith(".csv")),
         innerName.endsWith(".tsv"),
         TextWindow.startsWithByteOrderMark(head));
   }

@@ -17,7 +17,7 @@ public final class RecordBatch {
     /** True for a null, an absent field, or an empty CSV field without quotes. */
     public final boolean[] missing = new boolean[CAPACITY];
 
-    /** For text, its range in {@link RecordBatch#bytes}. */
+    /** For text, its range in {@link RecordBatch#bytes}; for a list, in {@link #elements}. */
     public final int[] starts;
 
     public final int[] ends;
@@ -27,12 +27,27 @@ public final class RecordBatch {
 
     public final double[] reals;
 
+    private double[] elements = {};
+
     public Column(ValueType type) {
       this.type = type;
-      starts = new int[type == ValueType.TEXT ? CAPACITY : 0];
+      starts = new int[type == ValueType.TEXT || type == ValueType.NUMBER_LIST ? CAPACITY : 0];
       ends = new int[starts.length];
       integers = new long[type.isInteger() ? CAPACITY : 0];
       reals = new double[type == ValueType.REAL ? CAPACITY : 0];
+    }
+
+    /** The elements of all the lists, end to end. A null element is NaN. */
+    public double[] elements() {
+      return elements;
+    }
+
+    /** For formats: sets an element that is at most one past the last. */
+    public void setElement(int index, double value) {
+      if (index == elements.length) {
+        elements = Arrays.copyOf(elements, Math.max(CAPACITY, 2 * index));
+      }
+      elements[index] = value;
     }
   }
 
@@ -77,6 +92,16 @@ public final class RecordBatch {
     return firstRow == 0 && positions[record] <= TextWindow.BYTE_ORDER_MARK_BYTES;
   }
 
+  /** A record's byte offset in the whole text, or the number of a Parquet row from 1. */
+  public long position(int record) {
+    return firstRow == 0 ? positions[record] : firstRow + record;
+  }
+
+  /** Where a record is, for a message. */
+  public String placeOf(String file, int record) {
+    return file + (firstRow == 0 ? ": byte " : ": row ") + position(record);
+  }
+
   /** Reports a record that the sink skips because of one column's value. Call it in their order. */
   public void reject(int record, int column, String expected) {
     if (firstRow == 0) {
@@ -92,6 +117,7 @@ public final class RecordBatch {
     }
     return switch (column.type) {
       case TEXT -> Printable.quoted(bytes, column.starts[record], column.ends[record]);
+      case NUMBER_LIST -> "a list of " + (column.ends[record] - column.starts[record]);
       case REAL -> Double.toString(column.reals[record]);
       case UINT64 -> Long.toUnsignedString(column.integers[record]);
       default -> Long.toString(column.integers[record]);

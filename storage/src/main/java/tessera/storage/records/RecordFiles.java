@@ -52,7 +52,8 @@ public final class RecordFiles {
       // These stores give every change a new version.
       FileStore.Reader reader = split.location().matches("(hdfs|s3a?)://.*") ? file : summed;
       OpenSplit input = new OpenSplit(split, reader, fileBytes);
-      FormatDetection.of(input).read(input, sink, log);
+      FormatDetection.of(input, sink.textLayout() == RecordSink.TextLayout.LINES)
+          .read(input, sink, log);
       checksum = summed.checksum();
     } catch (IOException | BadInputException e) {
       // A file that is being rewritten looks malformed, but that is not the cause.
@@ -65,6 +66,15 @@ public final class RecordFiles {
     return new Result(log.result(), checksum);
   }
 
+  /** The footer of the split's file, if that is Parquet. */
+  public Optional<Footer> footer(Split split) throws IOException {
+    long fileBytes = unchanged(split).bytes();
+    try (FileStore.Reader reader = open(split)) {
+      OpenSplit input = new OpenSplit(split, reader, fileBytes);
+      return FormatDetection.of(input, /* wholeLines= */ false).footer(input);
+    }
+  }
+
   /** Roughly how many records the splits hold, from a small sample. */
   public long estimateRecords(List<Split> splits) throws IOException {
     return new Estimate(split -> estimateRecords(split) / split.bytes()).recordsIn(splits);
@@ -74,7 +84,8 @@ public final class RecordFiles {
     long fileBytes = unchanged(split).bytes();
     try (FileStore.Reader reader = open(split)) {
       OpenSplit input = new OpenSplit(split, reader, fileBytes);
-      return FormatDetection.of(input).recordsPerByte(input) * (split.end() - split.start());
+      return FormatDetection.of(input, /* wholeLines= */ true).recordsPerByte(input)
+          * (split.end() - split.start());
     }
   }
 

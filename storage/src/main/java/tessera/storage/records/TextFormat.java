@@ -89,9 +89,15 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
       new CsvReader(window).read(split.start(), end, selection, sink, log);
       return;
     }
-    // Only columns that are not read can make the difference, by being empty or having spaces.
+    if (sink.textLayout() == RecordSink.TextLayout.LINES) {
+      window.parseLines(end, new WholeLines(sink, log), log);
+      return;
+    }
+    // Among words, only unread columns can make the difference, by being empty or having spaces.
     boolean tabSeparated =
-        (header.tabSeparated() || namedTsv) && selection.mostFields() > selection.columns().size();
+        (header.tabSeparated() || namedTsv)
+            && (sink.textLayout() == RecordSink.TextLayout.PHRASES
+                || selection.mostFields() > selection.columns().size());
     LineParser parser =
         sink.lineParser(log)
             .orElseGet(() -> new DelimitedLines(selection, tabSeparated, sink, log));
@@ -104,7 +110,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
       return List.of("Tessera reads text, CSV and Parquet, and this may be none of them");
     }
     List<String> advice = new ArrayList<>();
-    if (!csv && bad.found().contains(",")) {
+    if (!csv && sink.textLayout() != RecordSink.TextLayout.LINES && bad.found().contains(",")) {
       advice.add("if the file is CSV, add --csv or name it *.csv");
     }
     if (line == 1 && split.settings().header() == FileInput.Header.ABSENT) {

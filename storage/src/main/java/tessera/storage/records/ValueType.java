@@ -10,7 +10,9 @@ public enum ValueType {
   UINT64("uint64"),
   /** A float, a double or a decimal. */
   REAL("double"),
-  /** A struct, a map or a list. */
+  /** A list of numbers, which are read as doubles. */
+  NUMBER_LIST("list of numbers"),
+  /** A struct, a map or any other list. */
   NESTED("nested"),
   /** Something else that cannot be read, such as a date. */
   OTHER("other");

@@ -1,5 +1,6 @@
 package tessera.engine.kernel.view;
 
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.engine.step.Lane;
 import tessera.engine.table.HeldTables;
@@ -13,6 +14,7 @@ public final class KernelRun {
   private final Workbench bench;
   private final Misuse misuse;
   private int unfinishedHandovers;
+  private @Nullable RuntimeException inputFailure;
 
   /**
    * The kernel's thread, until the kernel returns. It need not be volatile: any other thread is
@@ -58,9 +60,27 @@ public final class KernelRun {
     unfinishedHandovers--;
   }
 
+  /**
+   * Remembers that the kernel was given only part of an input, and returns the failure to throw.
+   * The round then ends with it, whatever the kernel does about it.
+   */
+  public RuntimeException failInput(RuntimeException failure) {
+    if (inputFailure == null) {
+      inputFailure = failure;
+    }
+    return failure;
+  }
+
+  public Optional<Throwable> inputFailure() {
+    return Optional.ofNullable(inputFailure);
+  }
+
   /** Called once the kernel has returned. */
   public void checkHandedOver() {
     misuse.check();
+    if (inputFailure != null) {
+      throw inputFailure;
+    }
     if (unfinishedHandovers > 0) {
       throw new IllegalStateException(
           "a kernel caught an exception that left its updates half sent, and went on");

@@ -1,0 +1,78 @@
+package tessera.jobs.wordcount;
+
+import tessera.api.ByteSlice;
+import tessera.api.Codec;
+import tessera.api.FileInput;
+import tessera.api.Job;
+import tessera.api.ObjectTable;
+import tessera.api.Options;
+import tessera.api.Output;
+import tessera.api.Program;
+import tessera.api.Records;
+import tessera.api.Tables;
+
+/**
+ * Writes each word with the number of times that it occurs. A word is a run of bytes between ASCII
+ * white space. Words are never decoded, so the text need not be valid UTF-8.
+ */
+public final class WordCount implements Job {
+  @Override
+  public Program declare(Tables tables, Options options) {
+    Records<ByteSlice> text =
+        Records.lines(
+                FileInput.from(options),
+                line -> line.isNull(0) ? new ByteSlice() : line.getBytes(0))
+            .scan(tables, "text");
+    ObjectTable<ByteSlice, Long> counts =
+        tables.objects("counts", ByteSlice.CODEC, Codec.LONG, Long::sum);
+    Output output = tables.output();
+
+    var count =
+        tables.kernel(
+            "count",
+            partition -> {
+              ObjectTable.View<ByteSlice, Long> view = partition.of(counts);
+              ByteSlice word = new ByteSlice();
+              partition.of(text).forEach(line -> countWords(line, word, view));
+            });
+    var write =
+        tables.kernel(
+            "write",
+            partition -> {
+              Output.Lines lines = partition.of(output);
+              partition
+                  .of(counts)
+                  .forEach(
+                      (word, times) ->
+                          lines
+                              .add(word.array(), word.offset(), word.length())
+                              .add(times)
+                              .endLine());
+            });
+
+    return controller -> {
+      controller.round(count);
+      controller.pass(write);
+    };
+  }
+
+  private static void countWords(
+      ByteSlice line, ByteSlice word, ObjectTable.View<ByteSlice, Long> counts) {
+    byte[] bytes = line.array();
+    int end = line.offset() + line.length();
+    for (int at = line.offset(); at < end; at++) {
+      int start = at;
+      while (at < end && !isWhiteSpace(bytes[at])) {
+        at++;
+      }
+      if (at > start) {
+        counts.update(word.set(bytes, start, at - start), 1L);
+      }
+    }
+  }
+
+  /** Space, tab, line feed, vertical tab, form feed and carriage return. */
+  private static boolean isWhiteSpace(byte value) {
+    return value <= ' ' && (value == ' ' || (value >= '\t' && value <= '\r'));
+  }
+}

@@ -1,0 +1,2 @@
+/** Counts the words in text. */
+package tessera.jobs.wordcount;

@@ -1,0 +1,29 @@
+# Records that a job parses itself
+
+A job could read only edges and `.fvecs` vectors, so a word count could not be written. The readers for text, CSV and Parquet
+[existed](input-formats.md), and so did the [interface for input tables](input-tables.md). These are the choices made in joining them.
+Options without numbers were rejected by reasoning, not built.
+
+## Where a record lives
+
+Edges are shuffled to the owners of their vertices. Records have no key, so a partition is simply a set of splits, chosen once so that
+they are local, and recorded. The set must not change after that: a kernel may have put something about its own records into a checkpoint.
+The metadata store holds one number for each split and a hash of the listing, not the splits, which would be megabytes for a large input.
+
+## Scanning inside a kernel
+
+The engine treats an I/O error from a kernel as the job's own bug. A scan's errors are the store's, and a kernel that caught one would go on
+with half its input. So the kernel's run remembers the failure, as it does for output, and the round ends with it regardless.
+
+`--max-bad-records` limits the whole input, which no single kernel sees.
+
+| Option | Catch |
+|---|---|
+| An aggregate that the program checks | Every job must remember to |
+| A hidden aggregate that the engine checks | The core would know about records; each scan would report them again; a kernel may scan only some partitions |
+| **A counting pass during loading, only if the option is given** | The input is read once more |
+
+## Caching
+
+Holding the parser's objects would make each visit free, but their size cannot be known for `plan` or `status`, a kernel could change
+them and so behave differently after a recovery, and the collector would trace them all. They are held encoded, in 64 KiB blocks.
