@@ -133,7 +133,9 @@ public interface Tables {
 
   /**
    * The job's one output directory, from {@code --output}, {@code --overwrite} and {@code
-   * --output-format} and {@code --output-compression}.
+   * --output-format} and {@code --output-compression}. With {@code --publish NAME} its lines also
+   * become the rows of a published table, whose key is each line's first field, and {@code
+   * --output} may be left out.
    */
   Output output();
 }

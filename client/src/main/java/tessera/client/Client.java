@@ -20,6 +20,7 @@ import tessera.engine.wire.JobSpec;
 import tessera.engine.wire.Reply;
 import tessera.engine.wire.Request;
 import tessera.engine.wire.Status;
+import tessera.engine.wire.TableInfo;
 import tessera.node.ClientProcess;
 import tessera.node.cluster.ClusterDirectory;
 
@@ -112,6 +113,21 @@ public final class Client implements AutoCloseable {
         new Stamps(() -> direct.call(new TableRequest.GetStamp()), System::nanoTime, callbacks),
         timeout,
         callbacks);
+  }
+
+  /** A published table. Keep it for many lookups: it remembers the version, and batches them. */
+  public PublishedTable published(String name) {
+    return new PublishedTable(this, name);
+  }
+
+  /** The latest version of every published table, in the order of their names. */
+  public List<TableInfo> publishedTables() {
+    return ((Reply.Tables) ask(new Request.ListTables())).tables();
+  }
+
+  /** Removes a published table. Jobs and snapshots that are reading it can go on. */
+  public void dropTable(String name) {
+    ask(new Request.DropTable(name, published(name).snapshot().info().version()));
   }
 
   /** Returns once the job is recorded; it then outlives this client. */

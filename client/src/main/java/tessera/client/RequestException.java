@@ -10,7 +10,7 @@ public final class RequestException extends RuntimeException {
     BAD_REQUEST,
     /** The cluster cannot do it, for example because the job has stopped. It changed nothing. */
     REFUSED,
-    /** No leader was found in time, so it was never sent. It changed nothing. */
+    /** No leader, or no copy of a published table, was found in time. It changed nothing. */
     UNREACHABLE,
     /** It may or may not have taken effect. Send it again with the same id to settle that. */
     OUTCOME_UNKNOWN;
@@ -22,10 +22,31 @@ public final class RequestException extends RuntimeException {
   }
 
   private final Reason reason;
+  private final boolean versionGone;
 
   RequestException(Reason reason, String message) {
+    this(reason, message, false);
+  }
+
+  private RequestException(Reason reason, String message, boolean versionGone) {
     super(message);
+    this.versionGone = versionGone;
     this.reason = reason;
+  }
+
+  static RequestException versionGone(String table, long version) {
+    String message =
+        "version "
+            + version
+            + " of the table "
+            + table
+            + " has been replaced or dropped; open the table again";
+    return new RequestException(Reason.REFUSED, message, true);
+  }
+
+  /** Whether it was refused because a {@link TableSnapshot}'s version has been removed. */
+  public boolean isVersionGone() {
+    return versionGone;
   }
 
   public Reason reason() {

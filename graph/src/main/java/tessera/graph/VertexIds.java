@@ -1,7 +1,10 @@
 package tessera.graph;
 
 import java.util.OptionalLong;
+import tessera.api.BadInputException;
+import tessera.api.DoubleTable;
 import tessera.api.Output;
+import tessera.api.PublishedInput;
 
 /**
  * Converts between a graph's ids as its files spell them and the numbers that kernels work with.
@@ -20,6 +23,16 @@ public interface VertexIds {
    * Graph.View#hasVertex} to learn whether this partition has the vertex.
    */
   OptionalLong parse(String id);
+
+  /**
+   * Visits this partition's share of a published table of ids and numbers, such as an earlier job's
+   * results. The share has nothing to do with the vertices that the partition owns. A text id that
+   * the graph lacks is visited as -1, which is no vertex.
+   */
+  default void forEachValue(PublishedInput.View table, DoubleTable.Visitor visitor) {
+    throw new BadInputException(
+        "a published table cannot be read when the list of vertices gives them names");
+  }
 
   /** Whether the ids came from signed columns, so that a user expects negative ones to be least. */
   default boolean areSigned() {

@@ -34,7 +34,7 @@ public final class BundledJobs {
           new Entry(
               "pagerank",
               PageRank::new,
-              "--input IN --output OUT [--iterations 30] [--damping 0.85] [--tolerance T] [--start RANKS]",
+              "--input IN --output OUT [--iterations 30] [--damping 0.85] [--tolerance T] [--start RANKS | --start-table NAME]",
               "Ranks pages, with the same bits on any number of workers."),
           new Entry(
               "components",

@@ -21,30 +21,27 @@ import tessera.client.TableClient;
 /** {@code tessera table}. */
 @Command(
     name = "table",
-    description = "Reads or updates a table that a running job serves.",
-    subcommands = {TableCommand.Get.class, TableCommand.Update.class},
+    description = "Reads published tables, and reads or updates a table that a running job serves.",
+    subcommands = {
+      PublishedTableCommands.ListTables.class,
+      TableCommand.Get.class,
+      PublishedTableCommands.Top.class,
+      PublishedTableCommands.Export.class,
+      PublishedTableCommands.Drop.class,
+      TableCommand.Update.class
+    },
     footer = {
-      "%nExample:",
+      "%nExamples:",
+      "  tessera run pagerank --input links --publish ranks --cluster prod",
+      "  tessera table top ranks 10 --cluster prod",
+      "  tessera table get ranks 17 --cluster prod",
       "  tessera run counters --cluster prod --detach",
       "  tessera table update counters counts 7 1 --id order-1234 --cluster prod",
       "  tessera table get counters counts 7 --cluster prod"
     })
 public final class TableCommand {
-  /** Which key of which table. */
-  static final class Place {
-    @Parameters(index = "0", paramLabel = "NAME", description = "The job's name.")
-    String job;
-
-    @Parameters(index = "1", paramLabel = "TABLE", description = "The table's name.")
-    String table;
-
-    @Parameters(
-        index = "2",
-        paramLabel = "KEY",
-        converter = Numbers.Key.class,
-        description = "A 64-bit number, signed or not.")
-    long key;
-
+  /** The options that every subcommand takes. */
+  static final class Connection {
     @Mixin ClusterOption cluster = new ClusterOption();
 
     @Option(
@@ -54,20 +51,48 @@ public final class TableCommand {
         description = "How long to keep trying. Default: 60.")
     Duration timeout = Duration.ofSeconds(60);
 
-    TableClient through(Client client) {
-      return client.withTimeout(timeout).table(job, table);
+    Client open() throws IOException {
+      return cluster.connect().withTimeout(timeout);
     }
   }
 
-  @Command(name = "get", description = "Prints the latest saved value, or \"absent\".")
+  @Command(
+      name = "get",
+      customSynopsis = {
+        "tessera table get NAME KEY [OPTIONS]",
+        "       tessera table get JOB TABLE KEY [OPTIONS]"
+      },
+      description =
+          "Prints a key's value in a published table, or its latest saved value in a running job's table; or \"absent\".")
   static final class Get implements Action {
-    @Mixin Place place = new Place();
+    @Parameters(index = "0", paramLabel = "NAME", description = "A published table, or a job.")
+    String name;
+
+    @Parameters(
+        index = "1",
+        paramLabel = "KEY",
+        description = "Or the job's table. Put -- before text that starts with a dash.")
+    String keyOrTable;
+
+    @Parameters(
+        index = "2",
+        arity = "0..1",
+        paramLabel = "KEY",
+        converter = Numbers.Key.class,
+        description = "In a job's table: a 64-bit number, signed or not.")
+    @Nullable Long servedKey;
+
+    @Mixin Connection connection = new Connection();
 
     @Override
     public void perform() throws IOException {
-      try (Client client = place.cluster.connect()) {
-        OptionalLong value = Client.await(place.through(client).get(place.key));
-        System.out.println(value.isPresent() ? Long.toString(value.getAsLong()) : "absent");
+      try (Client client = connection.open()) {
+        if (servedKey == null) {
+          PublishedTableCommands.get(client, name, keyOrTable);
+        } else {
+          OptionalLong value = Client.await(client.table(name, keyOrTable).get(servedKey));
+          System.out.println(value.isPresent() ? Long.toString(value.getAsLong()) : "absent");
+        }
       }
     }
   }
@@ -77,7 +102,20 @@ public final class TableCommand {
       description =
           "Merges a value, and returns once it is saved. Exits with 3 if that is unknown.")
   static final class Update implements Action {
-    @Mixin Place place = new Place();
+    @Parameters(index = "0", paramLabel = "NAME", description = "The job's name.")
+    String job;
+
+    @Parameters(index = "1", paramLabel = "TABLE", description = "The table's name.")
+    String name;
+
+    @Parameters(
+        index = "2",
+        paramLabel = "KEY",
+        converter = Numbers.Key.class,
+        description = "A 64-bit number, signed or not.")
+    long key;
+
+    @Mixin Connection connection = new Connection();
 
     @Parameters(index = "3", paramLabel = "VALUE", description = "A signed 64-bit number.")
     long value;
@@ -93,10 +131,9 @@ public final class TableCommand {
       if (id != null && id.isEmpty()) {
         throw new BadInputException("--id must not be empty");
       }
-      try (Client client = place.cluster.connect()) {
-        TableClient table = place.through(client);
-        Client.await(
-            id == null ? table.update(place.key, value) : table.update(place.key, value, id));
+      try (Client client = connection.open()) {
+        TableClient table = client.table(job, name);
+        Client.await(id == null ? table.update(key, value) : table.update(key, value, id));
       } catch (RequestException e) {
         if (e.reason() != RequestException.Reason.OUTCOME_UNKNOWN) {
           throw e;

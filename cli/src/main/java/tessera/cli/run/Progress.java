@@ -55,6 +55,10 @@ final class Progress {
       case "note", "checkpoint_lost" -> lasting(text(event, "message"));
       case "bad_copy" ->
           lasting("Skipped a corrupt copy of a checkpoint on " + text(event, "holder"));
+      case "published" ->
+          lasting(
+              "Published %s rows as version %s of the table %s"
+                  .formatted(text(event, "rows"), text(event, "version"), text(event, "table")));
       case "done" -> lasting("Done in " + seconds(event));
       // A failure is the command's own last word, and a long wait is explained from the status.
       default -> {}

@@ -77,7 +77,7 @@ public final class RunCommand implements Action {
     footer.addAll(
         List.of(
             "Graph jobs also take more --inputs (files, directories or globs), --header, --csv, --columns A,B[,W], --max-bad-records N, --ids text, --vertices FILE and --undirected. Jobs with an output take"
-                + " --overwrite, --output-format text|parquet and --output-compression gzip|zstd.",
+                + " --publish NAME, --overwrite, --output-format text|parquet and --output-compression gzip|zstd.",
             "%nExamples:",
             "  tessera run pagerank --input links --output ranks",
             "  tessera run pagerank --input hdfs://nn/links --output hdfs://nn/ranks --cluster prod",
@@ -98,6 +98,10 @@ public final class RunCommand implements Action {
   private void runLocally() throws IOException {
     if (detach) {
       throw new BadInputException("--detach needs --cluster DIR; \"cluster up DIR\" starts one");
+    }
+    if (job.choice.arguments().stream().anyMatch(word -> word.matches("(?s)--publish(=.*)?"))) {
+      throw new BadInputException(
+          "--publish needs --cluster DIR, which keeps the table; \"cluster up DIR\" starts one");
     }
     if (workers > 0 && job.minWorkers > workers) {
       throw new BadInputException("--min-workers is more than --workers, so the job cannot start");

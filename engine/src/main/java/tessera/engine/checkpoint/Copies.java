@@ -2,8 +2,8 @@ package tessera.engine.checkpoint;
 
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,6 +17,7 @@ import tessera.engine.wire.EpochMessage.Append;
 import tessera.engine.wire.EpochMessage.Appended;
 import tessera.engine.wire.Payload;
 import tessera.engine.wire.PieceName;
+import tessera.engine.wire.Plan;
 
 /**
  * Writes copies of pieces for one epoch: this worker's to wherever they go, and its group's to its
@@ -26,28 +27,36 @@ final class Copies {
   private static final Logger LOG = LoggerFactory.getLogger(Copies.class);
   private final Scope scope;
   private final Streams streams;
-  private final PieceDirectory directory;
-  private final boolean ownDisk;
+  private final PieceStore store;
+  private final Plan plan;
   private final int self;
-  private final Map<Integer, Copy> byWriter = new TreeMap<>();
+  private final Map<Source, Copy> byWriter = new LinkedHashMap<>();
   private final Map<Long, Consumer<String>> unanswered = new HashMap<>();
   private long nextId;
 
+  /** A writer may be saving a checkpoint and a published table at once. */
+  private record Source(int writer, long dataset) {}
+
   /** The scope is the {@link Saver}'s, and not the seat's. */
-  Copies(Scope scope, Seat seat, PieceDirectory directory) {
+  Copies(Scope scope, Seat seat, PieceStore store) {
     this.scope = scope;
-    this.directory = directory;
+    this.store = store;
     streams = seat.streams();
     self = seat.self();
-    ownDisk = seat.plan().spec().savesOnWorkers();
+    plan = seat.plan();
   }
 
   /** From a task: hands over the next bytes of a copy. The loop answers with a problem, or "". */
-  void append(int holder, PieceName piece, PieceEncoder.Chunk chunk, Consumer<String> answer) {
+  void append(
+      int holder,
+      long dataset,
+      PieceName piece,
+      PieceEncoder.Chunk chunk,
+      Consumer<String> answer) {
     Payload bytes = chunk.bytes();
     scope.post(
         () -> {
-          Append append = new Append(++nextId, piece, chunk.offset(), chunk.last());
+          Append append = new Append(++nextId, dataset, piece, chunk.offset(), chunk.last());
           unanswered.put(append.id(), answer);
           if (holder == self) {
             received(self, append, bytes);
@@ -58,7 +67,9 @@ final class Copies {
   }
 
   void received(int writer, Append append, Payload bytes) {
-    Copy copy = byWriter.computeIfAbsent(writer, _ -> new Copy());
+    Copy copy =
+        byWriter.computeIfAbsent(
+            new Source(writer, append.dataset()), source -> new Copy(source.dataset));
     copy.tasks.add(
         _ -> {
           Appended answer = new Appended(append.id(), copy.write(append, bytes));
@@ -82,10 +93,17 @@ final class Copies {
   /** The copy that one writer is making. Only its own queue touches it. */
   private final class Copy {
     final TaskQueue tasks = new TaskQueue(scope, "copy", 1);
+    private final boolean checkpoint;
+    private final PieceDirectory directory;
     private FileStore.@Nullable Writer file;
     private String location = "";
     private String problem = "";
     private boolean directoryMade;
+
+    Copy(long dataset) {
+      checkpoint = dataset == plan.job();
+      directory = checkpoint ? store.directoryFor(plan) : store.onDisk(dataset);
+    }
 
     /** Returns a problem, or "". After one, appends are refused until the writer starts afresh. */
     String write(Append append, Payload bytes) {
@@ -112,12 +130,15 @@ final class Copies {
     private void start(PieceName piece) throws IOException {
       discard();
       // Only the controller makes a shared one, or a stale worker could bring it back.
-      if (ownDisk && !directoryMade) {
+      if ((!checkpoint || plan.spec().savesOnWorkers()) && !directoryMade) {
         directory.files().makeDirectory(directory.location());
         directoryMade = true;
       }
       location = directory.locationOf(piece);
-      file = directory.files().createUncached(location);
+      file =
+          checkpoint
+              ? directory.files().createUncached(location)
+              : directory.files().create(location);
       problem = "";
     }
 

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.engine.exchange.Grid;
 import tessera.engine.wire.Member;
-import tessera.engine.wire.Plan;
 
 /**
  * The workers on whose disks one worker's pieces go, itself first. They come from small fixed
@@ -29,13 +28,6 @@ public record Holders(List<Integer> copies, List<Integer> striped) {
 
   /** The writer, four stripes and their parity. Six stripes would send only 7% less. */
   private static final int MOST_STRIPED = 6;
-
-  /** In shared storage, a piece is written once, by its own worker. */
-  static Holders of(Plan plan, int self) {
-    return plan.spec().savesOnWorkers()
-        ? of(plan.members(), Grid.of(plan), self)
-        : new Holders(List.of(self), List.of());
-  }
 
   static Holders of(List<Member> members, Grid grid, int self) {
     List<Integer> all = IntStream.range(0, members.size()).boxed().toList();

@@ -100,6 +100,11 @@ public record Manifest(
   /** What a job's first checkpoint builds on. */
   static final Manifest EMPTY = new Manifest(0, 0, new byte[0], List.of(), List.of(), 0);
 
+  /** The files of a published table, in which each shard is one partition's chain. */
+  public static Manifest of(long id, List<EpochMessage.PieceReport> saved) {
+    return EMPTY.next(id, 0, new byte[0], saved);
+  }
+
   /** What the first checkpoint of an epoch that restored this one builds on. */
   Manifest lastingPart() {
     List<Chain> lasting = chains.stream().filter(Chain::lasting).toList();
@@ -131,7 +136,7 @@ public record Manifest(
   }
 
   /** The same checkpoint, with some of its pieces elsewhere. */
-  Manifest relocated(List<Relocation> relocations) {
+  public Manifest relocated(List<Relocation> relocations) {
     Map<Segment, Segment> moved = new HashMap<>();
     List<Piece> all = new ArrayList<>(pieces);
     for (Relocation relocation : relocations) {

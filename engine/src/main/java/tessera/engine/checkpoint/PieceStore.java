@@ -1,6 +1,7 @@
 package tessera.engine.checkpoint;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -13,6 +14,7 @@ import tessera.engine.task.TaskQueue;
 import tessera.engine.transport.Peers;
 import tessera.engine.wire.Message;
 import tessera.engine.wire.Payload;
+import tessera.engine.wire.PieceName;
 import tessera.engine.wire.Plan;
 
 /**
@@ -31,7 +33,7 @@ public final class PieceStore {
   private final Scope scope;
   private final TaskQueue reads;
   private final Fetches fetches;
-  private List<Message.JobDirective> swept = List.of();
+  private List<Message.Retention> swept = List.of();
   private int directivesSinceSweep = DIRECTIVES_BETWEEN_SWEEPS;
   private boolean sweeping;
 
@@ -79,19 +81,22 @@ public final class PieceStore {
 
   /** Removes, in the background, what the directive leaves no use for. */
   public void sweep(Message.Directive directive) {
-    boolean due =
-        !directive.jobs().equals(swept) || ++directivesSinceSweep > DIRECTIVES_BETWEEN_SWEEPS;
+    List<Message.Retention> kept = new ArrayList<>(directive.tables());
+    directive
+        .jobs()
+        .forEach(job -> kept.add(new Message.Retention(job.job(), job.settled(), job.keep())));
+    boolean due = !kept.equals(swept) || ++directivesSinceSweep > DIRECTIVES_BETWEEN_SWEEPS;
     if (sweeping || !due) {
       return;
     }
     sweeping = true;
-    swept = directive.jobs();
+    swept = kept;
     directivesSinceSweep = 0;
     scope.start(
         "sweep",
         () -> {
           try {
-            removeUnneeded(directive);
+            removeUnneeded(kept, directive.horizon());
           } finally {
             scope.post(() -> sweeping = false);
           }
@@ -114,6 +119,11 @@ public final class PieceStore {
     payload.recycle();
   }
 
+  /** From a task: opens this worker's copy of a piece. */
+  public FileStore.Reader open(long dataset, PieceName piece) throws IOException {
+    return files.open(onDisk(dataset).locationOf(piece));
+  }
+
   PieceDirectory onDisk(long job) {
     return new PieceDirectory(files, root + "/" + Long.toHexString(job));
   }
@@ -127,16 +137,17 @@ public final class PieceStore {
     }
   }
 
-  private void removeUnneeded(Message.Directive directive) throws IOException {
+  private void removeUnneeded(List<Message.Retention> kept, long horizon) throws IOException {
     for (FileStore.Entry entry : files.list(root)) {
       if (!entry.name().matches("[0-9a-f]{1,15}")) {
         continue;
       }
       long job = Long.parseLong(entry.name(), 16);
-      Optional<Message.JobDirective> listed = directive.about(job);
+      Optional<Message.Retention> listed =
+          kept.stream().filter(each -> each.dataset() == job).findFirst();
       if (listed.isPresent()) {
         onDisk(job).sweep(listed.get().settled(), listed.get().keep());
-      } else if (job < directive.horizon()) {
+      } else if (job < horizon) {
         files.delete(entry.location());
       }
     }

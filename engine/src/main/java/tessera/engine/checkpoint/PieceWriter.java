@@ -74,6 +74,7 @@ final class PieceWriter {
       Scope scope,
       Scheduler scheduler,
       Plan plan,
+      long dataset,
       Copies copies,
       Spares spares,
       Consumer<String> delayed) {}
@@ -175,7 +176,7 @@ final class PieceWriter {
       if (sending.contains(upload)) {
         for (PieceEncoder.Chunk chunk :
             isWhole(slot) ? row.whole() : List.of(row.cell(slot.index - 1))) {
-          upload.append(context.copies, piece, chunk, this::wake);
+          upload.append(context.copies, context.dataset, piece, chunk, this::wake);
         }
       }
     }
@@ -339,7 +340,7 @@ final class PieceWriter {
     Plan plan = context.plan;
     return new PieceReport(
         piece,
-        plan.spec().savesOnWorkers() ? winners.stream().map(plan::nameOf).toList() : List.of(),
+        spares.areWorkersDisks() ? winners.stream().map(plan::nameOf).toList() : List.of(),
         striped ? stripes.cellBytes() : 0,
         changes);
   }

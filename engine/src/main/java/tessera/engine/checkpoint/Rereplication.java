@@ -138,6 +138,17 @@ public final class Rereplication {
         .toList();
   }
 
+  /** The fewest good copies that any piece has on live workers, as far as is known. */
+  public int fewestSoundCopies(Manifest manifest) {
+    Review review = new Review(manifest);
+    return manifest.pieces().stream().mapToInt(review::soundCopies).min().orElse(0);
+  }
+
+  /** Has a holder check a copy that had passed, because a read of it failed. */
+  public void checkAgain(Member holder, PieceName piece) {
+    stateOf(holder).intact.remove(piece, true);
+  }
+
   /** Takes a result. Those of other datasets, and repeats, are ignored. */
   public void received(Member member, ReplicaReport report) {
     Worker worker = workers.get(member);

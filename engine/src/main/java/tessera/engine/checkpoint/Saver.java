@@ -44,8 +44,9 @@ public final class Saver {
     this.seat = seat;
     this.scheduler = scheduler;
     scope = new Scope(scheduler, onFailure);
-    copies = new Copies(scope, seat, store.directoryFor(seat.plan()));
-    spares = new Spares(seat.plan(), seat.self(), scope::nowNanos);
+    copies = new Copies(scope, seat, store);
+    spares =
+        new Spares(seat.plan(), seat.self(), seat.plan().spec().savesOnWorkers(), scope::nowNanos);
     packing = new TaskQueue(scope, "pack", seat.member().lanes());
   }
 
@@ -85,6 +86,22 @@ public final class Saver {
         });
   }
 
+  /**
+   * From a step's task: writes this worker's piece of another dataset, and returns once it is
+   * durable. It goes to the workers' disks as whole copies, wherever the job's checkpoints go.
+   */
+  public PieceReport writeOnWorkers(long dataset, List<Snapshot> segments) throws IOException {
+    Spares holders =
+        new Spares(seat.plan(), seat.self(), /* workersDisks= */ true, scope::nowNanos);
+    PieceWriter.Context context =
+        new PieceWriter.Context(
+            scope, scheduler, seat.plan(), dataset, copies, holders, why -> problem = why);
+    PieceName piece = new PieceName(dataset, seat.self());
+    return new PieceWriter(context, piece, /* mayStripe= */ false, /* restarts= */ 0)
+        .write(segments)
+        .orElseThrow();
+  }
+
   /** Takes the report of a child's subtree, or this worker's own. */
   public void received(EpochMessage.Saved saved) {
     reports.addAll(saved.reports());
@@ -114,7 +131,7 @@ public final class Saver {
       PieceName piece, boolean mayStripe, List<Snapshot> snapshots) {
     PieceWriter.Context context =
         new PieceWriter.Context(
-            scope, scheduler, seat.plan(), copies, spares, why -> problem = why);
+            scope, scheduler, seat.plan(), seat.plan().job(), copies, spares, why -> problem = why);
     for (int restarts = 0; ; restarts++) {
       try {
         Optional<PieceReport> report =

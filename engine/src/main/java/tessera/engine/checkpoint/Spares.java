@@ -29,19 +29,26 @@ final class Spares {
   private record Strike(Upload upload, long atNanos, int earlier) {}
 
   private final List<Member> members;
+  private final boolean workersDisks;
   private final Holders usual;
   private final List<Integer> candidates;
   private final LongSupplier clock;
   private final Map<Integer, Strike> strikes = new HashMap<>();
 
-  Spares(Plan plan, int self, LongSupplier clock) {
+  Spares(Plan plan, int self, boolean workersDisks, LongSupplier clock) {
+    this.workersDisks = workersDisks;
     this.clock = clock;
     members = plan.members();
-    usual = Holders.of(plan, self);
-    candidates =
-        plan.spec().savesOnWorkers()
-            ? Holders.spares(members.size(), Grid.of(plan), self)
-            : List.of();
+    // In shared storage, a piece is written once, by its own worker.
+    usual =
+        workersDisks
+            ? Holders.of(members, Grid.of(plan), self)
+            : new Holders(List.of(self), List.of());
+    candidates = workersDisks ? Holders.spares(members.size(), Grid.of(plan), self) : List.of();
+  }
+
+  boolean areWorkersDisks() {
+    return workersDisks;
   }
 
   Holders usual() {

@@ -27,12 +27,14 @@ final class Upload {
   }
 
   /** Sends the next bytes. The action runs on the loop once they are answered. */
-  void append(Copies copies, PieceName piece, PieceEncoder.Chunk chunk, Runnable onAnswer) {
+  void append(
+      Copies copies, long dataset, PieceName piece, PieceEncoder.Chunk chunk, Runnable onAnswer) {
     boolean last = chunk.last();
     sentBytes += chunk.bytes().length();
     unanswered.incrementAndGet();
     copies.append(
         holder,
+        dataset,
         piece,
         chunk,
         answer -> {

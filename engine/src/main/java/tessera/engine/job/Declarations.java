@@ -18,6 +18,9 @@ import tessera.engine.wire.JobSpec;
 
 /** What a job declared. A handle's index is its place in the list of its kind. */
 public final class Declarations {
+  /** The name that the output's lines are published under, and an aggregate that counts them. */
+  public record Published(String name, LongAggregate rows) {}
+
   private final Declarer declared;
   private final Program program;
 
@@ -33,6 +36,10 @@ public final class Declarations {
   public static Declarations of(JobSpec spec, JobLoader loader) {
     return new Declarations(
         loader.load(spec.code(), spec.jar()), new Arguments(spec.arguments(), spec.directory()));
+  }
+
+  public Optional<Published> published() {
+    return declared.published;
   }
 
   public Program program() {

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import tessera.api.Aggregate;
+import tessera.api.BadInputException;
 import tessera.api.Codec;
 import tessera.api.Derived;
 import tessera.api.DoubleAggregate;
@@ -27,6 +28,7 @@ import tessera.api.Options;
 import tessera.api.Output;
 import tessera.api.Partition;
 import tessera.api.Partitioner;
+import tessera.api.PublishedInput;
 import tessera.api.Service;
 import tessera.api.Shared;
 import tessera.api.Table;
@@ -45,6 +47,8 @@ final class Declarer implements Tables {
   final List<Kernel<?>> kernels = new ArrayList<>();
   final List<Service<?, ?>> services = new ArrayList<>();
 
+  Optional<Declarations.Published> published = Optional.empty();
+
   private final Options options;
   private final Set<String> names = new HashSet<>();
   private Optional<Output> output = Optional.empty();
@@ -57,10 +61,14 @@ final class Declarer implements Tables {
   /** Refuses any more: every node must have the same handles, whichever kernels it has run. */
   void close() {
     closed = true;
+    if (published.isPresent() && !services.isEmpty()) {
+      throw new BadInputException(
+          "--publish is for jobs that end by themselves, and this one serves");
+    }
   }
 
   Optional<Output> declaredOutput() {
-    return output;
+    return output.filter(each -> !each.location().isEmpty());
   }
 
   @Override
@@ -163,10 +171,18 @@ final class Declarer implements Tables {
   public Output output() {
     if (output.isEmpty()) {
       checkOpen("the output");
+      Optional<String> table =
+          options.optionalText("--publish").map(PublishedInput::requireValidName);
+      published =
+          table.map(
+              name ->
+                  new Declarations.Published(name, longAggregate("published_rows", Merge.sum())));
       output =
           Optional.of(
               new Output(
-                  options.location("--output"),
+                  table.isEmpty()
+                      ? options.location("--output")
+                      : options.optionalLocation("--output").orElse(""),
                   options.flag("--overwrite"),
                   Output.Format.from(options),
                   Output.Compression.from(options)));

@@ -10,6 +10,7 @@ import tessera.engine.step.InputTable;
 import tessera.engine.step.Placement;
 import tessera.engine.table.HeldTables;
 import tessera.engine.table.KeyRanges;
+import tessera.engine.transport.Forwarder;
 import tessera.engine.wire.WireException;
 
 /** An input table, with what kernels and other tables need of it once it is loaded. */
@@ -17,6 +18,17 @@ public interface KernelInput extends InputTable {
   /** The table's keys, if other tables can be dense over them or colocated with them. */
   default Optional<KeyRanges> keys() {
     return Optional.empty();
+  }
+
+  /** How an executor reaches nodes outside its epoch. */
+  record Nodes(Forwarder requests, String leader) {}
+
+  /** Called on a worker at the start of each epoch, before any step. */
+  default void connect(Nodes nodes) {}
+
+  /** Whether it is loaded again, between rounds of serving, when a published table changes. */
+  default boolean followsLatest() {
+    return false;
   }
 
   /** Connects the loaded table to one worker's mutable tables, for one epoch. */

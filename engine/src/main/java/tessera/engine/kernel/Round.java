@@ -10,12 +10,16 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import tessera.api.Kernel;
+import tessera.api.Output;
 import tessera.api.Partition;
+import tessera.api.PublishedInput;
 import tessera.engine.job.RoundOrder;
 import tessera.engine.job.RoundReport;
 import tessera.engine.kernel.part.ComparedPart;
 import tessera.engine.kernel.part.Parts;
 import tessera.engine.kernel.view.KernelRun;
+import tessera.engine.published.RowCollector;
+import tessera.engine.published.RowEncoder;
 import tessera.engine.step.Aborted;
 import tessera.engine.step.Activity;
 import tessera.engine.step.Lane;
@@ -38,12 +42,19 @@ final class Round implements Step {
   private final RoundOrder order;
   private final ServiceCalls calls;
   private final Parts parts;
+  private final Optional<RowCollector> published;
   private final Fragments fragments = new Fragments();
   private final Map<Integer, Tally> tallyByLane = new ConcurrentSkipListMap<>();
   private final Set<Integer> busy = new ConcurrentSkipListSet<>();
   private volatile String phase = "starting";
 
-  Round(Workshop workshop, RoundOrder order, List<RoundOrder.Call> calls, Parts parts) {
+  Round(
+      Workshop workshop,
+      RoundOrder order,
+      List<RoundOrder.Call> calls,
+      Parts parts,
+      Optional<RowCollector> published) {
+    this.published = published;
     this.workshop = workshop;
     this.order = order;
     this.calls = new ServiceCalls(workshop.job(), calls);
@@ -89,7 +100,13 @@ final class Round implements Step {
     busy.add(index);
     try (lines) {
       lane.at("round " + order.round() + ", partition " + index);
-      body.accept(new KernelPartition(workshop, order.round(), run, tally, lines));
+      Optional<Output.Lines> file = workshop.job().declaredOutput().map(_ -> lines);
+      Optional<RowEncoder> rows = published.map(each -> each.lines(file, run::checkRunning, lane));
+      body.accept(
+          new KernelPartition(
+              workshop, order.round(), run, tally, rows.isPresent() ? rows.get() : lines));
+      rows.ifPresent(
+          each -> tally.update(workshop.job().published().orElseThrow().rows(), each.finish()));
       run.checkHandedOver();
       if (lines.commit()) {
         tally.addPart(index, parts.settle(lines, order, index));
@@ -206,6 +223,9 @@ final class Round implements Step {
   private Failure.At blame(String where, Throwable thrown) {
     if (thrown instanceof Failure.At placed) {
       return placed;
+    }
+    if (thrown instanceof PublishedInput.Unavailable) {
+      return at(where, thrown);
     }
     boolean looksLikeStorage = Failure.of(thrown).kind() == Failure.Kind.STORAGE;
     return at(where, looksLikeStorage ? new IllegalStateException(thrown) : thrown);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import tessera.api.Input;
 import tessera.engine.job.Declarations;
@@ -15,6 +16,7 @@ import tessera.engine.job.RoundOrder;
 import tessera.engine.kernel.part.Parts;
 import tessera.engine.kernel.part.WrittenParts;
 import tessera.engine.port.Ports;
+import tessera.engine.published.RowCollector;
 import tessera.engine.step.HotKey;
 import tessera.engine.step.Placement;
 import tessera.engine.step.Share;
@@ -29,6 +31,7 @@ import tessera.engine.wire.Wire;
 public final class TableShare implements Share {
   private final Workshop workshop;
   private final Parts parts;
+  private final Optional<RowCollector> published;
   private final AtomicLong rounds = new AtomicLong();
 
   /** The inputs are loaded, and in the order declared. */
@@ -38,14 +41,21 @@ public final class TableShare implements Share {
       int worker,
       List<KernelInput> inputs,
       WrittenParts written,
+      Optional<RowCollector> published,
       Ports ports) {
     this(
         new Workshop(job, placement, worker, inputs),
         new Parts(
-            ports.files(), job.outputFormat(), job.outputCompression(), ports.output(), written));
+            ports.files(), job.outputFormat(), job.outputCompression(), ports.output(), written),
+        published);
   }
 
   TableShare(Workshop workshop, Parts parts) {
+    this(workshop, parts, Optional.empty());
+  }
+
+  private TableShare(Workshop workshop, Parts parts, Optional<RowCollector> published) {
+    this.published = published;
     this.workshop = workshop;
     this.parts = parts;
   }
@@ -61,7 +71,7 @@ public final class TableShare implements Share {
     List<RoundOrder.Call> calls =
         own.length == 0 ? List.of() : Wire.decode(RoundOrder.Calls.class, own).calls();
     rounds.incrementAndGet();
-    return new Round(workshop, order, calls, parts);
+    return new Round(workshop, order, calls, parts, published);
   }
 
   @Override

@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.engine.port.FileStore;
-import tessera.engine.port.Ports;
+import tessera.engine.port.Scheduler;
 import tessera.engine.task.Scope;
 import tessera.engine.wire.Failure;
 
@@ -27,10 +27,11 @@ public final class Lease {
   private final OutputDirectory output;
   private final Scope scope;
 
-  private Lease(Ports ports, OutputDirectory output, Consumer<Failure> onRevoked) {
-    files = ports.files();
+  private Lease(
+      Scheduler scheduler, FileStore files, OutputDirectory output, Consumer<Failure> onRevoked) {
+    this.files = files;
     this.output = output;
-    scope = new Scope(ports.scheduler(), onRevoked);
+    scope = new Scope(scheduler, onRevoked);
   }
 
   /**
@@ -40,8 +41,12 @@ public final class Lease {
    * @param onRevoked runs on the loop if the claim is found to be gone
    */
   public static Lease start(
-      Ports ports, OutputDirectory output, long stamp, Consumer<Failure> onRevoked) {
-    Lease lease = new Lease(ports, output, onRevoked);
+      Scheduler scheduler,
+      FileStore files,
+      OutputDirectory output,
+      long stamp,
+      Consumer<Failure> onRevoked) {
+    Lease lease = new Lease(scheduler, files, output, onRevoked);
     String prefix = output.staging() + "/" + RENEWAL + Long.toHexString(stamp) + "-";
     lease.scope.start("lease", () -> lease.keepRenewing(prefix));
     return lease;

@@ -45,6 +45,9 @@ public final class JobRecord {
   /** How the inputs were cut, and in which epoch. */
   public record Inputs(long epoch, List<InputTable.Loaded> loaded) {}
 
+  /** The versions of published tables that are kept for the job; 0 for one that did not exist. */
+  public record Pins(Map<String, Long> versions) {}
+
   /** How the job stopped. */
   public record Ending(JobState state, Optional<Failure> failure) {}
 
@@ -55,6 +58,7 @@ public final class JobRecord {
   public final Slot<Manifest> checkpoint;
   public final Slot<Publication> publication;
   public final Slot<Ending> ending;
+  public final Slot<Pins> pins;
   public final EventLog events;
 
   /** Reads what the term inherited of a job, which is nothing if the job is new. */
@@ -67,6 +71,7 @@ public final class JobRecord {
     checkpoint = new Slot<>(initial, "checkpoint-" + id, Manifest.class);
     publication = new Slot<>(initial, "publication-" + id, Publication.class);
     ending = new Slot<>(initial, "ending-" + id, Ending.class);
+    pins = new Slot<>(initial, "pins-" + id, Pins.class);
     events = new EventLog(term, scheduler, "events-" + id + "-", this::log);
   }
 
@@ -97,6 +102,10 @@ public final class JobRecord {
     return job().spec();
   }
 
+  public boolean hasPinned(long version) {
+    return pins.get().filter(each -> each.versions.containsValue(version)).isPresent();
+  }
+
   /** The latest round that the job's events tell of, or 0. */
   public long lastRound() {
     return events
@@ -108,7 +117,7 @@ public final class JobRecord {
 
   /** Drops what only running the job again would need. */
   public void strip(Term.Changes changes) {
-    Stream.of(owners, inputs, checkpoint, publication).forEach(slot -> slot.clear(changes));
+    Stream.of(owners, inputs, pins, checkpoint, publication).forEach(slot -> slot.clear(changes));
     submitted.set(
         new Submitted(
             spec().withoutJar(), job().output(), job().staging(), job().serves(), job().needs()),

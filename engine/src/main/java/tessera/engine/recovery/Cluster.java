@@ -1,6 +1,7 @@
 package tessera.engine.recovery;
 
 import tessera.engine.assignment.Seating;
+import tessera.engine.catalog.Catalog;
 import tessera.engine.exchange.Tuning;
 import tessera.engine.membership.Exclusions;
 import tessera.engine.membership.Roster;
@@ -21,4 +22,5 @@ public record Cluster(
     Seating seating,
     Term term,
     Leftovers leftovers,
+    Catalog catalog,
     Tuning tuning) {}

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.engine.catalog.Catalog;
 import tessera.engine.checkpoint.PieceDirectory;
 import tessera.engine.output.OutputDirectory;
 import tessera.engine.output.Publication;
@@ -18,6 +19,7 @@ import tessera.engine.task.Scope;
 import tessera.engine.wire.Event.Field;
 import tessera.engine.wire.Failure;
 import tessera.engine.wire.JobState;
+import tessera.engine.wire.TableInfo;
 
 /**
  * The end of a job: publishing its output, recording how it stopped, and removing what it leaves
@@ -33,6 +35,7 @@ final class Conclusion {
   private final Runnable onStopped;
   private final Scope scope;
   private boolean stopping;
+  private boolean recordingTable;
 
   Conclusion(Cluster cluster, JobRecord record, Runnable onStopped) {
     this.cluster = cluster;
@@ -43,25 +46,37 @@ final class Conclusion {
             cluster.ports().scheduler(), failure -> stop(JobState.FAILED, Optional.of(failure)));
   }
 
-  /** Records which files won, unless that has been done, and then publishes them. */
-  void publish(Publication publication) {
+  /**
+   * The program has returned. One write publishes its table, and either records which output files
+   * won or ends the job. So no later leader runs the job again, and publishes twice.
+   */
+  void finish(Optional<Publication> publication, Optional<Catalog.Draft> table) {
     Term.Changes changes = new Term.Changes();
-    record.publication.set(publication, changes);
-    cluster
-        .term()
-        .write(
-            record.events.flush(changes),
-            () -> scope.start("publish", () -> publishPatiently(publication)));
+    List<Runnable> afterWrite = new ArrayList<>();
+    table.ifPresent(draft -> announce(cluster.catalog().publish(draft, changes, afterWrite)));
+    if (publication.isEmpty()) {
+      stop(JobState.DONE, Optional.empty(), changes, afterWrite);
+      return;
+    }
+    record.publication.set(publication.get(), changes);
+    recordingTable = table.isPresent();
+    afterWrite.add(() -> recordingTable = false);
+    afterWrite.add(() -> scope.start("publish", () -> publishPatiently(publication.get())));
+    cluster.term().write(record.events.flush(changes), () -> afterWrite.forEach(Runnable::run));
   }
 
   /** Records the end. Nobody is told of it before it is recorded and the files are tidy. */
   void stop(JobState state, Optional<Failure> failure) {
+    stop(state, failure, new Term.Changes(), new ArrayList<>());
+  }
+
+  private void stop(
+      JobState state, Optional<Failure> failure, Term.Changes changes, List<Runnable> afterWrite) {
     if (stopping) {
       return;
     }
     stopping = true;
     announce(state, failure);
-    Term.Changes changes = new Term.Changes();
     record.ending.set(new JobRecord.Ending(state, failure), changes);
     List<String> directories = new ArrayList<>();
     if (state == JobState.CANCELLED) {
@@ -79,7 +94,8 @@ final class Conclusion {
       sharedPieces(cluster, record).ifPresent(directories::add);
     }
     record.events.flush(changes);
-    cluster.term().write(changes, cluster.leftovers().list(changes, directories, onStopped));
+    afterWrite.add(cluster.leftovers().list(changes, directories, onStopped));
+    cluster.term().write(changes, () -> afterWrite.forEach(Runnable::run));
   }
 
   /** The directory of the job's checkpoints, if they go to shared storage. */
@@ -98,12 +114,23 @@ final class Conclusion {
             .isPresent();
   }
 
+  /** Whether events that announce a write must be held back, because it is not yet durable. */
   boolean isStopping() {
-    return stopping;
+    return stopping || recordingTable;
   }
 
   void close() {
     scope.abort();
+  }
+
+  private void announce(TableInfo table) {
+    record.events.add(
+        "published",
+        Field.of("table", table.name()),
+        Field.of("version", table.version()),
+        Field.of("rows", table.rows()),
+        Field.of("bytes", table.bytes()),
+        Field.of("survives_lost_disks", table.copies() - 1));
   }
 
   private void announce(JobState state, Optional<Failure> failure) {

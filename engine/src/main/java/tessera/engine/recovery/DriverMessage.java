@@ -3,6 +3,7 @@ package tessera.engine.recovery;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tessera.api.Row;
 import tessera.engine.checkpoint.Restoration;
 import tessera.engine.output.Claims;
 import tessera.engine.output.Publication;
@@ -16,6 +17,7 @@ import tessera.engine.wire.Failure;
 import tessera.engine.wire.JobSpec;
 import tessera.engine.wire.Plan;
 import tessera.engine.wire.Request;
+import tessera.engine.wire.TableInfo;
 
 /**
  * What the leader and a job's driver send each other. A lease of a driver is for one admission or
@@ -28,7 +30,8 @@ import tessera.engine.wire.Request;
  * </pre>
  *
  * <p>The driver waits for a {@link StepDone} after Begin and each Step, and for {@link Calls} after
- * TakeCalls. It may send a Note or Failed at any time.
+ * TakeCalls. OpenTable, while loading, is answered by {@link TableOpened}, and WriteTable, before
+ * Finished, by StepDone. It may send a Note or Failed at any time.
  */
 public final class DriverMessage {
   /** How every driver is started. */
@@ -68,7 +71,10 @@ public final class DriverMessage {
   public record StepDone(EpochMessage.Report report) implements ToDriver {}
 
   /** The outside requests that the next round is to handle. */
-  public record Calls(List<Request.Call> calls) implements ToDriver {}
+  public record Calls(List<Request.Call> calls, boolean tablesChanged) implements ToDriver {}
+
+  /** The version of a published table that the job is to read, if there is one. */
+  public record TableOpened(Optional<TableInfo> table) implements ToDriver {}
 
   /** The job may be recorded. */
   public record Admitted(JobRecord.Submitted job) implements ToLeader {}
@@ -87,6 +93,12 @@ public final class DriverMessage {
   record Loaded(List<InputTable.Loaded> inputs) implements ToLeader {}
 
   record Restored(Restoration.Result result) implements ToLeader {}
+
+  record OpenTable(String name, boolean latest) implements ToLeader {}
+
+  /** Have the executors write the rows that are to be published when the job has finished. */
+  record WriteTable(String name, List<Row.Type> columns, Map<String, byte[]> files)
+      implements ToLeader {}
 
   record TakeCalls() implements ToLeader {}
 

@@ -35,6 +35,7 @@ final class DriverProxy implements Launcher.Listener {
 
   private final Cluster cluster;
   private final Barrier barrier;
+  private final EpochTables tables;
   private final Listener listener;
   private final ProcessPool.Lease lease;
   private History history = History.EMPTY;
@@ -45,7 +46,13 @@ final class DriverProxy implements Launcher.Listener {
   private boolean nextIsPass;
   private boolean finished;
 
-  DriverProxy(Cluster cluster, ProcessPool.Demand demand, Barrier barrier, Listener listener) {
+  DriverProxy(
+      Cluster cluster,
+      ProcessPool.Demand demand,
+      Barrier barrier,
+      EpochTables tables,
+      Listener listener) {
+    this.tables = tables;
     this.cluster = cluster;
     this.barrier = barrier;
     this.listener = listener;
@@ -87,6 +94,12 @@ final class DriverProxy implements Launcher.Listener {
       case DriverMessage.Restored restored -> {
         driverPlace = "the program";
         listener.restored(restored.result());
+      }
+      case DriverMessage.OpenTable open ->
+          send(new DriverMessage.TableOpened(tables.open(open.name(), open.latest())));
+      case DriverMessage.WriteTable table -> {
+        driverWaits = true;
+        tables.write(table, barrier, this::stepDone);
       }
       case DriverMessage.TakeCalls _ -> takeCalls();
       case DriverMessage.AboutToPass _ -> nextIsPass = true;
@@ -134,7 +147,9 @@ final class DriverProxy implements Launcher.Listener {
   private void takeCalls() {
     driverWaits = true;
     CompletableFuture<List<Request.Call>> next = new CompletableFuture<>();
-    var _ = next.thenAccept(calls -> send(new DriverMessage.Calls(calls)));
+    var _ =
+        next.thenAccept(
+            calls -> send(new DriverMessage.Calls(calls, tables.isAnyFollowedOutdated())));
     listener.takeCalls(next);
   }
 

@@ -57,6 +57,7 @@ final class Epoch {
 
   final long stamp;
   final Plan plan;
+  final EpochTables tables;
 
   private final Cluster cluster;
   private final JobRecord record;
@@ -103,11 +104,13 @@ final class Epoch {
     barrier = new Barrier(scope, cluster.peers(), plan, hops, stamp, saving::saved);
     paths = new BrokenPaths(cluster.roster(), cluster.exclusions(), plan.members(), stamp);
     rebalancing = new Rebalancing(cluster, record, saving, selection, this, outcome);
+    tables = new EpochTables(cluster, record);
     driver =
         new DriverProxy(
             cluster,
             DriverMessage.demand(record.spec(), allocation.codeId()),
             barrier,
+            tables,
             new Progress());
     begunNanos = scope.nowNanos();
     round = record.checkpoint.get().map(Manifest::round).orElse(0L);
@@ -170,6 +173,7 @@ final class Epoch {
   void close(boolean jobIsOver) {
     scope.abort();
     driver.close(jobIsOver);
+    tables.close();
   }
 
   /** Whether a worker that is no member has an executor ready for this job. */
@@ -315,7 +319,11 @@ final class Epoch {
           numbered ? "round" : "pass",
           EventFields.withSlowest(results.details(), barrier.takeSlowest()));
       calls.handled(results.replies());
-      saving.reached(cut, numbered);
+      if (results.hasRows()) {
+        saving.suspend();
+      } else {
+        saving.reached(cut, numbered);
+      }
     }
 
     @Override

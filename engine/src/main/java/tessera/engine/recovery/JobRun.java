@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.engine.catalog.Catalog;
 import tessera.engine.checkpoint.Checkpoints;
 import tessera.engine.checkpoint.Holders;
 import tessera.engine.checkpoint.Manifest;
@@ -69,7 +70,8 @@ public final class JobRun {
 
   private Lease startLease() {
     return Lease.start(
-        cluster.ports(),
+        cluster.ports().scheduler(),
+        cluster.ports().files(),
         Conclusion.output(cluster, record),
         cluster.term().nextStamp(),
         recovery::failed);
@@ -312,8 +314,8 @@ public final class JobRun {
   private final class RecoveryOutcome implements Recovery.Outcome {
     @Override
     public void finished(Optional<Publication> publication) {
-      Conclusion end = conclude();
-      publication.ifPresentOrElse(end::publish, () -> end.stop(JobState.DONE, Optional.empty()));
+      Optional<Catalog.Draft> table = recovery.epoch().flatMap(epoch -> epoch.tables.takeDraft());
+      conclude().finish(publication, table);
     }
 
     @Override

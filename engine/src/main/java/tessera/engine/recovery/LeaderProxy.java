@@ -16,11 +16,12 @@ import tessera.engine.task.Scope;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.Frames;
 import tessera.engine.wire.Request;
+import tessera.engine.wire.TableInfo;
 
 /**
  * The leader as one epoch's {@link Script} sees it from the driver: each call becomes a {@link
  * DriverMessage}, which {@link DriverProxy} turns back into a call. Lives on the driver's loop, but
- * for {@link #begin} and {@link #run}.
+ * for the methods of {@link Script.StepRunner}.
  */
 public final class LeaderProxy implements Script.Progress, Script.StepRunner {
   private static final int MOST_NOTE_CHARS = 16 << 10;
@@ -29,6 +30,8 @@ public final class LeaderProxy implements Script.Progress, Script.StepRunner {
   private final Consumer<DriverMessage.ToLeader> leader;
   private @Nullable CompletableFuture<EpochMessage.Report> step;
   private @Nullable CompletableFuture<List<Request.Call>> calls;
+  private @Nullable CompletableFuture<Optional<TableInfo>> table;
+  private volatile boolean tablesChanged;
   private History sent = History.EMPTY;
 
   public LeaderProxy(Scope scope, Consumer<DriverMessage.ToLeader> leader) {
@@ -47,7 +50,31 @@ public final class LeaderProxy implements Script.Progress, Script.StepRunner {
   }
 
   public void received(DriverMessage.Calls taken) {
+    tablesChanged = taken.tablesChanged();
     Objects.requireNonNull(calls).complete(taken.calls());
+  }
+
+  public void received(DriverMessage.TableOpened opened) {
+    Objects.requireNonNull(table).complete(opened.table());
+  }
+
+  @Override
+  public Optional<TableInfo> openTable(String name, boolean latest) {
+    return scope.call(
+        opened -> {
+          table = opened;
+          leader.accept(new DriverMessage.OpenTable(name, latest));
+        });
+  }
+
+  @Override
+  public boolean haveTablesChanged() {
+    return tablesChanged;
+  }
+
+  @Override
+  public void writeTable(DriverMessage.WriteTable written) {
+    await(written);
   }
 
   @Override

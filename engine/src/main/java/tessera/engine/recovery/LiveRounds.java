@@ -42,14 +42,19 @@ final class LiveRounds implements Rounds {
     void note(String message);
   }
 
-  /** What a round has for its watchers, and for the clients whose calls it took. */
-  record Results(List<Field> details, List<Reply> replies) {}
+  /**
+   * What a round has for its watchers, and for the clients whose calls it took.
+   *
+   * @param hasRows whether executors now hold rows to publish, which a checkpoint would leave out
+   */
+  record Results(List<Field> details, List<Reply> replies, boolean hasRows) {}
 
   private final Script.Handles handles;
   private final Declarations job;
   private final List<InputTable.Loaded> inputs;
   private final String staging;
   private final Listener listener;
+  private final Runnable onTablesChanged;
   private final Scope scope;
   private final Placement placement;
 
@@ -59,7 +64,7 @@ final class LiveRounds implements Rounds {
   /** Those that sent no parcel when they last ran. */
   private final Set<Integer> quietKernels = new HashSet<>();
 
-  private Results latest = new Results(List.of(), List.of());
+  private Results latest = new Results(List.of(), List.of(), false);
   private long partSuffixes;
 
   /** The staging directory is empty if the job has no output. */
@@ -68,7 +73,9 @@ final class LiveRounds implements Rounds {
       Declarations job,
       List<InputTable.Loaded> inputs,
       String staging,
-      Listener listener) {
+      Listener listener,
+      Runnable onTablesChanged) {
+    this.onTablesChanged = onTablesChanged;
     this.handles = handles;
     this.job = job;
     this.inputs = inputs;
@@ -84,6 +91,9 @@ final class LiveRounds implements Rounds {
   public RoundReport.Outcome run(RoundOrder order, boolean numbered) {
     List<Request.Call> calls =
         order.kernel() == RoundOrder.SERVE ? scope.call(listener::takeCalls) : List.of();
+    if (order.kernel() == RoundOrder.SERVE && handles.steps().haveTablesChanged()) {
+      onTablesChanged.run();
+    }
     long startNanos = scope.nowNanos();
     Dispatch dispatch = new Dispatch(job, placement, calls);
     Map<Integer, byte[]> own = dispatch.orders();
@@ -100,9 +110,15 @@ final class LiveRounds implements Rounds {
     }
     List<Reply> replies = dispatch.replies(report);
     long nanos = scope.nowNanos() - startNanos;
+    boolean wroteRows =
+        job.published()
+            .filter(table -> report.outcome().longs()[table.rows().index()] > 0)
+            .isPresent();
     latest =
         new Results(
-            EventFields.ofRound(job, order.round(), nanos, step, report.outcome()), replies);
+            EventFields.ofRound(job, order.round(), nanos, step, report.outcome()),
+            replies,
+            latest.hasRows || wroteRows);
     return report.outcome();
   }
 

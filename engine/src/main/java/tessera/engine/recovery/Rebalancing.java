@@ -154,7 +154,7 @@ final class Rebalancing {
   /** Lets the next round begin, unless a move is waiting for this barrier to be saved. */
   void leavingBarrier(CompletableFuture<Boolean> allowed) {
     passTick = -1;
-    if (move != null) {
+    if (move != null && !saving.isSuspended()) {
       heldRound = allowed;
     } else {
       saving.leavingBarrier();

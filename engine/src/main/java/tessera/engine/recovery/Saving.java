@@ -48,6 +48,9 @@ final class Saving {
   /** Whether one is to be taken as soon as it can be, whatever the job's interval. */
   private boolean wanted;
 
+  /** Whether this epoch takes no more checkpoints. */
+  private boolean suspended;
+
   private boolean sweeping;
 
   Saving(Cluster cluster, JobRecord record, Calls calls, Runnable onRecorded) {
@@ -87,6 +90,18 @@ final class Saving {
     rest = cut;
     unsaved = true;
     consider(checkpoints.isDue(cut.round(), numbered, now()));
+  }
+
+  /**
+   * Executors hold rows to publish. A checkpoint would lose those, so this epoch begins no more.
+   */
+  void suspend() {
+    suspended = true;
+    rest = null;
+  }
+
+  boolean isSuspended() {
+    return suspended;
   }
 
   void leavingBarrier() {
@@ -144,6 +159,7 @@ final class Saving {
   void epochEnded(long stamp) {
     checkpoints.epochEnded(stamp);
     calls.rewind();
+    suspended = false;
     rest = null;
   }
 

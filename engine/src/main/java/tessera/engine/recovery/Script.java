@@ -1,6 +1,7 @@
 package tessera.engine.recovery;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,10 +11,12 @@ import tessera.engine.checkpoint.Manifest;
 import tessera.engine.checkpoint.Restoration;
 import tessera.engine.job.Declarations;
 import tessera.engine.kernel.InputProvider;
+import tessera.engine.kernel.KernelInput;
 import tessera.engine.output.OutputDirectory;
 import tessera.engine.output.Publication;
 import tessera.engine.port.Ports;
 import tessera.engine.program.ProgramRun;
+import tessera.engine.published.RowCollector;
 import tessera.engine.record.JobRecord;
 import tessera.engine.step.InputTable;
 import tessera.engine.step.Placement;
@@ -21,7 +24,9 @@ import tessera.engine.step.Steps;
 import tessera.engine.task.Scope;
 import tessera.engine.wire.EpochMessage.Report;
 import tessera.engine.wire.EpochMessage.Work;
+import tessera.engine.wire.Frames;
 import tessera.engine.wire.Plan;
+import tessera.engine.wire.TableInfo;
 import tessera.engine.wire.Wire;
 
 /**
@@ -47,6 +52,14 @@ final class Script {
 
     /** The place, such as a round and its kernel, is named if an executor ends during the step. */
     Report run(String place, Work work, int input, byte[] common, Map<Integer, byte[]> own);
+
+    /** See {@link Steps#openTable}. */
+    Optional<TableInfo> openTable(String name, boolean latest);
+
+    /** Whether a table that the job follows had changed when the last calls were taken. */
+    boolean haveTablesChanged();
+
+    void writeTable(DriverMessage.WriteTable table);
   }
 
   /** The parts of an epoch that its task may use. */
@@ -86,7 +99,8 @@ final class Script {
   void run(Start start) throws IOException {
     handles.steps.begin();
 
-    List<InputTable.Loaded> inputs = load(start.inputs);
+    List<KernelInput> tables = InputProvider.openAll(job, ports);
+    List<InputTable.Loaded> inputs = load(tables, start.inputs);
     handles.scope.post(() -> progress.loaded(inputs));
 
     Restoration.Result result = restore(start);
@@ -99,26 +113,57 @@ final class Script {
     ProgramRun program =
         new ProgramRun(
             job,
-            new LiveRounds(handles, job, inputs, staging, progress),
+            new LiveRounds(handles, job, inputs, staging, progress, () -> followLatest(tables)),
             start.checkpoint.map(Cut::of).orElse(Cut.START).history());
     program.run();
+    job.published().ifPresent(table -> writeTable(table.name(), program));
 
     Optional<Publication> publication =
         output.isEmpty() ? Optional.empty() : Optional.of(prepare(output.get(), program));
     handles.scope.post(() -> progress.finished(publication));
   }
 
-  private List<InputTable.Loaded> load(Optional<JobRecord.Inputs> recorded) throws IOException {
+  private List<InputTable.Loaded> load(
+      List<KernelInput> tables, Optional<JobRecord.Inputs> recorded) throws IOException {
     List<InputTable.Loaded> loaded = new ArrayList<>();
-    for (InputTable input : InputProvider.openAll(job, ports)) {
+    for (InputTable input : tables) {
       int index = loaded.size();
       loaded.add(input.load(stepsOf(index), recorded.map(inputs -> inputs.loaded().get(index))));
     }
     return List.copyOf(loaded);
   }
 
+  private void followLatest(List<KernelInput> tables) {
+    try {
+      for (int index = 0; index < tables.size(); index++) {
+        if (tables.get(index).followsLatest()) {
+          tables.get(index).load(stepsOf(index), Optional.empty());
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void writeTable(String name, ProgramRun program) {
+    Frames.checkSize(
+        "the files of a published table",
+        program.files().values().stream().mapToLong(file -> file.length).sum());
+    Report step = handles.steps.run("publishing", Work.FIND_SCHEMA, 0, new byte[0], Map.of());
+    RowCollector.Schema schema = Wire.decode(RowCollector.Schema.class, step.report());
+    handles.steps.writeTable(new DriverMessage.WriteTable(name, schema.columns(), program.files()));
+  }
+
   private Steps stepsOf(int input) {
     return new Steps() {
+      @Override
+      public Optional<byte[]> openTable(String name, boolean latest) {
+        return handles
+            .steps
+            .openTable(name, latest)
+            .map(table -> Wire.encode(TableInfo.class, table));
+      }
+
       @Override
       public void note(String message) {
         handles.scope.post(() -> progress.note(message));

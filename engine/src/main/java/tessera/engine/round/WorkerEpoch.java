@@ -18,6 +18,7 @@ import tessera.engine.step.Activity;
 import tessera.engine.step.Step;
 import tessera.engine.task.Scope;
 import tessera.engine.task.TaskQueue;
+import tessera.engine.transport.Forwarder;
 import tessera.engine.transport.Peers;
 import tessera.engine.transport.Streams;
 import tessera.engine.wire.EpochMessage;
@@ -50,6 +51,7 @@ public final class WorkerEpoch {
   public WorkerEpoch(
       Ports ports,
       Peers peers,
+      Forwarder requests,
       PieceStore store,
       Plan plan,
       long epoch,
@@ -62,9 +64,10 @@ public final class WorkerEpoch {
     orders = new TaskQueue(scope, "step", 1);
     subtree = new Subtree(seat);
     poll = new Poll(seat);
-    tables = new WorkerTables(ports, store, seat, inherited);
-    exchange = new Exchange(seat, tables::answer);
     saver = new Saver(seat, store, ports.scheduler(), onFailure);
+    tables = new WorkerTables(ports, store, seat, saver, requests, inherited);
+    exchange = new Exchange(seat, tables::answer);
+
     vitals = new Vitals(seat, epoch, tables, ports.scheduler());
   }
 

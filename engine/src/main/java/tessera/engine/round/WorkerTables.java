@@ -12,16 +12,19 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.engine.checkpoint.PieceStore;
 import tessera.engine.checkpoint.RestoreStep;
+import tessera.engine.checkpoint.Saver;
 import tessera.engine.exchange.Seat;
 import tessera.engine.kernel.KernelInput;
 import tessera.engine.kernel.TableShare;
 import tessera.engine.port.Ports;
+import tessera.engine.published.RowCollector;
 import tessera.engine.step.Activity;
 import tessera.engine.step.HotKey;
 import tessera.engine.step.Placement;
 import tessera.engine.step.Share;
 import tessera.engine.step.Snapshot;
 import tessera.engine.step.Step;
+import tessera.engine.transport.Forwarder;
 import tessera.engine.wire.EpochMessage;
 
 /**
@@ -35,16 +38,26 @@ final class WorkerTables {
   private final Ports ports;
   private final PieceStore store;
   private final Seat seat;
+  private final Saver saver;
+  private final KernelInput.Nodes nodes;
   private final Placement placement;
   private final CompletableFuture<Optional<Holdings>> inherited;
   private volatile @Nullable Holdings holdings;
   private volatile @Nullable Share share;
+  private Optional<RowCollector> published = Optional.empty();
 
   WorkerTables(
-      Ports ports, PieceStore store, Seat seat, CompletableFuture<Optional<Holdings>> inherited) {
+      Ports ports,
+      PieceStore store,
+      Seat seat,
+      Saver saver,
+      Forwarder requests,
+      CompletableFuture<Optional<Holdings>> inherited) {
     this.ports = ports;
     this.store = store;
     this.seat = seat;
+    this.saver = saver;
+    nodes = new KernelInput.Nodes(requests, seat.plan().controller());
     this.inherited = inherited;
     placement = seat.plan().placement();
   }
@@ -52,6 +65,7 @@ final class WorkerTables {
   /** Waits for the previous epoch to let go, and keeps what this one can use. */
   void takeOver() throws IOException {
     holdings = Holdings.carriedInto(seat.plan(), seat.scope().await(inherited), ports);
+    inputs().forEach(input -> input.connect(nodes));
   }
 
   /** What the next epoch may inherit, once no task of this one or an earlier can touch it. */
@@ -67,6 +81,8 @@ final class WorkerTables {
       case LOAD -> inputs().get(order.input()).step(placement, seat.self(), order.common(), own);
       case RESTORE -> new RestoreStep(seat, store, emptyShare(), own);
       case ROUND, QUIET_ROUND -> share().round(order.common(), own);
+      case FIND_SCHEMA -> published.orElseThrow().schemaStep();
+      case WRITE_TABLE -> published.orElseThrow().writeStep(order.common(), saver);
     };
   }
 
@@ -77,6 +93,7 @@ final class WorkerTables {
           case LOAD -> "loading " + inputs().get(order.input()).name();
           case RESTORE -> "restoring";
           case ROUND, QUIET_ROUND -> "starting";
+          case FIND_SCHEMA, WRITE_TABLE -> "publishing";
         });
   }
 
@@ -120,8 +137,10 @@ final class WorkerTables {
       // Loading is over.
       ports.scheduler().releaseMemory();
     }
+    published = held.job().published().map(_ -> new RowCollector(seat, ports.output()));
     share =
-        new TableShare(held.job(), placement, seat.self(), held.inputs(), held.written(), ports);
+        new TableShare(
+            held.job(), placement, seat.self(), held.inputs(), held.written(), published, ports);
     return share();
   }
 

@@ -3,9 +3,33 @@ package tessera.engine.step;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 
 /** One worker's part in one step. */
 public interface Step {
+  /** A step that only reports. All workers must give the same report. */
+  static Step reporting(byte[] own) {
+    return reporting(own, (report, _) -> report);
+  }
+
+  /** A step that only reports. */
+  static Step reporting(byte[] own, BinaryOperator<byte[]> combiner) {
+    return new Step() {
+      @Override
+      public void send(Lanes lanes) {}
+
+      @Override
+      public byte[] finish(Lanes lanes) {
+        return own;
+      }
+
+      @Override
+      public byte[] combine(byte[] report, byte[] other) {
+        return combiner.apply(report, other);
+      }
+    };
+  }
+
   /** Does the work that sends parcels. Called once, on a task. */
   void send(Lanes lanes) throws IOException;
 

@@ -2,6 +2,7 @@ package tessera.engine.step;
 
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.Optional;
 
 /** How the controller's task runs steps. Each call throws {@link Aborted} if the epoch ends. */
 public interface Steps {
@@ -18,6 +19,16 @@ public interface Steps {
   /** Tells the user something about the input, as a {@code note} event. */
   default void note(String message) {}
 
+  /**
+   * The version of a published table that the job is to read, as an encoded {@code TableInfo}. It
+   * is then kept for the job.
+   *
+   * @param latest whether to take the latest again, rather than the one that the first load took
+   */
+  default Optional<byte[]> openTable(String name, boolean latest) {
+    return Optional.empty();
+  }
+
   /** For a table that is made of several: the same steps, with a byte before each command. */
   default Steps tagged(byte tag) {
     Steps all = this;
@@ -30,6 +41,11 @@ public interface Steps {
       @Override
       public byte[] run(byte[] common, Map<Integer, byte[]> own) {
         return all.run(ByteBuffer.allocate(1 + common.length).put(tag).put(common).array(), own);
+      }
+
+      @Override
+      public Optional<byte[]> openTable(String name, boolean latest) {
+        return all.openTable(name, latest);
       }
 
       @Override

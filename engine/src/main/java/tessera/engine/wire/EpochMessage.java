@@ -27,7 +27,11 @@ public sealed interface EpochMessage {
     RESTORE,
     ROUND,
     /** A round that is expected to send no parcels, and ends sooner if it does not. */
-    QUIET_ROUND;
+    QUIET_ROUND,
+    /** Finds the column types of the rows that are to be published. */
+    FIND_SCHEMA,
+    /** Writes those rows as a table's files. */
+    WRITE_TABLE;
 
     public boolean isRound() {
       return this == ROUND || this == QUIET_ROUND;
@@ -95,7 +99,8 @@ public sealed interface EpochMessage {
   }
 
   /** The next bytes of a copy or stripe of a piece, in the payload. Offset 0 starts it afresh. */
-  record Append(long id, PieceName piece, long offset, boolean last) implements EpochMessage {}
+  record Append(long id, long dataset, PieceName piece, long offset, boolean last)
+      implements EpochMessage {}
 
   /** An append was written, and if it was the last, is durable; or else why not. */
   record Appended(long id, String problem) implements EpochMessage {}

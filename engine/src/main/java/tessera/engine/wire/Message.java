@@ -48,7 +48,8 @@ public sealed interface Message {
   /**
    * The leader's answer to a heartbeat.
    *
-   * @param horizon a job whose id is below this and that is not listed has been forgotten
+   * @param horizon a job or a table's dataset whose id is below this and that is not listed has
+   *     been forgotten
    */
   record Directive(
       String leader,
@@ -57,6 +58,7 @@ public sealed interface Message {
       int heartbeatTicks,
       Route route,
       List<JobDirective> jobs,
+      List<Retention> tables,
       List<ReplicaTask> replicaTasks,
       Processes.Requests executors)
       implements Message {
@@ -151,6 +153,13 @@ public sealed interface Message {
       long settled,
       List<PieceName> keep,
       List<String> slowHosts) {}
+
+  /**
+   * What a worker must keep of one directory of pieces.
+   *
+   * @param settled pieces whose names have a lower stamp can go, but for those in {@code keep}
+   */
+  record Retention(long dataset, long settled, List<PieceName> keep) {}
 
   /** A piece for a worker to copy or check. It is repeated until its result has been heard. */
   record ReplicaTask(long id, byte[] work) {}

@@ -40,6 +40,14 @@ public final class Permissions {
       case Request.Specify(String job) -> job.isEmpty() ? Role.READ : Role.SUBMIT;
       case Request.Submit _, Request.Cancel _, Request.Resume _ -> Role.SUBMIT;
       case Request.Drain _, Request.Revoke _, Request.ListRevoked _ -> Role.NODE;
+      case Request.ListTables _,
+          Request.DescribeTable _,
+          Request.Lookup _,
+          Request.ReadSegment _,
+          Request.ReadTableFiles _ ->
+          Role.READ;
+      case Request.DropTable _ -> Role.SUBMIT;
+      case Request.LocateShard _, Request.ReadReplica _ -> Role.NODE;
     };
   }
 

@@ -1,6 +1,7 @@
 package tessera.engine.wire;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** What a controller answers a client. */
@@ -52,6 +53,21 @@ public sealed interface Reply {
 
   /** The serials of all revoked certificates. */
   record Revoked(List<Long> serials) implements Reply {}
+
+  /** Published tables, in the order of their names. */
+  record Tables(List<TableInfo> tables) implements Reply {}
+
+  /** Encoded rows or values of a published table. */
+  record Rows(byte[] bytes) implements Reply {}
+
+  /** Small files, by name. */
+  record Files(Map<String, byte[]> files) implements Reply {}
+
+  /** Where a shard of a published table is, encoded. */
+  record Located(byte[] location) implements Reply {}
+
+  /** That version of a published table has been replaced or dropped. */
+  record VersionGone() implements Reply {}
 
   static Reply badInput(String message) {
     return new Refused(new Failure(Failure.Kind.BAD_INPUT, message, ""));

@@ -76,4 +76,51 @@ public sealed interface Request {
 
   /** Answered by {@link Reply.Revoked}. */
   record ListRevoked() implements Request {}
+
+  /**
+   * About published tables. One that names a version may be answered by {@link Reply.VersionGone}.
+   */
+  sealed interface OfTables extends Request {}
+
+  /** Answered by {@link Reply.Tables}, with the latest version of each. */
+  record ListTables() implements OfTables {}
+
+  /** Answered by {@link Reply.Tables}, with the table's latest version alone. */
+  record DescribeTable(String name) implements OfTables {}
+
+  /**
+   * Answered by {@link Reply.Accepted} once that is recorded. It names the version so that a repeat
+   * cannot drop a later one.
+   */
+  record DropTable(String name, long version) implements OfTables {}
+
+  /**
+   * Answered by {@link Reply.Rows} with the keys' values.
+   *
+   * @param latestOnly whether a version that has been replaced counts as gone
+   * @param replyBytes the most that the reply can take, which is reserved for it
+   */
+  record Lookup(long version, boolean latestOnly, long replyBytes, byte[] keys)
+      implements OfTables {
+    public static final int MOST_KEYS = 1 << 14;
+
+    /** The leader refuses a lookup of more {@link #bytes}. */
+    public static final int MOST_BYTES = 2 << 20;
+
+    public long bytes() {
+      return keys.length + Math.max(0, Math.min(replyBytes, MOST_BYTES + 1));
+    }
+  }
+
+  /** Answered by {@link Reply.Rows} with the segment's first rows. */
+  record ReadSegment(long version, int shard, int segment, int maxRows) implements OfTables {}
+
+  /** Answered by {@link Reply.Files} with those that the publishing job's program wrote. */
+  record ReadTableFiles(long version) implements OfTables {}
+
+  /** From an executor. Answered by {@link Reply.Located}. */
+  record LocateShard(long version, int shard) implements OfTables {}
+
+  /** From the leader or an executor, to a worker. Answered by {@link Reply.Rows}. */
+  record ReadReplica(byte[] read) implements OfTables {}
 }

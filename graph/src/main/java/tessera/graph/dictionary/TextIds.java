@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import tessera.api.DoubleTable;
 import tessera.api.Output;
+import tessera.api.PublishedInput;
 import tessera.engine.kernel.KernelInput;
 import tessera.engine.kernel.view.KernelRun;
 import tessera.engine.wire.Wire;
@@ -116,6 +117,15 @@ public final class TextIds implements VertexIds {
             batch.add(key.toArray(), records.weights()[i]);
           }
         });
+    batch.flush();
+  }
+
+  @Override
+  public void forEachValue(PublishedInput.View table, DoubleTable.Visitor visitor) {
+    ValueBatch batch = new ValueBatch(visitor);
+    table.forEach(
+        row ->
+            batch.add(sortKeys.toKey(ByteString.of(row.getBytes(0))).toArray(), row.getDouble(1)));
     batch.flush();
   }
 

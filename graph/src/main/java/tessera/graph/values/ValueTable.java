@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import tessera.api.BadInputException;
 import tessera.engine.kernel.KernelInput;
 import tessera.engine.step.Lane;
-import tessera.engine.step.Lanes;
 import tessera.engine.step.Placement;
 import tessera.engine.step.Step;
 import tessera.engine.step.Steps;
@@ -106,7 +105,7 @@ public final class ValueTable implements KernelInput {
   @Override
   public Step step(Placement placement, int worker, byte[] common, byte[] own) {
     dealt = Wire.decode(Dealt.class, own);
-    return new NothingMore();
+    return Step.reporting(new byte[0]);
   }
 
   @Override
@@ -117,20 +116,5 @@ public final class ValueTable implements KernelInput {
   @Override
   public String name() {
     return values.name();
-  }
-
-  private static final class NothingMore implements Step {
-    @Override
-    public void send(Lanes lanes) {}
-
-    @Override
-    public byte[] finish(Lanes lanes) {
-      return new byte[0];
-    }
-
-    @Override
-    public byte[] combine(byte[] report, byte[] other) {
-      return report;
-    }
   }
 }

@@ -1,7 +1,11 @@
 package tessera.graph.view;
 
 import java.util.OptionalLong;
+import tessera.api.BadInputException;
+import tessera.api.DoubleTable;
 import tessera.api.Output;
+import tessera.api.PublishedInput;
+import tessera.api.Row;
 import tessera.graph.VertexIds;
 import tessera.storage.links.IdType;
 
@@ -29,6 +33,15 @@ record NumericIds(IdType type) implements VertexIds {
     } catch (NumberFormatException _) {
       return OptionalLong.empty();
     }
+  }
+
+  @Override
+  public void forEachValue(PublishedInput.View table, DoubleTable.Visitor visitor) {
+    if (table.columns().indexOf(Row.Type.TEXT) == 0) {
+      throw new BadInputException(
+          "the published table has text ids, and this graph has numbers; add --ids text");
+    }
+    table.forEach(row -> visitor.visit(row.getLong(0), row.getDouble(1)));
   }
 
   @Override

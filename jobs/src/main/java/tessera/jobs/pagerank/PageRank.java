@@ -70,7 +70,7 @@ public final class PageRank implements Job {
     return controller -> {
       long pages = links.vertexCount(controller);
       Ranks ranks =
-          start.map(earlier -> earlier.load(controller)).orElse(new Ranks(1.0 / pages, 0));
+          start.flatMap(earlier -> earlier.load(controller)).orElse(new Ranks(1.0 / pages, 0));
       for (long done = 0; done < iterations; done++) {
         controller.round(spread, ranks);
         ranks = new Ranks((1 - damping + damping * controller.get(dangling)) / pages, damping);

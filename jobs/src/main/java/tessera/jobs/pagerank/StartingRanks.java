@@ -1,5 +1,6 @@
 package tessera.jobs.pagerank;
 
+import java.util.List;
 import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.api.Codec;
@@ -12,6 +13,8 @@ import tessera.api.LongAggregate;
 import tessera.api.Merge;
 import tessera.api.Options;
 import tessera.api.Partition;
+import tessera.api.PublishedInput;
+import tessera.api.Row;
 import tessera.api.Tables;
 import tessera.graph.Graph;
 import tessera.graph.VertexIds;
@@ -24,7 +27,13 @@ import tessera.graph.VertexValues;
 final class StartingRanks {
   private static final double GREATEST_TOTAL = 1.01;
 
+  /** Reads one partition's share of the earlier ranks. */
+  private interface Source {
+    void read(Partition partition, VertexIds ids, DoubleTable.Visitor visitor);
+  }
+
   private final String location;
+  private final Optional<PublishedInput> table;
   private final Graph links;
   private final DoubleTable start;
   private final DoubleAggregate offered;
@@ -34,18 +43,38 @@ final class StartingRanks {
   private final Kernel<Double> match;
   private final Kernel<Double> normalise;
 
-  /** Reads {@code --start}. The ranks will be put into {@code received}. */
+  /**
+   * Reads {@code --start} and {@code --start-table}. The ranks will be put into {@code received}.
+   */
   static Optional<StartingRanks> from(
       Options options, Tables tables, Graph links, DoubleTable received) {
-    return options
-        .optionalLocation("--start")
-        .map(location -> new StartingRanks(tables, links, location, received));
+    Optional<String> files = options.optionalLocation("--start");
+    Optional<String> name = options.optionalText("--start-table");
+    if (files.isPresent() && name.isPresent()) {
+      throw new BadInputException("give either --start or --start-table, and not both");
+    }
+    // A job that starts from the table that it publishes finds none on its first night.
+    PublishedInput.Mode mode =
+        name.equals(options.optionalText("--publish"))
+            ? PublishedInput.Mode.OPTIONAL
+            : PublishedInput.Mode.REQUIRED;
+    Optional<PublishedInput> table =
+        name.map(each -> PublishedInput.declare(tables, "results", each, mode));
+    return files
+        .or(() -> name)
+        .map(location -> new StartingRanks(tables, links, location, table, received));
   }
 
-  private StartingRanks(Tables tables, Graph links, String location, DoubleTable received) {
+  private StartingRanks(
+      Tables tables,
+      Graph links,
+      String location,
+      Optional<PublishedInput> table,
+      DoubleTable received) {
+    this.table = table;
     this.location = location;
     this.links = links;
-    VertexValues results = VertexValues.declare(tables, "results", location);
+    Source results = table.map(this::rowsOf).orElseGet(() -> filesAt(tables, location));
     DoubleTable earlier = tables.doubles("earlier", links.ranges(), Merge.max(), Lifetime.ROUND);
     start = tables.doubles("start", links.vertices(), Merge.sum(), Lifetime.ROUND);
     offered = tables.doubleAggregate("offered", Merge.sum());
@@ -67,8 +96,32 @@ final class StartingRanks {
                     .forEachVertex(page -> page.update(received, scale * page.get(start))));
   }
 
-  /** Runs the passes, after which each page's rank is what it has received. */
-  Ranks load(Controller controller) {
+  private static Source filesAt(Tables tables, String location) {
+    VertexValues files = VertexValues.declare(tables, "results", location);
+    return (partition, ids, visitor) -> partition.of(files).forEach(ids, visitor);
+  }
+
+  private Source rowsOf(PublishedInput input) {
+    return (partition, ids, visitor) -> {
+      List<Row.Type> columns = partition.of(input).columns();
+      if (!columns.isEmpty() && (columns.size() < 2 || columns.get(1) != Row.Type.DOUBLE)) {
+        throw new BadInputException(
+            input.table() + ": expected a table of ids and ranks, found columns " + columns);
+      }
+      ids.forEachValue(partition.of(input), visitor);
+    };
+  }
+
+  /**
+   * Runs the passes, after which each page's rank is what it has received; unless there is no table
+   * yet.
+   */
+  Optional<Ranks> load(Controller controller) {
+    if (table.filter(input -> input.version(controller) == 0).isPresent()) {
+      controller.note(
+          "There is no table " + location + " yet, so all pages start with the same rank");
+      return Optional.empty();
+    }
     controller.pass(read);
     if (controller.get(offered) > GREATEST_TOTAL) {
       throw new BadInputException(
@@ -85,27 +138,26 @@ final class StartingRanks {
             + pages
             + " pages are new");
     controller.pass(normalise, 1 / controller.get(kept));
-    return new Ranks(0, 1);
+    return Optional.of(new Ranks(0, 1));
   }
 
-  private void read(Partition partition, VertexValues results, DoubleTable.View earlier) {
+  private void read(Partition partition, Source results, DoubleTable.View earlier) {
     VertexIds ids = partition.of(links).ids();
-    partition
-        .of(results)
-        .forEach(
-            ids,
-            (id, rank) -> {
-              if (!(rank >= 0 && rank <= GREATEST_TOTAL)) {
-                throw new BadInputException(
-                    location
-                        + ": expected ranks from 0 to 1, found "
-                        + rank
-                        + " for page "
-                        + ids.format(id));
-              }
-              earlier.update(id, rank);
-              partition.update(offered, rank);
-            });
+    results.read(
+        partition,
+        ids,
+        (id, rank) -> {
+          if (!(rank >= 0 && rank <= GREATEST_TOTAL)) {
+            throw new BadInputException(
+                location
+                    + ": expected ranks from 0 to 1, found "
+                    + rank
+                    + " for page "
+                    + ids.format(id));
+          }
+          earlier.update(id, rank);
+          partition.update(offered, rank);
+        });
   }
 
   private void match(Partition partition, DoubleTable.View earlier, double even) {

@@ -44,6 +44,8 @@ class StoredFormatsTest {
           "engine.record.EventLog$Page",
           "engine.recovery.Leftovers$Listed",
           "engine.node.controller.Drains$Listed",
+          "engine.catalog.Catalog$Names",
+          "engine.catalog.TableVersion$Contents",
           "engine.program.History$Entries",
           "graph.load.Layout",
           "engine.vectors.PointTable$Layout",

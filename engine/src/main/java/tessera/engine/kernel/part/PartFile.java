@@ -7,7 +7,9 @@ import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Output;
 import tessera.engine.port.FileStore;
+import tessera.engine.port.OutputServices;
 
 /**
  * A partition's output file for one round, which exists only if a line is written. Closing it
@@ -46,6 +48,18 @@ abstract sealed class PartFile implements Closeable permits PartLines, PartRows 
   PartFile(FileStore files, String location) {
     this.files = files;
     this.location = location;
+  }
+
+  static PartFile of(
+      FileStore files,
+      String location,
+      Output.Format format,
+      Output.Compression compression,
+      OutputServices services) {
+    return switch (format) {
+      case TEXT -> new PartLines(files, location, compression, services);
+      case PARQUET -> new PartRows(files, location, services.parquet());
+    };
   }
 
   abstract void add(long value);

@@ -37,9 +37,6 @@ public record Parts(
 
   private PartFile fresh(RoundOrder order, int partition) {
     String location = order.partPrefix() + RoundOrder.digitsOf(partition) + order.partSuffix();
-    return switch (format) {
-      case TEXT -> new PartLines(files, location, compression, services);
-      case PARQUET -> new PartRows(files, location, services.parquet());
-    };
+    return PartFile.of(files, location, format, compression, services);
   }
 }

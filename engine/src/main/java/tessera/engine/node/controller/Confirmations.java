@@ -49,7 +49,7 @@ final class Confirmations {
    */
   private static boolean mayBeStale(Request request, Reply reply) {
     return switch (reply) {
-      case Reply.Refused _ -> true;
+      case Reply.Refused _, Reply.Tables _, Reply.VersionGone _ -> true;
       case Reply.Accepted _ -> !(request instanceof Request.Submit);
       case Reply.Progress progress ->
           progress.state().stopped()

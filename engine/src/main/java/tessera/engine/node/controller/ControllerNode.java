@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.engine.assignment.Seating;
+import tessera.engine.catalog.Catalog;
 import tessera.engine.exchange.Tuning;
 import tessera.engine.membership.Exclusions;
 import tessera.engine.membership.Roster;
@@ -24,6 +25,7 @@ import tessera.engine.recovery.Cluster;
 import tessera.engine.recovery.DriverMessage;
 import tessera.engine.recovery.Leftovers;
 import tessera.engine.task.Ticks;
+import tessera.engine.transport.Forwarder;
 import tessera.engine.transport.Peers;
 import tessera.engine.wire.Identity;
 import tessera.engine.wire.Member;
@@ -92,17 +94,19 @@ public final class ControllerNode {
     standBy();
     LOG.info("leading in term {}", records.term());
     Term term = new Term(records, settings.incarnation() + ++termsLed);
+    Exclusions exclusions = new Exclusions(roster);
     Cluster cluster =
         new Cluster(
             ports,
             peers,
             drivers,
             roster,
-            new Exclusions(roster),
+            exclusions,
             new SlowMachines(roster),
             new Seating(),
             term,
             new Leftovers(ports, term),
+            new Catalog(term, roster, exclusions),
             tuning);
     leader = new Leader(cluster, controllers, forwarder);
   }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.engine.membership.Appointments;
@@ -17,6 +18,7 @@ import tessera.engine.record.Term;
 import tessera.engine.recovery.Cluster;
 import tessera.engine.recovery.JobRun;
 import tessera.engine.task.Ticks;
+import tessera.engine.transport.Forwarder;
 import tessera.engine.wire.JobSpec;
 import tessera.engine.wire.JobState;
 import tessera.engine.wire.Member;
@@ -59,6 +61,7 @@ final class Leader {
     appointments.review(Optional.empty());
     if (vetting.halt().isEmpty()) {
       drains.inherit();
+      cluster.catalog().inherit();
       jobs.inherit();
       cluster.leftovers().inherit();
     }
@@ -70,6 +73,9 @@ final class Leader {
       return;
     }
     cluster.slowMachines().tick();
+    cluster
+        .catalog()
+        .tick(version -> jobs.all().stream().anyMatch(job -> job.record().hasPinned(version)));
     if (cluster.roster().now() % REVIEW_TICKS == 0) {
       appointments.review(seated());
     }
@@ -102,6 +108,7 @@ final class Leader {
     passOnFailures(heartbeat);
     for (Message.ReplicaReport report : heartbeat.replicaReports()) {
       jobs.all().forEach(job -> job.rereplication().received(heartbeat.worker(), report));
+      cluster.catalog().received(heartbeat.worker(), report);
     }
     // On a large cluster the jobs wait for their tick: each look costs a pass over the workers.
     if (cluster.roster().names().size() <= cluster.tuning().mostHeardDirectly()) {
@@ -115,12 +122,15 @@ final class Leader {
     return new Message.Directive(
         cluster.ports().network().address(),
         cluster.term().mark(),
-        jobs.horizon(),
+        Math.max(jobs.horizon(), cluster.catalog().horizon()),
         cluster.roster().heartbeatTicks(),
         appointments.routeFor(heartbeat),
         jobs.all().stream().flatMap(job -> job.directiveFor(heartbeat.worker()).stream()).toList(),
-        jobs.all().stream()
-            .flatMap(job -> job.rereplication().tasksFor(heartbeat.worker()).stream())
+        cluster.catalog().retentionFor(heartbeat.worker()),
+        Stream.concat(
+                jobs.all().stream()
+                    .flatMap(job -> job.rereplication().tasksFor(heartbeat.worker()).stream()),
+                cluster.catalog().tasksFor(heartbeat.worker()))
             .toList(),
         new Processes.Requests(
             requestedStamp,

@@ -19,6 +19,12 @@ final class OpenRequests {
   /** A job takes calls in order, so one client's share is about what one round can handle. */
   private final FairQuota callBytes = new FairQuota(16 << 20);
 
+  /** Counts the keys of lookups, and the most that their replies can take. */
+  private final FairQuota lookupBytes = new FairQuota(32 << 20);
+
+  /** Each reply may be a few megabytes. */
+  private final FairQuota scans = new FairQuota(16);
+
   private final FairQuota submissions = new FairQuota(8);
   private final FairQuota watchers = new FairQuota(256);
   private final FairQuota logs = new FairQuota(16);
@@ -41,10 +47,17 @@ final class OpenRequests {
     }
     // All nodes, and their operator, may have one certificate.
     Object owner = asker.isNode() ? from : asker.serial();
-    long amount = request instanceof Request.Call call ? CALL_BYTES + call.bytes() : 1;
+    long amount =
+        switch (request) {
+          case Request.Call call -> CALL_BYTES + call.bytes();
+          case Request.Lookup lookup -> CALL_BYTES + lookup.bytes();
+          default -> 1;
+        };
     FairQuota quota =
         switch (request) {
           case Request.Call _ -> callBytes;
+          case Request.Lookup _ -> lookupBytes;
+          case Request.ReadSegment _, Request.ReadTableFiles _ -> scans;
           case Request.Submit _ -> submissions;
           case Request.Watch _ -> watchers;
           case Request.Log _ -> logs;

@@ -4,8 +4,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import tessera.engine.catalog.TableRequests;
 import tessera.engine.recovery.Cluster;
 import tessera.engine.recovery.JobRun;
+import tessera.engine.transport.Forwarder;
 import tessera.engine.wire.Failure;
 import tessera.engine.wire.JobSpec;
 import tessera.engine.wire.Member;
@@ -29,6 +31,7 @@ final class Requests {
   private final Watchers watchers;
   private final Confirmations confirmations;
   private final Revocations revocations;
+  private final TableRequests tables;
 
   Requests(
       Cluster cluster,
@@ -47,6 +50,9 @@ final class Requests {
     this.forwarder = forwarder;
     watchers = new Watchers(cluster.ports().scheduler());
     confirmations = new Confirmations(cluster.term());
+    tables =
+        new TableRequests(
+            cluster.catalog(), cluster.term(), cluster.ports().scheduler(), forwarder);
     revocations = new Revocations(cluster.term(), cluster.ports().network());
   }
 
@@ -70,6 +76,7 @@ final class Requests {
       case Request.Drain(String worker) -> client.accept(drain(worker));
       case Request.ListJobs _ ->
           client.accept(new Reply.Listed(jobs.all().stream().map(JobRun::summary).toList()));
+      case Request.OfTables ofTables -> tables.answer(ofTables, client);
       case Request.Log log -> fetch(log, client);
       case Request.Revoke revoke -> revocations.revoke(revoke, status(), client);
       case Request.ListRevoked _ -> client.accept(new Reply.Revoked(revocations.serials()));
@@ -122,11 +129,15 @@ final class Requests {
       return Reply.badInput("no worker named " + name + " is answering; status lists them");
     }
     drains.add(worker.get());
-    return jobThatNeeds(worker.get()).isPresent() ? new Reply.Busy() : new Reply.Accepted();
+    return whoNeeds(worker.get()).isPresent() ? new Reply.Busy() : new Reply.Accepted();
   }
 
-  private Optional<JobRun> jobThatNeeds(Member worker) {
-    return jobs.all().stream().filter(job -> job.needs(worker)).findFirst();
+  private Optional<String> whoNeeds(Member worker) {
+    return jobs.all().stream()
+        .filter(job -> job.needs(worker))
+        .map(JobRun::name)
+        .findFirst()
+        .or(() -> cluster.catalog().tableThatNeeds(worker).map(name -> "the table " + name));
   }
 
   private Optional<String> exclusionOf(Member worker) {
@@ -134,8 +145,8 @@ final class Requests {
       return cluster.exclusions().reason(worker);
     }
     return Optional.of(
-        jobThatNeeds(worker)
-            .map(job -> "is being drained, but " + job.name() + " still needs it")
+        whoNeeds(worker)
+            .map(user -> "is being drained, but " + user + " still needs it")
             .orElse("is drained"));
   }
 

@@ -47,6 +47,7 @@ public final class DriverNode implements ChildEndpoint.Role {
         leader.start(ports, epoch);
       }
       case DriverMessage.StepDone done -> Objects.requireNonNull(leader).received(done);
+      case DriverMessage.TableOpened opened -> Objects.requireNonNull(leader).received(opened);
       case DriverMessage.Calls calls -> Objects.requireNonNull(leader).received(calls);
     }
   }

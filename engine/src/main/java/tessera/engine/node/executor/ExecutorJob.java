@@ -13,6 +13,7 @@ import tessera.engine.port.Ports;
 import tessera.engine.round.Holdings;
 import tessera.engine.round.WorkerEpoch;
 import tessera.engine.step.Activity;
+import tessera.engine.transport.Forwarder;
 import tessera.engine.transport.Peers;
 import tessera.engine.wire.Failure;
 import tessera.engine.wire.Health;
@@ -26,6 +27,7 @@ final class ExecutorJob {
 
   private final Ports ports;
   private final Peers peers;
+  private final Forwarder requests;
   private final PieceStore store;
   private final long id;
   private final Runnable onFailure;
@@ -38,9 +40,11 @@ final class ExecutorJob {
   private CompletableFuture<?> tasksEnded = holdings.thenRun(() -> {});
   private Optional<Failure> failure = Optional.empty();
 
-  ExecutorJob(Ports ports, Peers peers, PieceStore store, long id, Runnable onFailure) {
+  ExecutorJob(
+      Ports ports, Peers peers, Forwarder requests, PieceStore store, long id, Runnable onFailure) {
     this.ports = ports;
     this.peers = peers;
+    this.requests = requests;
     this.store = store;
     this.id = id;
     this.onFailure = onFailure;
@@ -58,7 +62,8 @@ final class ExecutorJob {
     epoch = nextEpoch;
 
     failure = failure.filter(Failure::isViolation);
-    current = new WorkerEpoch(ports, peers, store, plan, epoch, self, holdings, this::failed);
+    current =
+        new WorkerEpoch(ports, peers, requests, store, plan, epoch, self, holdings, this::failed);
   }
 
   /** Stops work that the leader has given up, and frees the job's memory if it is not wanted. */

@@ -11,6 +11,7 @@ import tessera.engine.port.Parent;
 import tessera.engine.port.Ports;
 import tessera.engine.process.ChildEndpoint;
 import tessera.engine.record.Term;
+import tessera.engine.transport.Forwarder;
 import tessera.engine.transport.Peers;
 import tessera.engine.wire.EpochMessage;
 import tessera.engine.wire.Message;
@@ -43,6 +44,7 @@ public final class ExecutorNode implements ChildEndpoint.Role {
   private final Settings settings;
   private final ChildEndpoint worker;
   private final Peers peers;
+  private final Forwarder requests;
   private final PieceStore store;
   private @Nullable Assignment assignment;
   private long term;
@@ -52,6 +54,7 @@ public final class ExecutorNode implements ChildEndpoint.Role {
     this.settings = settings;
     worker = new ChildEndpoint(ports.scheduler(), parent, this);
     peers = new Peers(ports.scheduler(), ports.network(), new Listener());
+    requests = new Forwarder(ports.scheduler(), peers);
     store = new PieceStore(ports, peers, settings.stateDirectory());
   }
 
@@ -68,7 +71,7 @@ public final class ExecutorNode implements ChildEndpoint.Role {
             new Assignment(
                 assign,
                 new Plan.Executor(assign.id(), ports.network().address(), settings.heapBytes),
-                new ExecutorJob(ports, peers, store, assign.job(), this::report));
+                new ExecutorJob(ports, peers, requests, store, assign.job(), this::report));
         report();
       }
       case ExecutorMessage.Directed directed -> {
@@ -128,6 +131,7 @@ public final class ExecutorNode implements ChildEndpoint.Role {
     public void received(Connection from, Message message, Payload payload) {
       switch (message) {
         case Message.Envelope envelope -> ExecutorNode.this.received(from, envelope, payload);
+        case Message.Answer answer -> requests.answered(answer);
         case Message.Fetch fetch -> store.received(from, fetch);
         case Message.Fetched fetched -> store.received(fetched, payload);
         default -> LOG.debug("an executor has no use for a {}", message.getClass().getSimpleName());

@@ -10,6 +10,7 @@ import tessera.engine.node.LogFile;
 import tessera.engine.port.Launcher;
 import tessera.engine.port.Network.Connection;
 import tessera.engine.port.Ports;
+import tessera.engine.published.ReplicaServer;
 import tessera.engine.task.Ticks;
 import tessera.engine.transport.Peers;
 import tessera.engine.wire.Message;
@@ -29,6 +30,7 @@ public final class WorkerNode {
   private final Peers peers;
   private final PieceStore store;
   private final Replicator replicator;
+  private final ReplicaServer tables;
   private final HighWaterMark mark;
   private final LogFile log;
   private final Executors executors;
@@ -42,6 +44,7 @@ public final class WorkerNode {
     peers = new Peers(ports.scheduler(), ports.network(), new Listener());
     store = new PieceStore(ports, peers, settings.stateDirectory());
     replicator = new Replicator(ports.scheduler(), store, settings.member().name());
+    tables = new ReplicaServer(ports.scheduler(), store);
     mark = new HighWaterMark(ports, settings.stateDirectory());
     log = new LogFile(ports, settings.stateDirectory());
     Peers side = new Peers(ports.scheduler(), new SideNetwork(ports.network()), new SideListener());
@@ -112,6 +115,8 @@ public final class WorkerNode {
         }
         case Message.Fetch fetch -> store.received(from, fetch);
         case Message.Fetched fetched -> store.received(fetched, payload);
+        case Message.Ask(long id, Request.ReadReplica read) ->
+            tables.answer(read, reply -> Peers.reply(from, new Message.Answer(id, reply)));
         case Message.Ask(long id, Request.Log request) -> {
           uplink.keepLines();
           log.answer(request, reply -> Peers.reply(from, new Message.Answer(id, reply)));

@@ -1,0 +1,44 @@
+package tessera.api;
+
+/**
+ * One row of a published table: a line of its job's output. Column 0 is the key. Asking for a
+ * column as a type that it does not have throws {@link IllegalArgumentException}.
+ */
+public interface Row {
+  /** The type of a column, which follows from the method of {@link Output.Lines} that wrote it. */
+  enum Type {
+    INT64,
+    UINT64,
+    INT32,
+    UINT32,
+    DOUBLE,
+    TEXT;
+
+    public boolean isInteger() {
+      return this != DOUBLE && this != TEXT;
+    }
+  }
+
+  /** How many columns the row has, the key included. */
+  int size();
+
+  Type type(int column);
+
+  /** An integer column. A {@link Type#UINT64} from 2^63 up is given as its 64 bits. */
+  long getLong(int column);
+
+  /** Any numeric column. */
+  double getDouble(int column);
+
+  /** Any column, as a text file of the output would spell it. */
+  String getText(int column);
+
+  /** The same in UTF-8. The bytes of a text column are as written, even if they are not valid. */
+  byte[] getBytes(int column);
+
+  /** A Long, Double or String; or a BigInteger, for an unsigned number from 2^63 up. */
+  Object get(int column);
+
+  /** Writes the row as one line, with each field in its own type. */
+  void writeTo(Output.Lines lines);
+}

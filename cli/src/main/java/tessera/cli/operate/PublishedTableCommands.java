@@ -1,0 +1,205 @@
+package tessera.cli.operate;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tessera.api.BadInputException;
+import tessera.api.Output;
+import tessera.api.Row;
+import tessera.cli.command.Action;
+import tessera.cli.command.Numbers;
+import tessera.cli.operate.TableCommand.Connection;
+import tessera.client.Client;
+import tessera.client.TableSnapshot;
+import tessera.engine.job.Arguments;
+import tessera.engine.wire.Json;
+import tessera.engine.wire.TableInfo;
+
+/** The subcommands of {@code tessera table} for published tables. */
+final class PublishedTableCommands {
+  private PublishedTableCommands() {}
+
+  /** Prints a key's value, or "absent". */
+  static void get(Client client, String name, String key) throws IOException {
+    Optional<Row> row = client.published(name).readLatest(version -> lookUp(version, key));
+    if (row.isPresent()) {
+      print(List.of(row.get()), 1);
+    } else {
+      System.out.println("absent");
+    }
+  }
+
+  private static Optional<Row> lookUp(TableSnapshot version, String key) {
+    TableInfo table = version.info();
+    if (table.rows() > 0 && !table.hasTextKeys() && !key.matches("[-+]?[0-9]+")) {
+      throw new BadInputException(
+          "the keys of %s are whole numbers, and \"%s\" is not".formatted(table.name(), key));
+    }
+    return Client.await(version.get(key));
+  }
+
+  /** Text is printed as its bytes, whatever the terminal's encoding. */
+  private static void print(List<Row> rows, int firstColumn) throws IOException {
+    OutputStream out = new BufferedOutputStream(System.out);
+    for (Row row : rows) {
+      for (int column = firstColumn; column < row.size(); column++) {
+        if (column > firstColumn) {
+          out.write(' ');
+        }
+        out.write(row.getBytes(column));
+      }
+      out.write('\n');
+    }
+    out.flush();
+  }
+
+  @Command(name = "list", description = "Lists the published tables.")
+  static final class ListTables implements Action {
+    @Mixin Connection connection = new Connection();
+
+    @Option(names = "--json", description = "Prints one JSON object.")
+    boolean json;
+
+    @Override
+    public void perform() throws IOException {
+      try (Client client = connection.open()) {
+        List<TableInfo> tables = client.publishedTables();
+        if (json) {
+          System.out.println(
+              new Json().put("tables", tables.stream().map(ListTables::jsonOf).toList()));
+        } else if (tables.isEmpty()) {
+          System.err.println("No table has been published.");
+        } else {
+          tables.forEach(table -> System.out.println(textOf(table)));
+        }
+      }
+    }
+
+    private static Json jsonOf(TableInfo table) {
+      return new Json()
+          .put("name", table.name())
+          .put("version", table.version())
+          .put("job", table.job())
+          .put("rows", table.rows())
+          .put("bytes", table.bytes())
+          .put("columns", columnsOf(table))
+          .put("copies", table.copies());
+    }
+
+    private static String textOf(TableInfo table) {
+      String copies =
+          switch (table.copies()) {
+            case 0 -> "UNAVAILABLE: some rows have no copy on a live worker";
+            case 1 -> "1 copy";
+            default -> table.copies() + " copies";
+          };
+      return String.format(
+          Locale.ROOT,
+          "%s  version %d, from job %s: %,d rows of (%s), %s, %s",
+          table.name(),
+          table.version(),
+          table.job(),
+          table.rows(),
+          String.join(", ", columnsOf(table)),
+          Numbers.bytes(table.bytes()),
+          copies);
+    }
+
+    private static List<String> columnsOf(TableInfo table) {
+      return table.columns().stream().map(type -> type.name().toLowerCase(Locale.ROOT)).toList();
+    }
+  }
+
+  @Command(name = "top", description = "Prints a published table's rows with the greatest values.")
+  static final class Top implements Action {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The table's name.")
+    String name;
+
+    @Parameters(
+        index = "1",
+        paramLabel = "N",
+        converter = Numbers.Natural.class,
+        description = "How many.")
+    int count;
+
+    @Mixin Connection connection = new Connection();
+
+    @Override
+    public void perform() throws IOException {
+      try (Client client = connection.open()) {
+        print(client.published(name).top(count), 0);
+      }
+    }
+  }
+
+  @Command(
+      name = "export",
+      description = "Writes a published table to a directory, as its job's own output would be.")
+  static final class Export implements Action {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The table's name.")
+    String name;
+
+    @Option(
+        names = "--output",
+        required = true,
+        paramLabel = "DIR",
+        description = "A directory on this machine, hdfs:// or s3://.")
+    String location;
+
+    @Option(names = "--overwrite", description = "Replaces what the directory holds.")
+    boolean overwrite;
+
+    @Option(names = "--output-format", paramLabel = "text|parquet", description = "Default: text.")
+    String format = "text";
+
+    @Option(names = "--output-compression", paramLabel = "gzip|zstd", description = "For text.")
+    String compression = "none";
+
+    @Mixin Connection connection = new Connection();
+
+    @Override
+    public void perform() throws IOException {
+      Arguments options =
+          new Arguments(
+              List.of(
+                  "--output=" + location,
+                  "--output-format=" + format,
+                  "--output-compression=" + compression),
+              Path.of("").toAbsolutePath().toString());
+      Output output =
+          new Output(
+              options.location("--output"),
+              overwrite,
+              Output.Format.from(options),
+              Output.Compression.from(options));
+      try (Client client = connection.open()) {
+        new TableExport(output).write(client.published(name));
+      }
+    }
+  }
+
+  @Command(
+      name = "drop",
+      description = "Removes a published table. Jobs that are reading it go on.")
+  static final class Drop implements Action {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The table's name.")
+    String name;
+
+    @Mixin Connection connection = new Connection();
+
+    @Override
+    public void perform() throws IOException {
+      try (Client client = connection.open()) {
+        client.dropTable(name);
+      }
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package tessera.cli.operate;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
+import tessera.api.Output;
+import tessera.client.PublishedTable;
+import tessera.client.TableSnapshot;
+import tessera.engine.job.RoundOrder;
+import tessera.engine.kernel.part.PartWriter;
+import tessera.engine.output.Claims;
+import tessera.engine.output.Lease;
+import tessera.engine.output.OutputDirectory;
+import tessera.engine.port.FileStore;
+import tessera.node.net.LoopScheduler;
+import tessera.storage.Storage;
+
+/**
+ * Writes one version of a published table to a directory, by the protocol that a job's output
+ * follows: claim the directory, stage the files, and publish them with {@code _SUCCESS} last.
+ */
+final class TableExport {
+  private final FileStore files = Storage.files();
+  private final Output output;
+  private long attempts;
+
+  TableExport(Output output) {
+    this.output = output;
+  }
+
+  void write(PublishedTable table) throws IOException {
+    // A missing table is refused before the directory is made.
+    String owner = "export-of-" + table.snapshot().info().name();
+    Claims claims =
+        new Claims(
+            files,
+            new Claims.Known(Map.of(), List.of()),
+            delay -> LockSupport.parkNanos(delay.toNanos()));
+    long claim =
+        claims.acquire(output.location(), output.overwrite(), owner, new SecureRandom().nextLong());
+    OutputDirectory directory = new OutputDirectory(files, output.location(), claim);
+    try (LoopScheduler scheduler = new LoopScheduler(_ -> {})) {
+      Lease lease = Lease.start(scheduler, files, directory, 0, _ -> {});
+      try {
+        Map<String, String> winners = table.readLatest(version -> stage(version, directory));
+        lease.close();
+        directory.publish(directory.prepare(winners, output.overwrite(), attempts));
+      } finally {
+        lease.close();
+        files.delete(directory.staging());
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** Returns each file's staged name by its final name. A shard becomes a part. */
+  private Map<String, String> stage(TableSnapshot version, OutputDirectory directory) {
+    attempts++;
+    Map<String, String> winners = new TreeMap<>();
+    try {
+      for (Map.Entry<String, byte[]> file : version.files().entrySet()) {
+        winners.put(file.getKey(), directory.stage(file.getKey(), file.getValue(), attempts));
+      }
+      for (int shard = 0; shard < version.info().shards().size(); shard++) {
+        String part = "part-" + RoundOrder.digitsOf(shard);
+        String staged = part + "-" + attempts;
+        try (PartWriter lines =
+            new PartWriter(files, directory.staging() + "/" + staged, output, Storage.output())) {
+          version.scanShard(shard, row -> row.writeTo(lines));
+          if (lines.commit()) {
+            winners.put(
+                part + output.format().extension() + output.compression().extension(), staged);
+          }
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return winners;
+  }
+}

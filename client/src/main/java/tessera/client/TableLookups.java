@@ -1,0 +1,103 @@
+package tessera.client;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import tessera.api.Row;
+
+/**
+ * Reads of a published table. Each call is answered from one version. Safe for any number of
+ * threads, whose single lookups are sent in batches.
+ */
+public abstract sealed class TableLookups permits PublishedTable, TableSnapshot {
+  /** Single lookups wait for the next batch while this many are unanswered. */
+  private static final int MOST_OPEN_BATCHES = 4;
+
+  private static final int MOST_BATCHED_KEYS = 4096;
+
+  private record Waiting(Object key, CompletableFuture<Optional<Row>> row) {}
+
+  private final Queue<Waiting> waiting = new ArrayDeque<>();
+  private int openBatches;
+
+  /** Each key is a Long or a String. */
+  abstract CompletableFuture<List<Optional<Row>>> lookUp(List<?> keys);
+
+  /**
+   * The rows with the greatest values in column 1, greatest first, and among equals the least key
+   * first. It waits for the answer. Beyond the first thousand or so it reads the whole table.
+   */
+  public abstract List<Row> top(int count);
+
+  /** An unsigned key from 2^63 up is given as its 64 bits. */
+  public CompletableFuture<Optional<Row>> get(long key) {
+    return enqueue(key);
+  }
+
+  /**
+   * If the table's keys are numbers, this one is parsed; it is absent if it is not such a number.
+   */
+  public CompletableFuture<Optional<Row>> get(String key) {
+    return enqueue(key);
+  }
+
+  /** The rows of any number of keys, in the same order. */
+  public CompletableFuture<List<Optional<Row>>> getAll(long[] keys) {
+    return lookUp(Arrays.stream(keys).boxed().toList());
+  }
+
+  /** The rows of any number of keys, in the same order. */
+  public CompletableFuture<List<Optional<Row>>> getAll(List<String> keys) {
+    return lookUp(List.copyOf(keys));
+  }
+
+  private CompletableFuture<Optional<Row>> enqueue(Object key) {
+    Waiting lookup = new Waiting(Objects.requireNonNull(key), new CompletableFuture<>());
+    synchronized (this) {
+      waiting.add(lookup);
+    }
+    sendBatch();
+    return lookup.row;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The batch's outcome goes to its lookups.
+  private void sendBatch() {
+    List<Waiting> batch = new ArrayList<>();
+    synchronized (this) {
+      if (waiting.isEmpty() || openBatches == MOST_OPEN_BATCHES) {
+        return;
+      }
+      openBatches++;
+      while (!waiting.isEmpty() && batch.size() < MOST_BATCHED_KEYS) {
+        batch.add(waiting.remove());
+      }
+    }
+    lookUp(batch.stream().map(Waiting::key).toList())
+        .whenComplete(
+            (rows, thrown) -> {
+              for (int i = 0; i < batch.size(); i++) {
+                if (thrown == null) {
+                  batch.get(i).row.complete(rows.get(i));
+                } else {
+                  batch.get(i).row.completeExceptionally(causeOf(thrown));
+                }
+              }
+              synchronized (this) {
+                openBatches--;
+              }
+              sendBatch();
+            });
+  }
+
+  static Throwable causeOf(Throwable thrown) {
+    return thrown instanceof CompletionException && thrown.getCause() != null
+        ? thrown.getCause()
+        : thrown;
+  }
+}

@@ -1,0 +1,180 @@
+package tessera.client;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import tessera.api.Row;
+import tessera.engine.published.EncodedRow;
+import tessera.engine.published.KeyList;
+import tessera.engine.published.TopRows;
+import tessera.engine.wire.Reply;
+import tessera.engine.wire.Request;
+import tessera.engine.wire.TableInfo;
+
+/**
+ * One version of a published table. Once it is replaced or dropped, it stays readable for as long
+ * as it is read every 30 seconds, up to an hour. After that, calls fail with {@link
+ * RequestException#isVersionGone}.
+ */
+public final class TableSnapshot extends TableLookups {
+  private static final int SEGMENTS_AHEAD = 4;
+
+  private final Client client;
+  private final TableInfo info;
+
+  TableSnapshot(Client client, TableInfo info) {
+    this.client = client;
+    this.info = info;
+  }
+
+  public TableInfo info() {
+    return info;
+  }
+
+  /** The files that the job's program added to its output, such as k-means' centroids, by name. */
+  public Map<String, byte[]> files() {
+    return ((Reply.Files) Client.await(ask(new Request.ReadTableFiles(info.version())))).files();
+  }
+
+  /** Visits every row once, in no useful order, on the calling thread. */
+  public void scan(Consumer<? super Row> visitor) {
+    scanRows(visitor::accept);
+  }
+
+  /** The same for one of the {@link TableInfo#shards}, so that a scan can be split up. */
+  public void scanShard(int shard, Consumer<? super Row> visitor) {
+    scanRows(shard, visitor::accept);
+  }
+
+  @Override
+  public List<Row> top(int count) {
+    if (count < 0) {
+      throw new IllegalArgumentException("cannot take the top " + count);
+    }
+    return count == 0
+        ? List.of()
+        : List.copyOf(topFromStoredRows(count).orElseGet(() -> topFromScan(count)));
+  }
+
+  /**
+   * Each shard repeats its greatest rows. They are enough unless a shard's next might count too.
+   */
+  private Optional<List<EncodedRow>> topFromStoredRows(int count) {
+    List<Request.ReadSegment> reads = new ArrayList<>();
+    for (TableInfo.Shard shard : info.shards()) {
+      reads.add(new Request.ReadSegment(info.version(), reads.size(), shard.topSegment(), count));
+    }
+    TopRows top = new TopRows(count);
+    List<EncodedRow> lastOfIncomplete = new ArrayList<>();
+    readSegments(
+        reads,
+        (read, bytes) -> {
+          List<EncodedRow> rows = new ArrayList<>();
+          EncodedRow.forEach(info.columns(), bytes, rows::add);
+          rows.forEach(top::offer);
+          if (rows.size() < info.shards().get(read.shard()).rows()) {
+            lastOfIncomplete.add(rows.get(rows.size() - 1));
+          }
+        });
+    List<EncodedRow> rows = top.rows();
+    boolean enough =
+        lastOfIncomplete.stream()
+            .allMatch(
+                last ->
+                    rows.size() == count
+                        && EncodedRow.compareForTop(rows.get(count - 1), last) <= 0);
+    return enough ? Optional.of(rows) : Optional.empty();
+  }
+
+  private List<EncodedRow> topFromScan(int count) {
+    TopRows top = new TopRows(count);
+    scanRows(top::offer);
+    return top.rows();
+  }
+
+  private void scanRows(Consumer<EncodedRow> visitor) {
+    for (int shard = 0; shard < info.shards().size(); shard++) {
+      scanRows(shard, visitor);
+    }
+  }
+
+  private void scanRows(int shard, Consumer<EncodedRow> visitor) {
+    List<Request.ReadSegment> reads = new ArrayList<>();
+    for (int segment = 0; segment < info.shards().get(shard).segments(); segment++) {
+      reads.add(new Request.ReadSegment(info.version(), shard, segment, Integer.MAX_VALUE));
+    }
+    readSegments(reads, (read, bytes) -> EncodedRow.forEach(info.columns(), bytes, visitor));
+  }
+
+  private void readSegments(
+      List<Request.ReadSegment> reads, BiConsumer<Request.ReadSegment, byte[]> visitor) {
+    Queue<CompletableFuture<Reply>> asked = new ArrayDeque<>();
+    for (int done = 0; done < reads.size(); done++) {
+      while (asked.size() < SEGMENTS_AHEAD && done + asked.size() < reads.size()) {
+        asked.add(ask(reads.get(done + asked.size())));
+      }
+      visitor.accept(reads.get(done), ((Reply.Rows) Client.await(asked.remove())).bytes());
+    }
+  }
+
+  @Override
+  CompletableFuture<List<Optional<Row>>> lookUp(List<?> keys) {
+    return lookUp(keys, /* latestOnly= */ false);
+  }
+
+  /**
+   * A large batch takes several requests, one after another. Only the first asks for the latest.
+   */
+  CompletableFuture<List<Optional<Row>>> lookUp(List<?> keys, boolean latestOnly) {
+    CompletableFuture<List<Optional<Row>>> all =
+        CompletableFuture.completedFuture(new ArrayList<>(keys.size()));
+    List<KeyList> parts = KeyList.split(info, keys);
+    for (int part = 0; part < parts.size(); part++) {
+      KeyList some = parts.get(part);
+      Request request = some.request(latestOnly && part == 0);
+      all =
+          all.thenCompose(
+              rows ->
+                  ask(request)
+                      .thenApply(
+                          reply -> {
+                            rows.addAll(some.rows(((Reply.Rows) reply).bytes()));
+                            return rows;
+                          }));
+    }
+    return all;
+  }
+
+  /** A read changes nothing, so it has no unknown outcome. */
+  private RuntimeException explain(Throwable thrown) {
+    if (thrown instanceof RequestException e
+        && e.reason() == RequestException.Reason.OUTCOME_UNKNOWN) {
+      String advice =
+          "; \"table list\" shows whether " + info.name() + " has copies on live workers";
+      return new RequestException(RequestException.Reason.UNREACHABLE, e.getMessage() + advice);
+    }
+    return new CompletionException(thrown);
+  }
+
+  private CompletableFuture<Reply> ask(Request request) {
+    return client
+        .send(request)
+        .handle(
+            (reply, thrown) -> {
+              if (thrown != null) {
+                throw explain(causeOf(thrown));
+              }
+              if (reply instanceof Reply.VersionGone) {
+                throw RequestException.versionGone(info.name(), info.version());
+              }
+              return reply;
+            });
+  }
+}
