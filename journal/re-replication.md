@@ -43,3 +43,14 @@ joins an election, and stops if it cannot write an epoch. It still reports its l
 
 `SavedMeansDurable` remembered by job that faults had once destroyed a checkpoint, and then excused every later loss in
 that job. It now remembers the destroyed pieces, which excuse only a checkpoint that needs them. That found no new bug.
+
+An independent check then found two more invariants too loose, and each hid a fault in the system:
+
+- `DrainedMeansUnneeded` ignored workers that had ever restarted. A leader that had not yet heard of a restart confirmed
+  the drain of the old process, and then gave work to the new one. A drain is now confirmed only after the process has
+  echoed a stamp made after the request (`DrainAfterRestartTest`). Keeping a drain across restarts was rejected, because a
+  restart is how an operator ends one.
+- `SavedMeansDurable` accepted two copies after any re-replication. It now wants one for each worker whose heartbeats the
+  leader has been answering, up to three, or else more than those workers had before. Reading the code against this rule showed that a
+  piece which was being copied to the only two live workers was recorded even if its other holders had returned meanwhile.
+  The count is now checked again before it is recorded.

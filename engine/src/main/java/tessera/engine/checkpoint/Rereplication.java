@@ -92,7 +92,8 @@ public final class Rereplication {
   }
 
   /** One piece on its way to new holders. */
-  private record Copy(Manifest.Relocation relocation, List<Member> targets, Set<Member> durable) {}
+  private record Copy(
+      Piece source, Manifest.Relocation relocation, List<Member> targets, Set<Member> durable) {}
 
   private record Task(ReplicaTask message, Piece piece, boolean copies) {}
 
@@ -222,10 +223,11 @@ public final class Rereplication {
     Set<PieceName> current =
         manifest.pieces().stream().map(Piece::name).collect(Collectors.toSet());
     List<Manifest.Relocation> finished = new ArrayList<>();
+    Review review = new Review(manifest);
     for (Copy copy : List.copyOf(copies.values())) {
       PieceName source = copy.relocation.source();
       if (!current.contains(source)
-          || copy.targets.size() < dataset.leastCopies()
+          || !review.isEnough(copy.source, copy.targets.size())
           || copy.targets.stream().anyMatch(exclusions::isDrained)) {
         abandon(source);
       } else if (copy.durable.containsAll(copy.targets)) {
@@ -329,12 +331,19 @@ public final class Rereplication {
               .collect(Collectors.toSet()));
     }
 
+    /**
+     * Whether so many new copies may replace a piece's. Asked again when they are durable, as
+     * absent workers may have returned by then.
+     */
+    boolean isEnough(Piece piece, int count) {
+      return count >= dataset.leastCopies()
+          && (count >= possibleCopies || count > soundCopies(piece));
+    }
+
     void startCopy(Piece piece) {
-      int count = Math.min(Holders.COPIES, candidates.size());
-      boolean helps =
-          count > soundCopies(piece) || (hasDrainedHolder(piece) && count == possibleCopies);
-      if (!helps
-          || count < dataset.leastCopies()
+      int count = Math.min(possibleCopies, candidates.size());
+      if (count == 0
+          || !isEnough(piece, count)
           || copies.containsKey(piece.name())
           || roster.now() < notBeforeTicks.getOrDefault(piece.name(), 0L)
           || piece.copiesAmong(live.keySet()) == 0
@@ -351,7 +360,7 @@ public final class Rereplication {
               segmentsOf(piece),
               new PieceName(stamps.getAsLong(), piece.name().writer()),
               targets.stream().map(Member::name).toList());
-      copies.put(piece.name(), new Copy(relocation, targets, new HashSet<>()));
+      copies.put(piece.name(), new Copy(piece, relocation, targets, new HashSet<>()));
       Map<String, String> addresses = new TreeMap<>();
       liveHolders(piece).forEach(holder -> addresses.put(holder.name(), holder.address()));
       targets.forEach(target -> addresses.put(target.name(), target.address()));

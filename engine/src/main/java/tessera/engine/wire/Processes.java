@@ -17,7 +17,8 @@ public record Processes(
   /**
    * What the leader wants of a worker's executors.
    *
-   * @param stamp rises whenever {@code wanted} changes, so that a late directive kills nothing
+   * @param stamp rises at least whenever {@code wanted} changes, so that a late directive kills
+   *     nothing
    * @param wanted oldest job first
    * @param finished jobs that ran to their end, so that their executors may be used again
    */

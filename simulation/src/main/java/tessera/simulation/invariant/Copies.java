@@ -25,7 +25,7 @@ final class Copies implements Observer {
   /** Where a manifest says that a copy is. */
   record Place(String holder, String location) {}
 
-  private record Copy(Machine machine, Disk disk, byte[] content) {}
+  private record Copy(Machine machine, Disk disk, byte[] content, long committedNanos) {}
 
   Copies(Cluster cluster, Damage damage) {
     this.cluster = cluster;
@@ -50,6 +50,11 @@ final class Copies implements Observer {
 
   boolean wasCommitted(Place place) {
     return committed.containsKey(place);
+  }
+
+  /** When it became durable, or 0. */
+  long committedNanos(Place place) {
+    return Optional.ofNullable(committed.get(place)).map(Copy::committedNanos).orElse(0L);
   }
 
   /** Whether the copy is still there, on a disk that will be seen again. */
@@ -91,7 +96,7 @@ final class Copies implements Observer {
             content ->
                 committed.put(
                     new Place(holderOf(machine, disk), location),
-                    new Copy(machine, disk, content)));
+                    new Copy(machine, disk, content, cluster.world().timeline().now())));
   }
 
   @Override

@@ -19,15 +19,19 @@ import tessera.simulation.world.Observer;
 
 /**
  * From when a drain is confirmed until that worker's process ends, no recorded checkpoint has a
- * piece on it, whoever leads and whatever state the checkpoint's job is in.
+ * piece on it, whoever leads and whatever state the checkpoint's job is in. The process is the one
+ * that ran when the operator asked, whether or not the leader had heard of it.
  */
 public final class DrainedMeansUnneeded extends Invariant implements Observer {
   private final Cluster cluster;
 
-  /** The process that ran when each operator first asked. A later one may not have been drained. */
-  private final Map<Machine, Drain> byOperator = new HashMap<>();
-
+  private final Map<Attempt, Asked> attempts = new HashMap<>();
   private final Set<Drain> confirmed = new LinkedHashSet<>();
+
+  private record Attempt(Machine operator, long id) {}
+
+  /** {@code boot} numbers the process that ran at the time, or else the next to start. */
+  private record Asked(String name, Machine worker, int boot) {}
 
   private record Drain(String name, Machine worker, Life process) {}
 
@@ -44,23 +48,28 @@ public final class DrainedMeansUnneeded extends Invariant implements Observer {
     Message message = Frames.decode(frame).message();
     if (message instanceof Message.Ask ask && ask.request() instanceof Request.Drain(String name)) {
       for (Machine worker : cluster.workers()) {
-        if (cluster.nameOf(worker).equals(name) && !mayBeMistakenForItsPredecessor(worker)) {
-          worker
-              .life()
-              .ifPresent(life -> byOperator.putIfAbsent(from, new Drain(name, worker, life)));
+        if (cluster.nameOf(worker).equals(name)) {
+          int boot = worker.boots() + (worker.life().isPresent() ? 0 : 1);
+          attempts.put(new Attempt(from, ask.id()), new Asked(name, worker, boot));
         }
       }
-    } else if (message instanceof Message.Answer answer
-        && answer.reply() instanceof Reply.Accepted
-        && byOperator.containsKey(to)) {
-      confirmed.add(byOperator.get(to));
-      check(cluster.ensemble().record());
+    } else if (message instanceof Message.Answer answer) {
+      Asked asked = attempts.remove(new Attempt(to, answer.id()));
+      if (asked != null && answer.reply() instanceof Reply.Accepted) {
+        confirm(asked);
+      }
     }
   }
 
-  /** A leader that has not yet heard of a restart drains the process that it knows. */
-  private boolean mayBeMistakenForItsPredecessor(Machine worker) {
-    return worker.boots() > 1;
+  private void confirm(Asked asked) {
+    Machine worker = asked.worker;
+    if (worker.boots() < asked.boot) {
+      broken("%s was drained, but has not run since that was asked for", asked.name);
+    } else if (worker.boots() == asked.boot) {
+      world.reach("a restarted worker was drained", asked.boot > 1 ? 1 : 0);
+      worker.life().ifPresent(life -> confirmed.add(new Drain(asked.name, worker, life)));
+      check(cluster.ensemble().record());
+    }
   }
 
   @Override

@@ -32,7 +32,9 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   private static final String CHECKPOINT = "checkpoint-";
 
   private final Cluster cluster;
+  private final Damage damage;
   private final Copies copies;
+  private final LeaderContacts contacts;
   private final Map<String, Saved> byJob = new TreeMap<>();
   private final Map<String, Set<Long>> roundsRecorded = new HashMap<>();
   private final Map<String, Long> roundsAnnounced = new HashMap<>();
@@ -49,7 +51,10 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   public SavedMeansDurable(Cluster cluster, Damage damage) {
     super(cluster.world());
     this.cluster = cluster;
+    this.damage = damage;
     copies = new Copies(cluster, damage);
+    contacts = new LeaderContacts(cluster);
+    world.addObserver(contacts);
     world.addObserver(this);
     world.addObserver(copies);
   }
@@ -116,12 +121,12 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     puts.forEach(
         (key, value) -> {
           if (key.startsWith(CHECKPOINT)) {
-            checkSaved(Long.parseLong(key.substring(CHECKPOINT.length())), value);
+            checkSaved(leader, Long.parseLong(key.substring(CHECKPOINT.length())), value);
           }
         });
   }
 
-  private void checkSaved(long job, byte[] encoded) {
+  private void checkSaved(Machine leader, long job, byte[] encoded) {
     Manifest manifest = Wire.decode(Manifest.class, encoded);
     JobSpec spec = read(JobRecord.Submitted.class, "job-" + job).spec();
     int workers = read(JobRecord.Owners.class, "owners-" + job).members().size();
@@ -133,7 +138,8 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     int due = Math.min(COPIES, workers);
     if (before != null && before.manifest.id() == manifest.id()) {
       checkRelocation(before, manifest);
-      // The job's last members say nothing of how many workers there are now.
+      checkRelocatedCopies(leader, before, manifest);
+      // The least for any piece, however few workers are left.
       due = mayHaveOneCopy(job) ? 1 : 2;
     }
     for (SavedPiece piece : pieces) {
@@ -180,6 +186,57 @@ public final class SavedMeansDurable extends Invariant implements Observer {
         }
       }
     }
+  }
+
+  /**
+   * A re-replicated piece has a copy for each available worker, up to three. Some disks may refuse
+   * writes, so it may have fewer if that is more than the available workers had before.
+   */
+  private void checkRelocatedCopies(Machine leader, Saved before, Manifest after) {
+    for (int i = 0; i < after.chains().size(); i++) {
+      List<Manifest.Segment> old = before.manifest.chains().get(i).segments();
+      List<Manifest.Segment> moved = after.chains().get(i).segments();
+      for (int j = 0; j < moved.size(); j++) {
+        if (!old.get(j).piece().equals(moved.get(j).piece())) {
+          checkMove(
+              leader,
+              before,
+              pieceOf(before, before.manifest, old.get(j).piece()),
+              pieceOf(before, after, moved.get(j).piece()));
+        }
+      }
+    }
+  }
+
+  private void checkMove(Machine leader, Saved saved, SavedPiece from, SavedPiece to) {
+    long durableNanos = to.places().stream().mapToLong(copies::committedNanos).max().orElse(0);
+    List<String> available =
+        cluster.workers().stream()
+            .filter(damage::isUsable)
+            .filter(worker -> contacts.isUnbrokenSince(durableNanos, leader, worker))
+            .map(cluster::nameOf)
+            .toList();
+    int due = Math.min(COPIES, available.size());
+    if (read(JobRecord.Submitted.class, "job-" + saved.job).serves()
+        && !cluster.ensemble().record().containsKey("ending-" + saved.job)) {
+      // While it runs, its copies stay on its own workers.
+      due = Math.min(due, read(JobRecord.Owners.class, "owners-" + saved.job).members().size());
+    }
+    int had =
+        from.lossesThatDestroyIt(
+            place -> available.contains(place.holder()) && copies.isIntact(place));
+    int has = to.lossesThatDestroyIt(_ -> true);
+    if (has < due && has <= had) {
+      broken(
+          "re-replication moved a piece from %s to %s, though %s were available",
+          from.places(), to.places(), available);
+    }
+  }
+
+  private static SavedPiece pieceOf(Saved saved, Manifest manifest, PieceName name) {
+    Manifest.Piece piece =
+        manifest.pieces().stream().filter(each -> each.name().equals(name)).findAny().orElseThrow();
+    return new SavedPiece(Copies.placesOf(saved.job, saved.spec, piece), piece.cellBytes());
   }
 
   private static List<String> contentsOf(Manifest manifest) {

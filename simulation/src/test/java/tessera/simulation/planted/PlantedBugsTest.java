@@ -16,6 +16,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import tessera.simulation.DrainAfterRestartTest;
 import tessera.simulation.Simulation;
 
 /** A check that cannot fail proves nothing: each invariant must catch a bug that breaks it. */
@@ -118,6 +119,12 @@ class PlantedBugsTest {
               "(mayRunAgain() && !recovery",
               "(ended.isEmpty() && !recovery",
               "DrainedMeansUnneeded"),
+          new PlantedBug(
+              "re-replication that makes only two copies",
+              "engine/checkpoint/Rereplication",
+              "Math.min(Holders.COPIES, staying.size())",
+              "Math.min(2, staying.size())",
+              "SavedMeansDurable"),
           new PlantedBug(
               "a new leader that forgets drains",
               "engine/node/controller/Leader",
@@ -226,6 +233,25 @@ scheduler.schedule(LENGTH, () -> {
           .as("that seed without the bug")
           .isEqualTo("passed");
       System.out.printf("%s: %s, at seed %d%n", bug, bug.caughtBy(), seed.getAsLong());
+    }
+  }
+
+  @Test
+  void drainOfAnEarlierProcessIsCaught(@TempDir Path classes) throws Exception {
+    PlantedBug bug =
+        new PlantedBug(
+            "a drain that is confirmed without an answer from the worker",
+            "engine/node/controller/Requests",
+            "drains.confirm(worker.get(), client);",
+            "client.accept(new Reply.Accepted());",
+            "DrainedMeansUnneeded");
+    try (URLClassLoader sabotaged = bug.plant(classes)) {
+      Class<?> type = sabotaged.loadClass(DrainAfterRestartTest.class.getName());
+      Method test = type.getMethod("secondDrainAppliesToTheNewProcess", long.class);
+
+      assertThatThrownBy(() -> test.invoke(type.getConstructor().newInstance(), 1L))
+          .cause()
+          .hasMessageStartingWith(bug.caughtBy());
     }
   }
 

@@ -2,12 +2,20 @@ package tessera.engine.node.controller;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import tessera.engine.record.Term;
 import tessera.engine.recovery.Cluster;
 import tessera.engine.wire.Member;
+import tessera.engine.wire.Reply;
 import tessera.engine.wire.Wire;
 
-/** The drained worker processes. They are recorded, so that a new leader gives them no work. */
+/**
+ * The drained worker processes. They are recorded, so that a new leader gives them no work.
+ *
+ * <p>A drain ends with its process, and the leader may not yet know that a worker has restarted. So
+ * a drain is confirmed only once the process has echoed a stamp that was made after the request.
+ */
 final class Drains {
   private static final String KEY = "drained";
 
@@ -16,10 +24,16 @@ final class Drains {
 
   private record Listed(List<Member> workers) {}
 
+  private record Unconfirmed(Member worker, long stamp, Consumer<Reply> client) {}
+
   private final Cluster cluster;
+  private final LongSupplier newStamp;
+  private final List<Unconfirmed> unconfirmed = new ArrayList<>();
   private final List<Member> drained = new ArrayList<>();
 
-  Drains(Cluster cluster) {
+  /** Workers must be sent each new stamp, which they echo in their heartbeats. */
+  Drains(Cluster cluster, LongSupplier newStamp) {
+    this.newStamp = newStamp;
     this.cluster = cluster;
   }
 
@@ -42,5 +56,25 @@ final class Drains {
     drained.add(worker);
     drained.subList(0, Math.max(0, drained.size() - MOST_REMEMBERED)).clear();
     cluster.term().write(new Term.Changes().put(KEY, Listed.class, new Listed(drained)));
+  }
+
+  /** Accepts once this very process answers. If it is gone instead, the client is to ask again. */
+  void confirm(Member worker, Consumer<Reply> client) {
+    unconfirmed.add(new Unconfirmed(worker, newStamp.getAsLong(), client));
+  }
+
+  void tick() {
+    for (Unconfirmed drain : List.copyOf(unconfirmed)) {
+      boolean alive = cluster.roster().isAlive(drain.worker);
+      if (!alive || cluster.roster().processes(drain.worker).followed() >= drain.stamp) {
+        unconfirmed.remove(drain);
+        drain.client.accept(alive ? new Reply.Accepted() : new Reply.Busy());
+      }
+    }
+  }
+
+  void close() {
+    List.copyOf(unconfirmed).forEach(drain -> drain.client.accept(new Reply.NotLeader()));
+    unconfirmed.clear();
   }
 }

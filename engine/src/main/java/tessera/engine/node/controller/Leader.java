@@ -41,6 +41,7 @@ final class Leader {
   private final Jobs jobs;
   private final Submissions submissions;
   private final Vetting vetting;
+  private final Drains drains;
   private final Requests requests;
   private final Appointments appointments;
 
@@ -53,7 +54,7 @@ final class Leader {
     jobs = new Jobs(cluster);
     submissions = new Submissions(cluster, jobs, this::updateRequests);
     vetting = new Vetting(cluster.term(), controllers);
-    Drains drains = new Drains(cluster);
+    drains = new Drains(cluster, () -> requestedStamp = cluster.term().nextStamp());
     requests = new Requests(cluster, jobs, submissions, drains, vetting, controllers, forwarder);
     appointments =
         new Appointments(
@@ -76,6 +77,7 @@ final class Leader {
     cluster
         .catalog()
         .tick(version -> jobs.all().stream().anyMatch(job -> job.record().hasPinned(version)));
+    drains.tick();
     if (cluster.roster().now() % REVIEW_TICKS == 0) {
       appointments.review(seated());
     }

@@ -73,7 +73,7 @@ final class Requests {
       case Request.Specify(String name) ->
           withJob(name, client, job -> client.accept(new Reply.Specified(job.record().spec())));
       case Request.Call call -> withJob(call.job(), client, job -> job.call(call, client));
-      case Request.Drain(String worker) -> client.accept(drain(worker));
+      case Request.Drain(String worker) -> drain(worker, client);
       case Request.ListJobs _ ->
           client.accept(new Reply.Listed(jobs.all().stream().map(JobRun::summary).toList()));
       case Request.OfTables ofTables -> tables.answer(ofTables, client);
@@ -85,6 +85,7 @@ final class Requests {
 
   void close() {
     watchers.close();
+    drains.close();
     confirmations.close();
   }
 
@@ -122,14 +123,19 @@ final class Requests {
     client.accept(job.isAtRest() ? new Reply.Accepted() : new Reply.Busy());
   }
 
-  private Reply drain(String name) {
+  private void drain(String name, Consumer<Reply> client) {
     Optional<Member> worker =
         cluster.roster().workers().stream().filter(each -> each.name().equals(name)).findFirst();
     if (worker.isEmpty()) {
-      return Reply.badInput("no worker named " + name + " is answering; status lists them");
+      client.accept(Reply.badInput("no worker named " + name + " is answering; status lists them"));
+      return;
     }
     drains.add(worker.get());
-    return whoNeeds(worker.get()).isPresent() ? new Reply.Busy() : new Reply.Accepted();
+    if (whoNeeds(worker.get()).isPresent()) {
+      client.accept(new Reply.Busy());
+    } else {
+      drains.confirm(worker.get(), client);
+    }
   }
 
   private Optional<String> whoNeeds(Member worker) {

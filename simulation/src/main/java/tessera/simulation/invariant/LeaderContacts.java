@@ -1,0 +1,75 @@
+package tessera.simulation.invariant;
+
+import static tessera.simulation.world.Timeline.SECOND;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tessera.engine.wire.Frames;
+import tessera.engine.wire.Message;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.world.Life;
+import tessera.simulation.world.Machine;
+import tessera.simulation.world.Observer;
+
+/** Which workers a leader must know to be alive, because it keeps answering their heartbeats. */
+final class LeaderContacts implements Observer {
+  /** Well under the silence after which a leader gives a worker up. */
+  private static final long LONGEST_GAP = SECOND;
+
+  private record Pair(Machine leader, String worker) {}
+
+  private record Contact(long incarnation, Optional<Life> process, long since, long last) {}
+
+  private final Cluster cluster;
+  private final Map<Pair, Contact> contacts = new HashMap<>();
+
+  LeaderContacts(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Whether the leader has answered the worker's present process from then until now. */
+  boolean isUnbrokenSince(long nanos, Machine leader, Machine worker) {
+    Contact contact = contacts.get(new Pair(leader, cluster.nameOf(worker)));
+    return contact != null
+        && contact.since <= nanos
+        && now() - contact.last <= LONGEST_GAP
+        && worker.life().isPresent()
+        && worker.life().equals(contact.process);
+  }
+
+  @Override
+  public void sent(Machine from, Machine to, ByteBuffer frame) {
+    if (cluster.controllers().contains(from) && cluster.isWorker(to)) {
+      switch (Frames.decode(frame).message()) {
+        case Message.Directive directive -> answered(from, directive);
+        case Message.Directives(List<Message.Directive> all) ->
+            all.forEach(directive -> answered(from, directive));
+        default -> {}
+      }
+    }
+  }
+
+  private void answered(Machine leader, Message.Directive directive) {
+    String name = directive.route().worker().name();
+    long incarnation = directive.route().worker().incarnation();
+    Pair pair = new Pair(leader, name);
+    Contact before = contacts.get(pair);
+    if (before != null && before.incarnation == incarnation && now() - before.last <= LONGEST_GAP) {
+      contacts.put(pair, new Contact(incarnation, before.process, before.since, now()));
+    } else {
+      Optional<Life> process =
+          cluster.workers().stream()
+              .filter(worker -> cluster.nameOf(worker).equals(name))
+              .flatMap(worker -> worker.life().stream())
+              .findFirst();
+      contacts.put(pair, new Contact(incarnation, process, now(), now()));
+    }
+  }
+
+  private long now() {
+    return cluster.world().timeline().now();
+  }
+}
