@@ -67,6 +67,24 @@ class Machine:
                 pids += map(int, path.read_text().split())
         return pids
 
+    def children_as(self, role):
+        """Those that are a "driver", an "executor" or a "sidecar"."""
+        pids = []
+        for pid in self.children():
+            with contextlib.suppress(OSError):
+                words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+                pids += [pid] * (role in words)
+        return pids
+
+    def has_open(self, directory):
+        """Whether one of its children has a file open there."""
+        for pid in self.children():
+            with contextlib.suppress(OSError):
+                descriptors = Path(f"/proc/{pid}/fd").iterdir()
+                if any(os.readlink(each).startswith(directory) for each in descriptors):
+                    return True
+        return False
+
     def signal_children(self, number):
         for pid in self.children():
             with contextlib.suppress(ProcessLookupError):

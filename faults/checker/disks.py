@@ -68,6 +68,8 @@ class Disk:
 
     def free(self):
         (self.root / "filler").unlink(missing_ok=True)
+        # Otherwise a power loss would bring the filler back.
+        self._sync()
 
     def _sync(self):
         shell("sync", "--file-system", self.root)

@@ -1,6 +1,7 @@
 """The faults. Each is a context: in force inside it, undone and recorded on leaving it."""
 
 import contextlib
+import os
 import signal
 import threading
 import time
@@ -86,6 +87,23 @@ class Faults:
             machine.signal_children(signal.SIGSTOP)
             yield
             machine.signal_children(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def signal_role(self, machine, role, number, draw=None):
+        """Kills or pauses the node's children of one role, or with a draw just one of them."""
+        pids = machine.children_as(role)
+        pids = [draw.choice(pids)] if draw and pids else pids
+
+        def send(number):
+            for pid in pids:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, number)
+
+        name = f"{'kill' if number == signal.SIGKILL else 'pause'} of {role if pids else 'no child'}"
+        with self._recorded(name, [machine]):
+            send(number)
+            yield
+            send(signal.SIGCONT)
 
     @contextlib.contextmanager
     def pause_node_alone(self, machine):

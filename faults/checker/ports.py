@@ -57,7 +57,7 @@ def probe(pid, host, own, foreign, dashboards, plain=(), enter=None):
             for version in (ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3):
                 if speaks_tls and _admits(target, credentials, version):
                     admitted.append(f"{version.name} with {name}")
-        control = speaks_tls and _admits(target, own, ssl.TLSVersion.TLSv1_3)
+        control = speaks_tls and admits(target, own)
         result = {"host": host, "port": port, "admitted": admitted, "admits_own": control}
         if port in dashboards:
             result["pages"] = {page: status_of(target, page) for page in DASHBOARD_PAGES}
@@ -84,6 +84,10 @@ def answers(target, greeting):
         except OSError:
             return False
         return bool(answer) and not answer.startswith(TLS_ALERT)
+
+
+def admits(target, credentials):
+    return _admits(target, credentials, ssl.TLSVersion.TLSv1_3)
 
 
 def _admits(target, credentials, version):

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from . import acknowledged, aimed, beyond, frontier, operations, own_jobs, saved_data
-from . import isolation, stripes, variations
+from . import credentials, isolation, last_copies, loading, ownership, stripes, variations
 from ..cluster import Cluster
 from ..files import Directory
 from ..record import Recorder
@@ -31,6 +31,17 @@ NEEDS = {
     saved_data.failed_job_loses_every_disk: (),
     saved_data.one_full_disk: ("isolated",),
     saved_data.one_hung_disk: ("isolated",),
+    last_copies.failed_jobs_keep_two_spares: ("isolated",),
+    last_copies.spare_holders: ("isolated",),
+    last_copies.full_and_hung_disks: ("isolated",),
+    last_copies.drains_outlast_leaders: ("isolated",),
+    loading.loading_text: (),
+    loading.loading_numbers: (),
+    ownership.rival_jobs: (),
+    credentials.renewal: (),
+    credentials.revocation: ("isolated",),
+    credentials.roles: (),
+    isolation.one_child_at_a_time: ("isolated",),
     operations.drain: (),
     operations.deaths_during_drains: (),
     operations.racks: (),

@@ -15,6 +15,7 @@ from ..record import now, wait_until
 SECONDS_TO_FAIL = 30
 SECONDS_TO_END = 10
 PLACES = {"declare": "declare", "program": "the program", "kernel": "round 2"}
+PLACES |= {"merge": "round 2", "codec": "round 2"}
 
 
 def children_alone(setting):
@@ -44,6 +45,29 @@ def children_alone(setting):
         local.play(cluster, setting.seed, draw.sample(steps, len(steps)), ("--partitions", 12))
 
 
+def one_child_at_a_time(setting):
+    """One driver, executor or sidecar fails, and often a second in the recovery from that."""
+    with setting.cluster(workers=4, isolated=True) as cluster:
+        faults, draw = Faults(cluster), random.Random(setting.seed)
+        hosts = {
+            "driver": lambda: cluster.leader,
+            "executor": lambda: draw.choice(cluster.workers),
+            "sidecar": lambda: draw.choice(cluster.controllers),
+        }
+
+        def strike(role, number, seconds):
+            cluster.recorder.claim("check", hosts[role]().children_as(role), f"there is a {role}")
+            with faults.signal_role(hosts[role](), role, number, draw):
+                time.sleep(seconds)
+                if draw.random() < 0.5:
+                    second = draw.choice(list(hosts))
+                    hold(faults.signal_role(hosts[second](), second, signal.SIGKILL, draw), 0)
+
+        kinds = [(signal.SIGKILL, 0.3), (signal.SIGSTOP, 2.7), (signal.SIGSTOP, 6)]
+        steps = [partial(strike, role, *kind) for role in hosts for kind in kinds] * 2
+        local.play(cluster, setting.seed, draw.sample(steps, len(steps)), ("--partitions", 12))
+
+
 def hostile_jobs(setting):
     """Each fails or is cancelled. No other job recovers, and the frontier keeps answering."""
     with setting.cluster(workers=4) as cluster:
@@ -53,11 +77,13 @@ def hostile_jobs(setting):
         def run(where, what):
             name, start = f"{where}-{what}", now()
             words = ("run", "--jar", jar, "Hostile", "--name", name, "--where", where)
-            log = cluster.logs / f"{name}.log"
-            process = commands.start(log, *words, "--what", what)
+            log, marks = cluster.logs / f"{name}.log", cluster.logs / f"{name}.pids"
+            marks.mkdir()
+            process = commands.start(log, *words, "--what", what, "--marks", marks)
             if what == "spin":
                 shown = wait_until(lambda: _is_held_up(commands.job(name)), SECONDS_TO_FAIL, 0.3)
                 recorder.claim("isolation", shown, f"status shows what {name} waits for")
+                wait_until(lambda: os.listdir(marks), SECONDS_TO_FAIL)
                 commands.run("cancel", name)
             try:
                 status = process.wait(SECONDS_TO_FAIL)
@@ -65,10 +91,13 @@ def hostile_jobs(setting):
                 status = process.kill()
             named = what == "spin" or PLACES[where] in log.read_text()
             recorder.claim("isolation", status == 1 and named, f"{name}: {log.read_text()[-600:]}")
+            pids = os.listdir(marks)
+            ended = wait_until(lambda: not any(map(_runs, pids)), SECONDS_TO_END)
+            recorder.claim("isolation", pids and ended, f"nothing of {name} keeps running: {pids}")
             time.sleep(1)
             recorder.add("expect_no_recovery", start, when=name)
 
-        cases = itertools.product(PLACES, ("exit", "halt", "hoard", "spin"))
+        cases = itertools.product(PLACES, ("exit", "halt", "crash", "hoard", "spin"))
         local.play(cluster, setting.seed, [partial(run, *case) for case in cases], ())
 
 

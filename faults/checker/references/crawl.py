@@ -1,0 +1,81 @@
+"""One crawl, written with several kinds of id and with malformed lines among the good ones."""
+
+import copy
+import gzip
+import random
+
+from .pagerank import PageRank
+from .words import mix
+
+FILES = 7
+BAD_LINES = 23
+# Ids that a dictionary might merge, or sort wrongly. The last two agree in their first 300 bytes.
+AWKWARD_IDS = [
+    *("http://a.example", "http://a.example/", "https://a.example/", "HTTP://a.example/"),
+    *("http://a.example:80/", "http://a.example./", "http://example.a/", "http://", "http:///"),
+    *("0", "00", "-1", "a#b", "é", "e\u0301", "x" * 16384, "y" * 300 + "1", "y" * 300 + "2"),
+]
+SPELLINGS = {
+    "dense": str,
+    "hashed": lambda vertex: str(mix(vertex + 1)),
+    "text": lambda vertex: (
+        AWKWARD_IDS[vertex - 1000]
+        if 1000 <= vertex < 1000 + len(AWKWARD_IDS)
+        else f"https://www.site-{mix(vertex // 200) % 10**9}.example/pages/{vertex}.html"
+    ),
+}
+
+
+class Crawl(PageRank):
+    """Most edges stay near their source. One vertex gets a tenth of them, and one sends 70,000.
+
+    Output lines are translated back to vertex numbers, so all spellings must have one digest.
+    """
+
+    ITERATIONS = 8
+
+    def __init__(self, seed, vertices=300_000, edges=1_000_000):
+        draw = random.Random(seed)
+
+        def target(source):
+            kind = draw.random()
+            if kind < 0.7:
+                return (source + draw.randrange(200)) % vertices
+            return vertices // 2 if kind < 0.8 else int(vertices * draw.random() ** 3)
+
+        sources = [draw.randrange(vertices * 9 // 10) for _ in range(edges)]
+        self.links = [(source, target(source)) for source in sources]
+        self.links += [(5, draw.randrange(vertices)) for _ in range(70_000)]
+        self.links += [(1000 + i, 1001 + i) for i in range(len(AWKWARD_IDS))]
+        self.links.sort()
+        self.values = {str(v): rank for v, rank in self._iterate(self.ITERATIONS).items()}
+        self._seed = seed
+
+    def written(self, files, ids, shuffled):
+        """The reference for this graph as new files with these ids, half of them gzipped."""
+        draw, directory = random.Random(self._seed), f"{ids}-{'shuffled' if shuffled else 'sorted'}"
+        names = {vertex: SPELLINGS[ids](int(vertex)) for vertex in self.values}
+        lines = [f"{names[str(a)]}\t{names[str(b)]}\n" for a, b in self.links]
+        if shuffled:
+            draw.shuffle(lines)
+        for number in range(BAD_LINES):
+            lines.insert(draw.randrange(len(lines)), ("7\n", "1 2 3 4\n")[number % 2])
+        for part in range(FILES):
+            text = "".join(lines[len(lines) * part // FILES : len(lines) * (part + 1) // FILES])
+            content = gzip.compress(text.encode(), 1) if part % 2 else text.encode()
+            files.write(f"{directory}/part-{part}", content)
+        spelt = copy.copy(self)
+        spelt.name = directory
+        spelt.options = ["--input", files.location(directory), "--iterations", self.ITERATIONS]
+        spelt.options += ["--ids", "text" if ids == "text" else "numbers"]
+        spelt.options += ["--max-bad-records", BAD_LINES]
+        spelt._vertices = {name: vertex for vertex, name in names.items()}
+        return spelt
+
+    def lines_of(self, name, content):
+        fields = (line.partition(" ") for line in content.decode().splitlines())
+        return [f"{self._vertices.get(id, 'unknown:' + id)} {rank}" for id, _, rank in fields]
+
+    def counts(self):
+        """What every "loaded" event must say."""
+        return dict(vertices=len(self.values), edges=len(self.links), bad_records=BAD_LINES)

@@ -1,0 +1,122 @@
+"""Processes die while a graph is loaded, afterwards, and while it is loaded again."""
+
+import random
+import signal
+import time
+
+from ..faults import Faults, hold
+from ..references.crawl import Crawl
+
+
+def loading_numbers(setting):
+    _run(setting, [("dense", False), ("hashed", True)])
+
+
+def loading_text(setting):
+    """The run with numbers has no faults. It gives the bits that those with text must have."""
+    _run(setting, [("text", False), ("text", True)], calm=[("dense", True)])
+
+
+def _run(setting, inputs, calm=()):
+    crawl, files = Crawl(setting.seed), setting.files()
+    with setting.cluster(workers=5) as cluster:
+        loads = Loads(cluster, files, setting.seed)
+        for spelling in calm:
+            loads.run(crawl.written(files, *spelling))
+        for spelling in inputs:
+            reference = crawl.written(files, *spelling)
+            loads.run(reference)
+            for fault in loads.draw.sample(loads.faults, 5):
+                loads.run(reference, fault, during=True)
+            for fault in loads.draw.sample(loads.faults, 3):
+                loads.run(reference, fault, during=False)
+        cluster.recorder.claim("check", loads.hits >= 3, f"{loads.hits} faults struck a load")
+
+
+class Loads:
+    def __init__(self, cluster, files, seed):
+        self.draw = random.Random(seed)
+        self.hits = 0
+        self.faults = [self.one_worker, self.two_workers, self.workers_in_turn, self.one_executor]
+        self.faults += [self.paused_worker, self.leader, self.driver, self.worker_then_leader]
+        self._cluster = cluster
+        self._files = files
+        self._inject = Faults(cluster)
+        self._count = 0
+        self._load_seconds = 0
+        self._notes = {}
+
+    def run(self, reference, fault=None, during=False):
+        cluster, draw = self._cluster, self.draw
+        cluster.expect_everyone()
+        self._count += 1
+        name = f"{reference.name}-{self._count}-{fault.__name__ if fault else 'calm'}"
+        job = cluster.batch_job(self._files, name, reference)
+        job.start("--checkpoint-every", 2, "--partitions", draw.choice([3, 5, 10, 23]))
+        if fault and during:
+            job.wait(lambda: self._is_reading(reference))
+            job.wait(seconds=self._load_seconds * draw.uniform(0, 0.6))
+            self.hits += "loaded" not in job.events.seen
+        elif fault:
+            rounds = draw.randrange(reference.ITERATIONS + 1)
+            job.wait(lambda: job.events.of("loaded") and len(job.events.of("round")) >= rounds)
+        if fault:
+            fault(job)
+        job.wait()
+        job.end()
+        self._judge(job, reference)
+        if not fault and job.events.of("loaded"):
+            self._load_seconds = job.events.of("loaded")[0]["seconds"]
+
+    def _judge(self, job, reference):
+        claim, counts = self._cluster.recorder.claim, reference.counts()
+        told = [{key: event.get(key) for key in counts} for event in job.events.of("loaded")]
+        right = told and all(each == counts for each in told)
+        claim("bad-records", right, f"{job.name} reports {counts}: {told}")
+        notes = {event["message"] for event in job.events.of("note") if "part-" in event["message"]}
+        first = self._notes.setdefault(reference.name, notes)
+        claim("bad-records", len(notes) == 20 and notes == first, f"{job.name} shows {notes}")
+
+    def _is_reading(self, reference):
+        time.sleep(0.01)
+        directory = self._files.location(reference.name)
+        return any(worker.has_open(directory) for worker in self._cluster.workers)
+
+    def _workers(self, count):
+        return self.draw.sample(self._cluster.workers, count)
+
+    def _await_reload(self, job):
+        job.wait(lambda: "fault" in job.events.seen, seconds=10)
+        job.wait(seconds=self._load_seconds * self.draw.uniform(0, 0.5))
+
+    def one_worker(self, job):
+        with self._inject.kill(self._workers(1), self.draw, "empty"):
+            job.wait()
+
+    def two_workers(self, job):
+        hold(self._inject.kill(self._workers(2), self.draw, "empty"), 0.5)
+
+    def workers_in_turn(self, job):
+        first, second = self._workers(2)
+        with self._inject.kill([first], self.draw):
+            self._await_reload(job)
+            hold(self._inject.kill([second], self.draw), 0)
+
+    def worker_then_leader(self, job):
+        with self._inject.kill(self._workers(1), self.draw):
+            self._await_reload(job)
+            self.leader(job)
+
+    def one_executor(self, job):
+        hold(self._inject.signal_role(self._workers(1)[0], "executor", signal.SIGKILL), 0)
+
+    def driver(self, job):
+        hold(self._inject.signal_role(self._cluster.leader, "driver", signal.SIGKILL), 0)
+
+    def paused_worker(self, job):
+        """It wakes while the others read its files again."""
+        with self._inject.pause(self._workers(1)):
+            self._await_reload(job)
+
+    def leader(self, job):
+        hold(self._inject.kill([self._cluster.leader], self.draw), 0.5)
