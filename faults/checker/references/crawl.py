@@ -3,9 +3,12 @@
 import copy
 import gzip
 import random
+import re
 
+from .graphs import Components, Paths
 from .pagerank import PageRank
-from .words import mix
+from .reference import Reference
+from .words import WORD, mix
 
 FILES = 7
 BAD_LINES = 23
@@ -79,3 +82,44 @@ class Crawl(PageRank):
     def counts(self):
         """What every "loaded" event must say."""
         return dict(vertices=len(self.values), edges=len(self.links), bad_records=BAD_LINES)
+
+
+class Ranks(Reference):
+    """A graph too large to rank here. With the ids left out, the verdict compares the bits."""
+
+    code = "pagerank"
+
+    def __init__(self, name, location, *options):
+        self.name = name
+        self.options = ["--input", location, "--iterations", Crawl.ITERATIONS, *options]
+
+    def lines_of(self, name, content):
+        return content.decode().split()[1::2]
+
+    def differences(self, lines):
+        return [] if abs(sum(map(float, lines)) - 1) < 1e-6 else ["the ranks do not sum to 1"]
+
+
+def _url(vertex):
+    """These sort as the numbers do, so a component's label is still that of its smallest."""
+    return f"http://example.org/{vertex:020}"
+
+
+class WithUrls:
+    def write_input(self, files, directory):
+        for part in range(3):
+            text = "".join(f"{_url(a)} {_url(b)} {w}\n" for a, b, w in self.links[part::3])
+            files.write(f"{directory}/part-{part}", text.encode())
+        self.options = [_url(word) if word == WORD else word for word in self.options]
+        self.options += ["--ids", "text", "--input", files.location(directory)]
+
+    def lines_of(self, name, content):
+        return re.sub(r"http://example.org/0{0,19}", "", content.decode()).splitlines()
+
+
+class TextComponents(WithUrls, Components):
+    name = "components-input"
+
+
+class TextPaths(WithUrls, Paths):
+    name = "paths-input"

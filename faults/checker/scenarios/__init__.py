@@ -37,6 +37,8 @@ NEEDS = {
     last_copies.drains_outlast_leaders: ("isolated",),
     loading.loading_text: (),
     loading.loading_numbers: (),
+    loading.loading_in_passes: (),
+    loading.text_components_and_paths: (),
     ownership.rival_jobs: (),
     credentials.renewal: (),
     credentials.revocation: ("isolated",),

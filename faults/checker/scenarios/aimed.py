@@ -66,11 +66,11 @@ class Aimed:
         return hit
 
     def _await_loading(self, job):
-        def bytes_read():
-            return sum(map(_bytes_read, self._cluster.workers))
+        def total():
+            return sum(map(bytes_read, self._cluster.workers))
 
-        goal = bytes_read() + self._draw.uniform(1e6, 12e6)
-        return job.wait(lambda: bytes_read() > goal) and "loaded" not in job.events.seen
+        goal = total() + self._draw.uniform(1e6, 12e6)
+        return job.wait(lambda: total() > goal) and "loaded" not in job.events.seen
 
     def _await_output(self, job):
         job.wait(lambda: any(each["round"] == ITERATIONS for each in job.events.of("round")))
@@ -130,7 +130,7 @@ class Aimed:
         return self._draw.choice(self._cluster.workers)
 
 
-def _bytes_read(machine):
+def bytes_read(machine):
     """A process's count takes in those of its children once they have ended."""
     total = 0
     for pid in [machine.process.pid, *machine.children()]:

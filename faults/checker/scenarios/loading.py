@@ -3,9 +3,12 @@
 import random
 import signal
 import time
+from pathlib import Path
 
+from ..commands import shell
 from ..faults import Faults, hold
-from ..references.crawl import Crawl
+from ..references.crawl import Crawl, Ranks, TextComponents, TextPaths
+from .aimed import bytes_read
 
 
 def loading_numbers(setting):
@@ -15,6 +18,42 @@ def loading_numbers(setting):
 def loading_text(setting):
     """The run with numbers has no faults. It gives the bits that those with text must have."""
     _run(setting, [("text", False), ("text", True)], calm=[("dense", True)])
+
+
+def text_components_and_paths(setting):
+    """Both need the dictionary after the recovery: for the source, and for other workers' ids."""
+    files = setting.files()
+    with setting.cluster(workers=5) as cluster:
+        loads = Loads(cluster, files, setting.seed)
+        for reference in (TextComponents(setting.seed), TextPaths(setting.seed)):
+            reference.write_input(files, reference.name)
+            for fault in (None, loads.two_workers, loads.workers_in_turn, loads.worker_then_leader):
+                loads.run(reference, fault)
+
+
+def loading_in_passes(setting):
+    """Hashed and shuffled edges that do not fit in the heaps at once. Dense ids give the bits."""
+    cluster, files, edges = setting.cluster(workers=5), setting.files(), "70M"
+    cluster.environment["TESSERA_HEAP"] = "384m"
+    words = ("generate", "graph", "--shape", "web", "--links", edges, "--seed", setting.seed)
+    words += ("--ids", "hashed", "--shuffle", "--compression", "zstd")
+    shell(*cluster.commands.line(*words, "--output", files.location("hashed")), capture_output=True)
+    size = sum(path.stat().st_size for path in Path(files.location("hashed")).iterdir())
+    dense = Ranks("dense", f"generated:web?links={edges}&seed={setting.seed}", "--memory", "512m")
+    hashed = Ranks("hashed", files.location("hashed"))
+    with cluster:
+        loads = Loads(cluster, files, setting.seed, partitions=[20, 23])
+        loads.run(dense)
+        before = sum(map(bytes_read, cluster.workers))
+        loads.run(hashed)
+        times = (sum(map(bytes_read, cluster.workers)) - before) / size
+        cluster.recorder.claim("check", times > 1.8, f"the input was read {times:.1f} times")
+        for fault, during in (
+            (loads.one_executor, True),
+            (loads.one_worker, False),
+            (loads.worker_then_leader, False),
+        ):
+            loads.run(hashed, fault, during)
 
 
 def _run(setting, inputs, calm=()):
@@ -34,7 +73,7 @@ def _run(setting, inputs, calm=()):
 
 
 class Loads:
-    def __init__(self, cluster, files, seed):
+    def __init__(self, cluster, files, seed, partitions=(3, 5, 10, 23)):
         self.draw = random.Random(seed)
         self.hits = 0
         self.faults = [self.one_worker, self.two_workers, self.workers_in_turn, self.one_executor]
@@ -42,6 +81,7 @@ class Loads:
         self._cluster = cluster
         self._files = files
         self._inject = Faults(cluster)
+        self._partitions = partitions
         self._count = 0
         self._load_seconds = 0
         self._notes = {}
@@ -52,19 +92,20 @@ class Loads:
         self._count += 1
         name = f"{reference.name}-{self._count}-{fault.__name__ if fault else 'calm'}"
         job = cluster.batch_job(self._files, name, reference)
-        job.start("--checkpoint-every", 2, "--partitions", draw.choice([3, 5, 10, 23]))
+        job.start("--checkpoint-every", 2, "--partitions", draw.choice(self._partitions))
         if fault and during:
             job.wait(lambda: self._is_reading(reference))
             job.wait(seconds=self._load_seconds * draw.uniform(0, 0.6))
             self.hits += "loaded" not in job.events.seen
         elif fault:
-            rounds = draw.randrange(reference.ITERATIONS + 1)
+            rounds = draw.randrange(Crawl.ITERATIONS + 1)
             job.wait(lambda: job.events.of("loaded") and len(job.events.of("round")) >= rounds)
         if fault:
             fault(job)
         job.wait()
         job.end()
-        self._judge(job, reference)
+        if isinstance(reference, Crawl):
+            self._judge(job, reference)
         if not fault and job.events.of("loaded"):
             self._load_seconds = job.events.of("loaded")[0]["seconds"]
 
