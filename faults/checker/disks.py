@@ -5,11 +5,14 @@ import fcntl
 import os
 import shutil
 import struct
+import subprocess
 
 from .commands import shell
+from .record import wait_until
 
 EXT4_SHUTDOWN = 0x8004587D
 WITHOUT_FLUSHING = 2
+SECONDS_TO_LET_GO = 10
 
 
 class Disk:
@@ -111,7 +114,12 @@ class OwnDisk(Disk):
         os.close(descriptor)
 
     def restore_power(self):
-        shell("umount", self.root)
+        # A process that is ending loses its command line before it closes its files.
+        def unmount():
+            return subprocess.run(["umount", self.root], capture_output=True).returncode == 0
+
+        if not wait_until(unmount, SECONDS_TO_LET_GO):
+            raise OSError(f"a process of the killed node still uses {self.root}")
         self._mount()
 
     def discard(self):

@@ -99,8 +99,8 @@ class Faults:
                 with contextlib.suppress(ProcessLookupError):
                     os.kill(pid, number)
 
-        name = f"{'kill' if number == signal.SIGKILL else 'pause'} of {role if pids else 'no child'}"
-        with self._recorded(name, [machine]):
+        verb = "kill" if number == signal.SIGKILL else "pause"
+        with self._recorded(f"{verb} of {role if pids else 'no child'}", [machine]):
             send(number)
             yield
             send(signal.SIGCONT)

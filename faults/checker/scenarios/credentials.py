@@ -104,10 +104,11 @@ def revocation(setting):
             client = _grant(cluster, "update", f"client-{key}")
             claim("check", client.update(key, 1, f"first-{key}", 60) == 0, "it works at first")
             events = cluster.logs / f"attached-{key}.events"
-            attached = _grant(cluster, "submit", f"attached-{key}", "--name", f"client-{key}").start(
-                cluster.logs / "attached.log", "resume", "counters", "--events", events
-            )
-            claim("check", wait_until(lambda: events.exists() and events.read_text(), 60), "attached")
+            namesake = _grant(cluster, "submit", f"attached-{key}", "--name", f"client-{key}")
+            words = ("resume", "counters", "--events", events)
+            attached = namesake.start(cluster.logs / "attached.log", *words)
+            following = wait_until(lambda: events.exists() and events.read_text(), 60)
+            claim("check", following, "a command is attached")
             result = _on_cluster(admin, "revoke", f"client-{key}")
             fault()
             claim("revoked", result.returncode == 0, f"revoke succeeds: {result.stderr}")
@@ -127,7 +128,7 @@ def revocation(setting):
 
 
 def renewal(setting):
-    """The nodes' credentials are replaced under load, and the old ones revoked or left to expire."""
+    """Nodes get new credentials under load. The old ones are revoked, or left to expire."""
     with setting.cluster(workers=4) as cluster:
         claim, admin = cluster.recorder.claim, cluster.commands
         draw, faults = random.Random(setting.seed), Faults(cluster)

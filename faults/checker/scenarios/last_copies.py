@@ -54,7 +54,8 @@ def drains_outlast_leaders(setting):
             hold(fault(), 5)
             cluster.expect_everyone()
             counters.expect_working("drain", f"after {change}")
-            entry = next(w for w in cluster.commands.status(30)["workers"] if w["id"] == drained.name)
+            workers = cluster.commands.status(30)["workers"]
+            entry = next(worker for worker in workers if worker["id"] == drained.name)
             idle = entry["partitions"] == 0 and "drained" in entry["excluded"]
             cluster.recorder.claim("drain", idle, f"after {change}, it is still drained: {entry}")
             with faults.kill([drained, *lost], draw, "empty"):
