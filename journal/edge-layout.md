@@ -55,6 +55,13 @@ A quarter of a crawl's vertices have no edges, at random, so a kernel's test for
 2,048 vertices at a time, those with edges first. Converting values to fixed point and checking the sum's bound took 4 ns a
 vertex in one loop with branches. It is now four loops without any, and the old one runs only where a batch might overflow.
 
+## Totals that arrive
+
+With 40B edges on 100 one-core VMs, merging arrivals was 13% of an executor's round: each sender has a total for one vertex in
+130, so every value missed the cache. Sparse totals are now kept packed until the round's last has come, and merged together, 64K
+vertices at a time. In `bench/jmh/run ArrivingTotals`, which has that shape, a value takes 4.7 ns where it took 12.5. The price
+is about 100 MB on such a worker, and that the merging no longer overlaps with waiting for the slowest sender.
+
 ## Loading
 
 The steps are [as they were](links-loading.md): read and sample, cut ranges, shuffle, exchange keys. What changed:
@@ -90,7 +97,7 @@ This is the first version, d0630cc, with sliced rows.
 - Values for other workers leave after a worker's kernels have all run, so its internal edges are not summed while they travel.
   That order would need an array of all values, 8 bytes a source, and a relay could send on its totals no sooner.
 - Unless all weights are 1, each takes 8 bytes, and weighted edges have no unrolled loops.
-- Values that arrive are merged at once, so each sender sweeps the table once. Merging them block by block was not tried.
+- On a few workers, totals that arrive are merged at once, so each sender sweeps the table once.
 - Hashed ids take 16 bytes an edge from parsing until their sources are numbered, which is the peak.
 - An input that is not grouped by source is read whole again after a death. A slow reader's splits are not taken by others.
 - Relays do not combine above about 230M edges on a 4 GiB worker, for lack of memory.

@@ -15,7 +15,7 @@ public interface PreparedExchange {
   /** Sends what is still to be sent, once all of this worker's kernels have returned. */
   void send(Lanes lanes) throws IOException;
 
-  /** Merges values into the pending version of their table. */
+  /** Merges values into the pending version of their table, or keeps them for {@link #finish}. */
   void receive(ByteBuffer message);
 
   /** Is offered a message that this worker relays, to combine it with others. */
@@ -23,6 +23,11 @@ public interface PreparedExchange {
 
   /** Sends what was held. */
   void release(Lanes lanes) throws IOException;
+
+  /**
+   * Merges what it has kept for a partition. Called once all has arrived, just before the commit.
+   */
+  void finish(int partition);
 
   /** The memory that its buffers take, roughly. Callable from any thread. */
   long bytes();

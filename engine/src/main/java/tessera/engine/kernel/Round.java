@@ -190,6 +190,9 @@ final class Round implements Step {
   private void commit(int partition, Lane lane) {
     busy.add(partition);
     try {
+      for (PreparedExchange exchange : workshop.exchanges()) {
+        exchange.finish(partition);
+      }
       for (HeldTable<?> table : workshop.tables().all()) {
         lane.checkAborted();
         table.commit(partition);

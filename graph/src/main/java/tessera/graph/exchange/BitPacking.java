@@ -42,8 +42,10 @@ public final class BitPacking {
     return at + Long.BYTES;
   }
 
-  public static void unpack(byte[] bytes, int start, long[] values, int count) {
-    for (int from = 0, at = start; from < count; from += 8) {
+  /** Returns where the values after these begin, if the count is a multiple of eight. */
+  public static int unpack(byte[] bytes, int start, long[] values, int count) {
+    int at = start;
+    for (int from = 0; from < count; from += 8) {
       int bits = bytes[at++];
       long mask = Bits.mask(bits);
       for (int i = 0; i < 8; i++) {
@@ -52,6 +54,7 @@ public final class BitPacking {
       }
       at += bits;
     }
+    return at;
   }
 
   private static int packEight(long[] values, int from, byte[] bytes, int start) {

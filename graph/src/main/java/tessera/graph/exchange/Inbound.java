@@ -3,9 +3,12 @@ package tessera.graph.exchange;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import tessera.engine.table.NumberTable;
 import tessera.engine.table.dense.DensePartition;
+import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.Combiner;
 import tessera.graph.layout.ExternalEdges;
 import tessera.graph.layout.GroupedRows;
@@ -13,22 +16,46 @@ import tessera.graph.layout.LocalGraph;
 
 /** Merges the values that reach a worker along edges into one table's pending version. */
 public final class Inbound {
+  /** A sender with totals for under one vertex in so many, a cache line's, has them deferred. */
+  private static final int SPARSE = 8;
+
+  /** Unless the partition has no more blocks of vertices than this, and so stays in the cache. */
+  private static final int CACHED_BLOCKS = 4;
+
   private final LocalGraph graph;
   private final NumberTable table;
+  private final BlockSizes sizes;
   private final Combiner combiner;
+
+  /** By partition. */
+  private final Map<Integer, DeferredTotals> deferred = new ConcurrentSkipListMap<>();
 
   /** Arrays to unpack into that no thread is using. */
   private final Queue<long[]> spare = new ArrayDeque<>();
 
-  public Inbound(LocalGraph graph, NumberTable table) {
+  public Inbound(LocalGraph graph, NumberTable table, BlockSizes sizes) {
+    this.sizes = sizes;
     this.graph = graph;
     this.table = table;
     combiner = new Combiner(table.fold(), false);
   }
 
+  /** Whether a sender's totals for so many of a partition's vertices wait for {@link #finish}. */
+  public static boolean defers(double keys, double vertices, BlockSizes sizes) {
+    return keys * SPARSE < vertices && vertices > CACHED_BLOCKS * sizes.blockVertices();
+  }
+
   /** Takes a message from just after its prefix. Callable from several threads at once. */
   public void receive(ByteBuffer message) {
     ValueHeader header = ValueHeader.read(message);
+    int[] vertices = verticesOf(header);
+    int all = graph.partition(header.partition()).vertices().count();
+    if (header.channel() == ExternalEdges.TOTALS && defers(vertices.length, all, sizes)) {
+      deferred
+          .computeIfAbsent(header.partition(), _ -> new DeferredTotals())
+          .add(vertices, header.firstKey(), header.count(), message);
+      return;
+    }
     long[] values = borrow(BitPacking.padded(header.count()));
     header.unpack(message, values);
     merge(header, values, 0);
@@ -37,10 +64,25 @@ public final class Inbound {
     }
   }
 
+  /** Merges what was deferred for a partition, once all of a round's messages have come. */
+  public void finish(int partition) {
+    DeferredTotals totals = deferred.get(partition);
+    if (totals != null && !totals.isEmpty()) {
+      DensePartition dense = table.dense(partition);
+      synchronized (dense) {
+        totals.mergeInto(dense.pendingForAll(), sizes.blockVertices(), combiner);
+      }
+    }
+  }
+
+  /** Callable from any thread. */
+  public long bytes() {
+    return deferred.values().stream().mapToLong(DeferredTotals::bytes).sum();
+  }
+
   /** Merges the values, from this position on, that the header describes. */
   void merge(ValueHeader header, long[] values, int from) {
-    int[] vertices =
-        graph.partition(header.partition()).routing().verticesOf(header.groups(), header.channel());
+    int[] vertices = verticesOf(header);
     DensePartition dense = table.dense(header.partition());
     synchronized (dense) {
       long[] pending = dense.pendingForAll();
@@ -62,6 +104,13 @@ public final class Inbound {
         rows.mergeInto(dense.pendingForAll(), values, along);
       }
     }
+  }
+
+  private int[] verticesOf(ValueHeader header) {
+    return graph
+        .partition(header.partition())
+        .routing()
+        .verticesOf(header.groups(), header.channel());
   }
 
   private long[] borrow(int length) {

@@ -6,6 +6,7 @@ import tessera.engine.assignment.Assignment;
 import tessera.engine.exchange.Tuning;
 import tessera.engine.kernel.InputEstimate;
 import tessera.graph.GraphInput;
+import tessera.graph.exchange.Inbound;
 import tessera.graph.exchange.Scatter;
 import tessera.graph.layout.BlockSizes;
 
@@ -34,6 +35,8 @@ public record GraphEstimate(GraphInput input, GraphSample sample) implements Inp
 
   /** For each distinct one, a total on the relay and an index on the receiver. */
   private static final int COMBINED_KEY_BYTES = 12;
+
+  private static final int PACKED_TOTAL_BYTES = 4;
 
   /** Relays with more keys than this do not combine in a small machine's heap. */
   private static final double MOST_RELAYED_KEYS = 16e6;
@@ -90,7 +93,18 @@ public record GraphEstimate(GraphInput input, GraphSample sample) implements Inp
         Scatter.heldValues(binned(workers) / workers, sources() / workers, BlockSizes.DEFAULT);
     // Besides the hubs' values, a thread has a block of values and one of totals.
     entries += (BlockSizes.DEFAULT.hubBlocks() + 2) * blocks;
-    return workers * entries * Long.BYTES + relayBytes(workers);
+    return workers * entries * Long.BYTES + relayBytes(workers) + deferredBytes(workers);
+  }
+
+  /** Sparse totals are kept, packed, until all have come. */
+  private double deferredBytes(int workers) {
+    double keys = keys(workers, workers);
+    double partition =
+        (double) sample.vertices() / workers / Assignment.partitionsPerWorker(workers);
+    return Inbound.defers(
+            keys / workers / sample.vertices() * partition, partition, BlockSizes.DEFAULT)
+        ? keys * PACKED_TOTAL_BYTES
+        : 0;
   }
 
   /**

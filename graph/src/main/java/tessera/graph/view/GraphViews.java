@@ -85,7 +85,9 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
 
   @Override
   public long bytes() {
-    return bytesInScatters.get() + relays.values().stream().mapToLong(RelayCombiner::bytes).sum();
+    return bytesInScatters.get()
+        + inbounds.values().stream().mapToLong(Inbound::bytes).sum()
+        + relays.values().stream().mapToLong(RelayCombiner::bytes).sum();
   }
 
   /** The scatter for a kernel that has sent to the table so many times before in this round. */
@@ -140,8 +142,13 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
     }
   }
 
+  @Override
+  public void finish(int partition) {
+    inbounds.values().forEach(inbound -> inbound.finish(partition));
+  }
+
   private Inbound inbound(int table) {
-    return inbounds.computeIfAbsent(table, _ -> new Inbound(local, numbers(table)));
+    return inbounds.computeIfAbsent(table, _ -> new Inbound(local, numbers(table), sizes));
   }
 
   private byte[] prefix(int table) {

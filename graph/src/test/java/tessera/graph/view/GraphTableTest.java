@@ -196,6 +196,18 @@ class GraphTableTest {
     assertThat(workers.getLast().bytes() > 16 * 50_000).isEqualTo(oneDiffers);
   }
 
+  /** Each worker has totals for a few of a partition's vertices, in several messages. */
+  @Test
+  void sparseTotalsAreMergedBlockByBlock() throws IOException {
+    sizes = new BlockSizes(500, 3000, 1, 1 << 18, 1);
+    for (int i = 0; i < 120_000; i++) {
+      source.add(i / 2, i % 4 == 0 ? random.nextInt(60_000) : i / 2);
+    }
+    FakeSteps steps = new FakeSteps(workers(9), evenly(9, 9), random);
+    table().load(steps, Optional.empty());
+    new Probe(source, input).check(steps);
+  }
+
   /** One source's internal targets lie further apart than 16 bits can say. */
   @Test
   void internalEdgesMayBeFarApart() throws IOException {

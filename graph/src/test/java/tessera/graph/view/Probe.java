@@ -230,6 +230,7 @@ final class Probe {
     @Override
     public byte[] finish(Lanes lanes) {
       for (int partition : placement.partitionsOf(worker)) {
+        exchange.finish(partition);
         tables.all().forEach(table -> table.commit(partition));
       }
       return new byte[0];
