@@ -14,6 +14,11 @@
       <artifactId>tessera-storage</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
     <!-- Only so that it is built first: the tests run it as a user would. -->
     <dependency>
       <groupId>dev.tessera</groupId>

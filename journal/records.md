@@ -27,3 +27,10 @@ with half its input. So the kernel's run remembers the failure, as it does for o
 
 Holding the parser's objects would make each visit free, but their size cannot be known for `plan` or `status`, a kernel could change
 them and so behave differently after a recovery, and the collector would trace them all. They are held encoded, in 64 KiB blocks.
+
+## Vectors from Parquet
+
+k-means gives each partition an equal run of vectors. Assigning whole row groups, as records do, would put a file from pandas, which has
+one row group for up to a million rows, on one thread for every round. So the driver counts rows from the footers, and a partition decodes and
+skips the rows before its own in its first row group. That wastes some time once, during loading. The dimension comes from the footer too, as
+values divided by rows, because reading one row would load a whole row group into the driver's small heap.

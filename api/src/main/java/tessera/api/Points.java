@@ -7,12 +7,34 @@ import java.util.List;
  * float32 vectors of one length, numbered from 0 across the input's files in name order. Each
  * partition holds an equal run of them.
  *
- * @param location a {@code .fvecs} file, a directory of them, or generated vectors
+ * @param files {@code .fvecs}, {@code .npy} or Parquet files, or generated vectors. Their columns, in
+ *     Parquet, are the id and the vector, or the vector alone
+ * @param textIds whether ids that are integers in the files are written as text
  */
-public record Points(int index, String name, String location) implements Input<Points.View> {
+public record Points(int index, String name, FileInput files, boolean textIds) implements Input<Points.View> {
+  /** One file or directory, with the usual columns. */
+  public Points(int index, String name, String location) {
+    this(index, name, FileInput.of(location), false);
+  }
+
+  /** Declares the points that {@code --input}, {@code --columns} and {@code --ids} describe. */
+  public static Points declare(Tables tables, String name, Options options) {
+    FileInput files = FileInput.from(options);
+    String ids = options.optionalText("--ids").orElse("numbers");
+    if (!ids.equals("numbers") && !ids.equals("text")) {
+      throw new BadInputException("--ids: expected numbers or text, found \"" + ids + "\"");
+    }
+    return tables.input(index -> new Points(index, name, files, ids.equals("text")));
+  }
+
+  /** The files, for messages. */
+  public String location() {
+    return files.name();
+  }
+
   @Override
   public List<String> locations() {
-    return List.of(location);
+    return files.locations();
   }
 
   /** One partition's points, as a kernel sees them. */
@@ -25,6 +47,14 @@ public record Points(int index, String name, String location) implements Input<P
 
     /** How many points this partition holds. */
     int size();
+
+    /**
+     * Adds the id of one of this partition's points to a line, in the type that the files have it in.
+     * If they have no ids, it adds the point's number.
+     */
+    default Output.Lines writeId(Output.Lines lines, long number) {
+      return lines.add(number);
+    }
 
     /** Visits this partition's points in the order of their numbers. */
     void forEach(Visitor visitor);

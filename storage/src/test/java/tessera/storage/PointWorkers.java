@@ -18,7 +18,7 @@ import tessera.engine.step.Lanes;
 import tessera.engine.step.Placement;
 import tessera.engine.step.Step;
 import tessera.engine.step.Steps;
-import tessera.engine.vectors.PointTable;
+import tessera.storage.vectors.PointTable;
 
 /** Some workers' tables of points, which take their steps in turn on the calling thread. */
 final class PointWorkers implements Steps, Lanes, Lane {

@@ -1,5 +1,6 @@
 package tessera.storage;
 
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,7 +20,7 @@ import tessera.engine.step.InputTable.Loaded;
 import tessera.storage.generate.VectorFiles;
 import tessera.storage.generate.VectorRecipe;
 
-/** The engine's table of points, on real files. */
+/** The table of points, on real files. */
 class VectorInputTest {
   @TempDir Path input;
 
@@ -72,9 +73,49 @@ class VectorInputTest {
 
   @Test
   void inputsThatAreNotVectorsAreRefused() throws IOException {
+    assertRefused("the input is empty");
+    write("a", npy("<f4", "False", "(0, 3)", new byte[0]));
     assertRefused("holds no vectors");
     Files.writeString(input.resolve("a"), "1 2\n3 4\n");
     assertRefused("/a: vector 0", "is it a .fvecs file?");
+  }
+
+  @Test
+  void npyFilesOfEachWidthAreReadBesideFvecs() throws IOException {
+    ByteBuffer doubles = ByteBuffer.allocate(32).order(ByteOrder.LITTLE_ENDIAN);
+    doubles.putDouble(0.1).putDouble(-2).putDouble(3).putDouble(4);
+    write("a.npy", npy("<f8", "False", "(2, 2)", doubles.array()));
+    write("b.fvecs", fvecs(new float[] {5, 6}));
+    write("c", npy("<f2", "False", "(1, 2)", new byte[] {0, 0x3c, 0, (byte) 0xc1}));
+    write("d", npy("<f4", "False", "(1, 2)", Arrays.copyOfRange(fvecs(new float[] {7, 8}), 4, 12)));
+    assertThat(read(input.toString()))
+        .containsExactly(
+            List.of(0.1f, -2f), List.of(3f, 4f), List.of(5f, 6f), List.of(1f, -2.5f), List.of(7f, 8f));
+  }
+
+  @Test
+  void npyFilesThatWouldBeMisreadAreRefused() throws IOException {
+    write("a", npy("<f4", "True", "(2, 2)", new byte[16]));
+    assertRefused("C order");
+    write("a", npy(">f4", "False", "(2, 2)", new byte[16]));
+    assertRefused("little-endian");
+    write("a", npy("<f4", "False", "(1, 2, 2)", new byte[16]));
+    assertRefused("two dimensions");
+    write("a", npy("<f4", "False", "(2, 2)", new byte[8]));
+    assertRefused("/a: damaged .npy file");
+    write("a", npy("<f4", "False", "(2, 2)", new byte[16]));
+    write("b", npy("<f4", "False", "(1, 4)", new byte[16]));
+    assertRefused("/a has vectors of 2 dimensions", "/b has vectors of 4");
+  }
+
+  private static byte[] npy(String type, String fortranOrder, String shape, byte[] data) {
+    String fields =
+        "{'descr': '%s', 'fortran_order': %s, 'shape': %s, }".formatted(type, fortranOrder, shape);
+    String header = "\u0093NUMPY\1\0v\0" + "%-117s\n".formatted(fields);
+    return ByteBuffer.allocate(header.length() + data.length)
+        .put(header.getBytes(StandardCharsets.ISO_8859_1))
+        .put(data)
+        .array();
   }
 
   @Test

@@ -49,8 +49,8 @@ public final class BundledJobs {
           new Entry(
               "kmeans",
               KMeans::new,
-              "--input IN --output OUT (--k K [--seed 1] | --centroids FILE) [--iterations 10] [--tolerance 0]",
-              "Clusters .fvecs vectors by Lloyd's algorithm, with the same bits on any workers."),
+              "--input IN --output OUT (--k K [--seed 1] | --centroids FILE) [--columns ID,VECTOR] [--iterations 10] [--tolerance 0]",
+              "Clusters .fvecs, .npy or Parquet vectors by Lloyd's algorithm, with the same bits on any workers."),
           new Entry(
               "wordcount",
               WordCount::new,

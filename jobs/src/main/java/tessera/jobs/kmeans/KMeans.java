@@ -28,7 +28,7 @@ import tessera.api.Tables;
 public final class KMeans implements Job {
   @Override
   public Program declare(Tables tables, Options options) {
-    Points points = tables.points("vectors", options.location("--input"));
+    Points points = Points.declare(tables, "vectors", options);
     Start start = start(tables, options, points);
     long iterations = options.integer("--iterations", 0, Integer.MAX_VALUE, 10);
     double tolerance = options.number("--tolerance", 0, Double.MAX_VALUE, 0);
@@ -67,7 +67,7 @@ public final class KMeans implements Job {
               clusters.renew(own, partition.get(centroids));
               Output.Lines lines = partition.of(output);
               for (int i = 0; i < own.size(); i++) {
-                lines.add(own.first() + i).add(clusters.clusterOf(i)).endLine();
+                own.writeId(lines, own.first() + i).add(clusters.clusterOf(i)).endLine();
               }
             });
 

@@ -48,7 +48,8 @@ class StoredFormatsTest {
           "engine.catalog.TableVersion$Contents",
           "engine.program.History$Entries",
           "graph.load.Layout",
-          "engine.vectors.PointTable$Layout",
+          "storage.vectors.PointTable$Layout",
+          "storage.parsed.RecordTable$Layout",
           "engine.membership.HighWaterMark$Stored");
 
   /** The frontier cannot be computed again, so its tables must outlast an upgrade. */

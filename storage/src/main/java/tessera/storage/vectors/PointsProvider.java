@@ -1,4 +1,4 @@
-package tessera.engine.vectors;
+package tessera.storage.vectors;
 
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -24,7 +24,7 @@ public final class PointsProvider implements InputProvider {
   @Override
   public Optional<InputEstimate> estimate(Input<?> handle, FileStore files) throws IOException {
     return handle instanceof Points points
-        ? Optional.of(new Estimate(PointFiles.list(files, points.location())))
+        ? Optional.of(new Estimate(PointFiles.list(files, points)))
         : Optional.empty();
   }
 
@@ -39,7 +39,7 @@ public final class PointsProvider implements InputProvider {
 
     @Override
     public long heldBytes(int workers) {
-      return files.count() * files.dimensions() * Float.BYTES;
+      return files.count() * files.bytesEach();
     }
   }
 }

@@ -1,5 +1,9 @@
-package tessera.engine.vectors;
+package tessera.storage.vectors;
 
+import java.util.Objects;
+import java.util.Optional;
+import tessera.api.Output;
+import tessera.storage.records.RecordBatch;
 import tessera.api.Points;
 import tessera.engine.step.Lane;
 
@@ -18,9 +22,13 @@ final class PointPartition {
   private final int size;
   private final int pointsPerBlock;
   private final float[][] blocks;
+  private final Optional<PointIds> ids;
+  private final long bytes;
 
-  PointPartition(int dimensions, long first, int size) {
-    this.dimensions = dimensions;
+  PointPartition(PointFiles input, long first, int size) {
+    dimensions = input.dimensions();
+    bytes = size * input.bytesEach();
+    ids = input.idType().map(type -> new PointIds(type, size));
     this.first = first;
     this.size = size;
     pointsPerBlock = BLOCK_FLOATS / dimensions;
@@ -48,8 +56,25 @@ final class PointPartition {
     return (int) (number - first) % pointsPerBlock * dimensions;
   }
 
+  void setId(long number, RecordBatch batch, int record) {
+    ids.orElseThrow().set((int) (number - first), batch, record);
+  }
+
+  /** Describes the point's first element that is not finite, if there is one. */
+  Optional<String> checkFinite(long number) {
+    float[] block = blockOf(number);
+    int offset = offsetOf(number);
+    for (int i = 0; i < dimensions; i++) {
+      if (!Float.isFinite(block[offset + i])) {
+        return Optional.of(
+            "expected a finite number in element %d, found %s".formatted(i, block[offset + i]));
+      }
+    }
+    return Optional.empty();
+  }
+
   long bytes() {
-    return (long) size * dimensions * Float.BYTES;
+    return bytes;
   }
 
   Points.View view(Lane lane) {
@@ -67,6 +92,12 @@ final class PointPartition {
       @Override
       public int size() {
         return size;
+      }
+
+      @Override
+      public Output.Lines writeId(Output.Lines lines, long number) {
+        int place = (int) Objects.checkIndex(number - first, size);
+        return ids.isPresent() ? ids.get().write(lines, place) : lines.add(number);
       }
 
       @Override

@@ -1,4 +1,4 @@
-package tessera.engine.vectors;
+package tessera.storage.vectors;
 
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -81,7 +81,7 @@ public final class PointTable implements KernelInput {
     Layout layout =
         recorded.isPresent()
             ? Wire.decode(Layout.class, recorded.get().layout())
-            : new Layout(PointFiles.list(store, points.location()), Map.of());
+            : new Layout(PointFiles.list(store, points), Map.of());
     PointFiles input = layout.input();
     refuseIfTooLarge(input, steps.placement());
     Report report =
@@ -105,8 +105,7 @@ public final class PointTable implements KernelInput {
       double needed =
           (double) perPartition
               * placement.partitionsOf(worker).length
-              * input.dimensions()
-              * Float.BYTES;
+              * input.bytesEach();
       double room = machine.heapBytes() * HEAP_SHARE;
       if (needed > room || perPartition > MAX_POINTS_IN_PARTITION) {
         throw new BadInputException(
@@ -159,7 +158,7 @@ public final class PointTable implements KernelInput {
       PointFiles input = layout.input();
       long first = input.firstOf(index, partitions);
       int size = Math.toIntExact(input.firstOf(index + 1, partitions) - first);
-      PointPartition partition = new PointPartition(input.dimensions(), first, size);
+      PointPartition partition = new PointPartition(input, first, size);
       PartitionReader reader = new PartitionReader(store, input, partition);
       Optional<String> flaw = reader.read(lane);
       if (layout.checksums().getOrDefault(index, reader.checksum()) != reader.checksum()) {

@@ -1,0 +1,97 @@
+package tessera.interop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.api.BadInputException;
+import tessera.api.FileInput;
+import tessera.api.Job;
+import tessera.api.Output;
+import tessera.api.Records;
+import tessera.jobs.kmeans.KMeans;
+import tessera.testkit.JobTester;
+
+/** Whole jobs on Parquet lists that DuckDB wrote. */
+class ParquetListsIT {
+  private static final int ROWS = 7000;
+
+  @TempDir Path directory;
+
+  /** Row i is near the point (100 * (i % 3), 0, 1), and partitions begin inside row groups. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "'sku-' || i ; FLOAT[] ; sku- ; v1",
+        "(-i)::INT ; DOUBLE[3] ; - ; v2",
+      })
+  void kmeansGivesEachProductItsOwnCluster(String id, String type, String prefix, String version)
+      throws Exception {
+    String rows =
+        "SELECT [100 * (i %% 3), i %% 11 / 8, 1]::%s AS embedding, 'x' AS title, %s AS product FROM range(1, %d) t(i)"
+            .formatted(type, id, ROWS + 1);
+    Map<String, String> expected = new HashMap<>();
+    for (int i = 1; i <= ROWS; i++) {
+      expected.put(prefix + i, Integer.toString(i % 3));
+    }
+    JobTester tester = new JobTester().crashRuns(2);
+    tester.copy(write("vectors", rows, version), "vectors");
+    tester.copy(write("start", "SELECT [100 * i, 0, 0] AS v FROM range(3) t(i)", version), "start");
+
+    assertThat(tester.run(KMeans::new, "--input=vectors", "--columns=product,embedding", "--centroids=start").byKey())
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "[1, 2] ; expected 3 dimensions",
+        "NULL ; found null",
+        "[1, NULL, 3] ; expected a finite number in element 1",
+      })
+  void badVectorIsNamedByItsRow(String vector, String problem) throws Exception {
+    String rows =
+        "SELECT i, CASE WHEN i = 4999 THEN %s ELSE [1, 2, 3] END AS v FROM range(%d) t(i)".formatted(vector, ROWS);
+    JobTester tester = new JobTester().copy(write("vectors", rows, "v1"), "vectors");
+    assertThatThrownBy(() -> tester.run(KMeans::new, "--input=vectors", "--k=1"))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContainingAll("vectors: row 5000: ", problem);
+  }
+
+  @Test
+  void recordsTellEmptyListsFromNulls() throws Exception {
+    String rows = "SELECT * FROM (VALUES (1, [2.5, NULL]), (2, []), (3, NULL), (4, [7])) t(id, v)";
+    Job job =
+        (tables, options) -> {
+          Records<String> lists =
+              Records.columns(
+                      FileInput.from(options),
+                      List.of("id", "v"),
+                      row -> row.getLong(0) + (row.isNull(1) ? "null" : Arrays.toString(row.getDoubles(1))))
+                  .scan(tables, "lists");
+          Output output = tables.output();
+          var write = tables.kernel("write", p -> p.of(lists).forEach(text -> p.of(output).add(text).endLine()));
+          return controller -> controller.pass(write);
+        };
+    JobTester tester = new JobTester().crashRuns(0).copy(write("in", rows, "v1"), "in");
+    assertThat(tester.run(() -> job, "--input=in").lines())
+        .containsExactly("1[2.5, NaN]", "2[]", "3null", "4[7.0]");
+  }
+
+  private Path write(String name, String query, String version) throws Exception {
+    Path file = directory.resolve(name);
+    DuckDb.run("COPY (%s) TO '%s' (FORMAT parquet, ROW_GROUP_SIZE 2048, PARQUET_VERSION %s)", query, file, version);
+    return file;
+  }
+}
