@@ -34,3 +34,14 @@ k-means gives each partition an equal run of vectors. Assigning whole row groups
 one row group for up to a million rows, on one thread for every round. So the driver counts rows from the footers, and a partition decodes and
 skips the rows before its own in its first row group. That wastes some time once, during loading. The dimension comes from the footer too, as
 values divided by rows, because reading one row would load a whole row group into the driver's small heap.
+
+## Several outputs
+
+| Option | Catch |
+|---|---|
+| A directory for each, anywhere | Several claims and several `_SUCCESS` files, with no atomic step that commits them all |
+| Subdirectories of one output | Publishing would have to create directories. The store can refuse a stale publisher's move or removal, but not that, so a deposed leader could change a later job's output ([output-ownership](output-ownership.md)) |
+| **A prefix on the file names, as Hadoop's `MultipleOutputs` has** | Readers need a glob |
+
+With prefixes the commit protocol did not change at all. Nor did what is recorded: a part was known by its partition, and is now known by
+its output's index times the number of partitions, plus its partition.

@@ -1,13 +1,27 @@
 package tessera.api;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /**
- * A job's output directory. Made by {@link Tables#output}. Nothing appears in it until the program
- * has returned; then it gets every file, and {@code _SUCCESS} last.
+ * One set of part files in a job's output directory. Made by {@link Tables#output}. Nothing appears
+ * there until the program has returned; then it gets every file of every output, and {@code
+ * _SUCCESS} last.
+ *
+ * @param index its position among the job's outputs; 0 for the main one
+ * @param name empty for the main output
+ * @param columns empty if none were declared
  */
-public record Output(String location, boolean overwrite, Format format, Compression compression) {
+public record Output(
+    String location,
+    boolean overwrite,
+    Format format,
+    Compression compression,
+    int index,
+    String name,
+    List<Column> columns) {
   public Output {
+    columns = List.copyOf(columns);
     if (format == Format.PARQUET && compression != Compression.NONE) {
       throw new BadInputException(
           "--output-compression is for text; Parquet files compress their own pages");
@@ -18,13 +32,22 @@ public record Output(String location, boolean overwrite, Format format, Compress
     this(location, overwrite, format, Compression.NONE);
   }
 
+  public Output(String location, boolean overwrite, Format format, Compression compression) {
+    this(location, overwrite, format, compression, 0, "", List.of());
+  }
+
+  /** How the names of its files begin. */
+  public String partPrefix() {
+    return name.isEmpty() ? "part-" : name + "-part-";
+  }
+
   /** What the part files hold, from {@code --output-format}. A job writes both the same way. */
   public enum Format {
     /** A line's fields with a space between them. */
     TEXT,
     /**
-     * A row for each line, in columns named {@code id}, {@code value}, {@code value2} and so on.
-     * Every line must then have fields of the same types.
+     * A row for each line, in the declared columns, or else in columns named {@code id}, {@code
+     * value}, {@code value2} and so on. Every line must then have fields of the same types.
      */
     PARQUET;
 

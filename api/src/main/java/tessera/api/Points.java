@@ -7,11 +7,12 @@ import java.util.List;
  * float32 vectors of one length, numbered from 0 across the input's files in name order. Each
  * partition holds an equal run of them.
  *
- * @param files {@code .fvecs}, {@code .npy} or Parquet files, or generated vectors. Their columns, in
- *     Parquet, are the id and the vector, or the vector alone
+ * @param files {@code .fvecs}, {@code .npy} or Parquet files, or generated vectors. Their columns,
+ *     in Parquet, are the id and the vector, or the vector alone
  * @param textIds whether ids that are integers in the files are written as text
  */
-public record Points(int index, String name, FileInput files, boolean textIds) implements Input<Points.View> {
+public record Points(int index, String name, FileInput files, boolean textIds)
+    implements Input<Points.View> {
   /** One file or directory, with the usual columns. */
   public Points(int index, String name, String location) {
     this(index, name, FileInput.of(location), false);
@@ -49,8 +50,8 @@ public record Points(int index, String name, FileInput files, boolean textIds) i
     int size();
 
     /**
-     * Adds the id of one of this partition's points to a line, in the type that the files have it in.
-     * If they have no ids, it adds the point's number.
+     * Adds the id of one of this partition's points to a line, in the type that the files have it
+     * in. If they have no ids, it adds the point's number.
      */
     default Output.Lines writeId(Output.Lines lines, long number) {
       return lines.add(number);

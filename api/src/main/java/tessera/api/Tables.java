@@ -1,6 +1,7 @@
 package tessera.api;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -132,10 +133,22 @@ public interface Tables {
       Service.Handler<Q, R> handler);
 
   /**
-   * The job's one output directory, from {@code --output}, {@code --overwrite} and {@code
-   * --output-format} and {@code --output-compression}. With {@code --publish NAME} its lines also
-   * become the rows of a published table, whose key is each line's first field, and {@code
-   * --output} may be left out.
+   * The job's main output, {@code part-*} in the output directory, from {@code --output}, {@code
+   * --overwrite} and {@code --output-format} and {@code --output-compression}. With {@code
+   * --publish NAME} its lines also become the rows of a published table, whose key is each line's
+   * first field, and {@code --output} may be left out.
    */
   Output output();
+
+  /** The main output, with named and typed columns. */
+  Output output(List<Column> columns);
+
+  /**
+   * A further output, whose files are {@code NAME-part-*} in the same directory and format. All of
+   * a job's outputs appear together, under one {@code _SUCCESS}.
+   *
+   * @param name lower-case letters, digits and underscores, starting with a letter
+   * @param columns may be empty, to leave the lines unchecked
+   */
+  Output output(String name, List<Column> columns);
 }

@@ -3,28 +3,42 @@ package tessera.interop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.api.BadInputException;
+import tessera.api.Column;
 import tessera.api.FileInput;
 import tessera.api.Job;
 import tessera.api.Output;
 import tessera.api.Records;
 import tessera.jobs.kmeans.KMeans;
+import tessera.testkit.JobResult;
 import tessera.testkit.JobTester;
 
-/** Whole jobs on Parquet lists that DuckDB wrote. */
+/** Whole jobs on Parquet lists that DuckDB wrote, and on named columns that it reads. */
 class ParquetListsIT {
   private static final int ROWS = 7000;
 
+  /** Held here, since a logger that is collected forgets its level. */
+  private static final Logger ENGINE_LOG = Logger.getLogger("tessera.engine");
+
   @TempDir Path directory;
+
+  @BeforeAll
+  static void silenceTheSimulatedCluster() {
+    ENGINE_LOG.setLevel(Level.SEVERE);
+  }
 
   /** Row i is near the point (100 * (i % 3), 0, 1), and partitions begin inside row groups. */
   @ParameterizedTest
@@ -48,7 +62,14 @@ class ParquetListsIT {
     tester.copy(write("vectors", rows, version), "vectors");
     tester.copy(write("start", "SELECT [100 * i, 0, 0] AS v FROM range(3) t(i)", version), "start");
 
-    assertThat(tester.run(KMeans::new, "--input=vectors", "--columns=product,embedding", "--centroids=start").byKey())
+    assertThat(
+            tester
+                .run(
+                    KMeans::new,
+                    "--input=vectors",
+                    "--columns=product,embedding",
+                    "--centroids=start")
+                .byKey())
         .isEqualTo(expected);
   }
 
@@ -62,7 +83,8 @@ class ParquetListsIT {
       })
   void badVectorIsNamedByItsRow(String vector, String problem) throws Exception {
     String rows =
-        "SELECT i, CASE WHEN i = 4999 THEN %s ELSE [1, 2, 3] END AS v FROM range(%d) t(i)".formatted(vector, ROWS);
+        "SELECT i, CASE WHEN i = 4999 THEN %s ELSE [1, 2, 3] END AS v FROM range(%d) t(i)"
+            .formatted(vector, ROWS);
     JobTester tester = new JobTester().copy(write("vectors", rows, "v1"), "vectors");
     assertThatThrownBy(() -> tester.run(KMeans::new, "--input=vectors", "--k=1"))
         .isInstanceOf(BadInputException.class)
@@ -78,10 +100,14 @@ class ParquetListsIT {
               Records.columns(
                       FileInput.from(options),
                       List.of("id", "v"),
-                      row -> row.getLong(0) + (row.isNull(1) ? "null" : Arrays.toString(row.getDoubles(1))))
+                      row ->
+                          row.getLong(0)
+                              + (row.isNull(1) ? "null" : Arrays.toString(row.getDoubles(1))))
                   .scan(tables, "lists");
           Output output = tables.output();
-          var write = tables.kernel("write", p -> p.of(lists).forEach(text -> p.of(output).add(text).endLine()));
+          var write =
+              tables.kernel(
+                  "write", p -> p.of(lists).forEach(text -> p.of(output).add(text).endLine()));
           return controller -> controller.pass(write);
         };
     JobTester tester = new JobTester().crashRuns(0).copy(write("in", rows, "v1"), "in");
@@ -89,9 +115,30 @@ class ParquetListsIT {
         .containsExactly("1[2.5, NaN]", "2[]", "3null", "4[7.0]");
   }
 
+  @Test
+  void declaredColumnsAreWhatDuckDbReads() throws Exception {
+    Job job =
+        (tables, _) -> {
+          Output scores =
+              tables.output(
+                  "scores",
+                  List.of(Column.text("url"), Column.id("page"), Column.float64("score")));
+          var write =
+              tables.kernel("write", p -> p.of(scores).add("a b").addInt32(-7).add(0.5).endLine());
+          return controller -> controller.pass(write);
+        };
+    JobResult result = new JobTester().crashRuns(0).run(() -> job, "--output-format=parquet");
+    Path part =
+        Files.write(directory.resolve("part.parquet"), result.file("scores-part-00001.parquet"));
+    assertThat(DuckDb.run("SELECT concat_ws('/', url, page, typeof(page), score) FROM '%s'", part))
+        .containsExactly("a b/-7/INTEGER/0.5");
+  }
+
   private Path write(String name, String query, String version) throws Exception {
     Path file = directory.resolve(name);
-    DuckDb.run("COPY (%s) TO '%s' (FORMAT parquet, ROW_GROUP_SIZE 2048, PARQUET_VERSION %s)", query, file, version);
+    DuckDb.run(
+        "COPY (%s) TO '%s' (FORMAT parquet, ROW_GROUP_SIZE 2048, PARQUET_VERSION %s)",
+        query, file, version);
     return file;
   }
 }

@@ -34,9 +34,9 @@ public final class Storage {
     return new OutputServices() {
       @Override
       public ColumnFormat parquet() {
-        return (file, columns) ->
+        return (file, columns, names) ->
             OptionalLibraries.instance(ColumnFormat.class, "tessera.storage.parquet.ParquetResults")
-                .begin(file, columns);
+                .begin(file, columns, names);
       }
 
       @Override

@@ -1,12 +1,12 @@
 package tessera.storage;
 
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -90,7 +90,11 @@ class VectorInputTest {
     write("d", npy("<f4", "False", "(1, 2)", Arrays.copyOfRange(fvecs(new float[] {7, 8}), 4, 12)));
     assertThat(read(input.toString()))
         .containsExactly(
-            List.of(0.1f, -2f), List.of(3f, 4f), List.of(5f, 6f), List.of(1f, -2.5f), List.of(7f, 8f));
+            List.of(0.1f, -2f),
+            List.of(3f, 4f),
+            List.of(5f, 6f),
+            List.of(1f, -2.5f),
+            List.of(7f, 8f));
   }
 
   @Test

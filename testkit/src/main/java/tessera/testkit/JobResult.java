@@ -7,12 +7,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.SortedMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tessera.engine.wire.Event;
 import tessera.simulation.cluster.SoleJob;
 import tessera.simulation.invariant.Lines;
 
 /** What a job that finished has left. */
 public final class JobResult {
+  private static final Pattern NAMED_PART = Pattern.compile("([a-z][a-z0-9_]*)-part-[0-9]{5}.*");
+
   private final SortedMap<String, byte[]> files;
   private final List<Event> events;
 
@@ -21,9 +25,14 @@ public final class JobResult {
     events = ending.events();
   }
 
-  /** The lines that the kernels wrote, sorted as text. */
+  /** The lines that the kernels wrote to the main output, sorted as text. */
   public List<String> lines() {
     return Lines.ofParts(files);
+  }
+
+  /** The lines of a named output, sorted as text. */
+  public List<String> lines(String output) {
+    return Lines.ofParts(files, output + "-part-");
   }
 
   /** The rest of each line by its first field: for a graph job, each page's value by its id. */
@@ -63,6 +72,10 @@ public final class JobResult {
 
   void requireSameAs(JobResult clean, Tolerance tolerance) {
     requireSame("the output", lines(), clean.lines(), tolerance);
+    requireSame("the list of outputs", namedOutputs(), clean.namedOutputs(), Tolerance.NONE);
+    for (String name : namedOutputs()) {
+      requireSame("the output " + name, lines(name), clean.lines(name), tolerance);
+    }
     requireSame("the list of files", otherFiles(), clean.otherFiles(), Tolerance.NONE);
     for (String name : otherFiles()) {
       if (!Arrays.equals(file(name), clean.file(name))) {
@@ -71,10 +84,20 @@ public final class JobResult {
     }
   }
 
+  private List<String> namedOutputs() {
+    return files.keySet().stream()
+        .map(NAMED_PART::matcher)
+        .filter(Matcher::matches)
+        .map(part -> part.group(1))
+        .distinct()
+        .toList();
+  }
+
   /** Without {@code _SUCCESS}, which names its own run. */
   private List<String> otherFiles() {
     return files.keySet().stream()
         .filter(name -> !name.startsWith("part-") && !name.equals("_SUCCESS"))
+        .filter(NAMED_PART.asMatchPredicate().negate())
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package tessera.engine.job;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import tessera.api.Aggregate;
@@ -84,6 +85,11 @@ public final class Declarations {
 
   public List<Service<?, ?>> allServices() {
     return declared.services;
+  }
+
+  /** The main output and then the named ones, or none. */
+  public List<Output> allOutputs() {
+    return Collections.unmodifiableList(declared.outputs);
   }
 
   public Optional<Output> declaredOutput() {

@@ -3,6 +3,7 @@ package tessera.engine.job;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
@@ -12,6 +13,7 @@ import java.util.function.ToLongFunction;
 import tessera.api.Aggregate;
 import tessera.api.BadInputException;
 import tessera.api.Codec;
+import tessera.api.Column;
 import tessera.api.Derived;
 import tessera.api.DoubleAggregate;
 import tessera.api.DoubleTable;
@@ -47,11 +49,13 @@ final class Declarer implements Tables {
   final List<Kernel<?>> kernels = new ArrayList<>();
   final List<Service<?, ?>> services = new ArrayList<>();
 
+  /** The main output comes first, even if the job declared only others. */
+  final List<Output> outputs = new ArrayList<>();
+
   Optional<Declarations.Published> published = Optional.empty();
 
   private final Options options;
   private final Set<String> names = new HashSet<>();
-  private Optional<Output> output = Optional.empty();
   private boolean closed;
 
   Declarer(Options options) {
@@ -68,7 +72,7 @@ final class Declarer implements Tables {
   }
 
   Optional<Output> declaredOutput() {
-    return output.filter(each -> !each.location().isEmpty());
+    return outputs.stream().findFirst().filter(each -> !each.location().isEmpty());
   }
 
   @Override
@@ -169,7 +173,7 @@ final class Declarer implements Tables {
 
   @Override
   public Output output() {
-    if (output.isEmpty()) {
+    if (outputs.isEmpty()) {
       checkOpen("the output");
       Optional<String> table =
           options.optionalText("--publish").map(PublishedInput::requireValidName);
@@ -177,17 +181,51 @@ final class Declarer implements Tables {
           table.map(
               name ->
                   new Declarations.Published(name, longAggregate("published_rows", Merge.sum())));
-      output =
-          Optional.of(
-              new Output(
-                  table.isEmpty()
-                      ? options.location("--output")
-                      : options.optionalLocation("--output").orElse(""),
-                  options.flag("--overwrite"),
-                  Output.Format.from(options),
-                  Output.Compression.from(options)));
+      outputs.add(
+          new Output(
+              table.isEmpty()
+                  ? options.location("--output")
+                  : options.optionalLocation("--output").orElse(""),
+              options.flag("--overwrite"),
+              Output.Format.from(options),
+              Output.Compression.from(options)));
     }
-    return output.get();
+    return outputs.getFirst();
+  }
+
+  @Override
+  public Output output(List<Column> columns) {
+    checkOpen("the output");
+    if (!output().columns().isEmpty()) {
+      throw new IllegalArgumentException("the columns of the main output are declared twice");
+    }
+    outputs.set(0, outputOf(0, "", columns));
+    return outputs.getFirst();
+  }
+
+  @Override
+  public Output output(String name, List<Column> columns) {
+    if (!name.matches("[a-z][a-z0-9_]{0,63}") || name.equals("part")) {
+      throw new IllegalArgumentException(
+          "an output's name is lower-case letters, digits and underscores, and not \"part\"; found \""
+              + name
+              + "\"");
+    }
+    if (output().location().isEmpty()) {
+      throw new BadInputException("this job needs the option --output, for its output " + name);
+    }
+    // Apart from the names of tables, since an output is often named after one.
+    return add(outputs, name + " (an output)", outputOf(outputs.size(), name, columns));
+  }
+
+  private Output outputOf(int index, String name, List<Column> columns) {
+    if (columns.stream().map(column -> column.name().toLowerCase(Locale.ROOT)).distinct().count()
+        < columns.size()) {
+      throw new IllegalArgumentException("two of the columns " + columns + " have the same name");
+    }
+    Output main = output();
+    return new Output(
+        main.location(), main.overwrite(), main.format(), main.compression(), index, name, columns);
   }
 
   private <T> T add(List<? super T> kind, String name, T handle) {

@@ -9,8 +9,8 @@ import java.util.Map;
  * @param round its number; for a pass, that of the round before it
  * @param kernel the kernel's index, or {@link #SERVE}
  * @param shared encoded values, by index, that were set since the epoch's previous round
- * @param partPrefix the location that a partition's output file is named by, with the partition's
- *     number in five or more digits and then {@code partSuffix} after it
+ * @param partPrefix the location that a staged output file is named by, with the part's number in
+ *     five or more digits and then {@code partSuffix} after it
  * @param writingRound how many of the program's rounds before this one wrote output files
  */
 public record RoundOrder(
@@ -24,7 +24,7 @@ public record RoundOrder(
   /** In place of a kernel: each service handles the {@link Calls} that a worker alone is told. */
   public static final int SERVE = -1;
 
-  /** How a partition's number stands in the name of its output file. */
+  /** How a number stands in the name of an output file. */
   public static String digitsOf(int partition) {
     String digits = Integer.toString(partition);
     return "0".repeat(Math.max(0, 5 - digits.length())) + digits;

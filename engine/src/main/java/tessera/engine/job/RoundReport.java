@@ -16,7 +16,8 @@ public record RoundReport(Outcome outcome, Map<Integer, byte[]> replies, long[] 
    * @param longs each long aggregate
    * @param doubles each double aggregate, in the bits that its merge works on
    * @param objects the other aggregates that had an update, encoded, by index
-   * @param parts the partitions that wrote an output file, which is durable
+   * @param parts the numbers of the output files that were written, which are durable. A part's
+   *     number is its output's index times the number of partitions, plus its partition
    * @param keptParts those of them whose file an earlier epoch wrote, and how its name ends
    */
   public record Outcome(

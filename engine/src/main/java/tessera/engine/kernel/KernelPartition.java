@@ -1,5 +1,6 @@
 package tessera.engine.kernel;
 
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Aggregate;
 import tessera.api.Derived;
@@ -26,13 +27,18 @@ final class KernelPartition implements Partition {
   private final long round;
   private final KernelRun run;
   private final Tally tally;
-  private final Output.Lines lines;
+  private final Function<Output, Output.Lines> lines;
 
   // Made on first use, so that a kernel may ask for one in its innermost loop.
   private final @Nullable Object[] tableViews;
   private final @Nullable Object[] inputViews;
 
-  KernelPartition(Workshop workshop, long round, KernelRun run, Tally tally, Output.Lines lines) {
+  KernelPartition(
+      Workshop workshop,
+      long round,
+      KernelRun run,
+      Tally tally,
+      Function<Output, Output.Lines> lines) {
     this.workshop = workshop;
     this.round = round;
     this.run = run;
@@ -112,7 +118,7 @@ final class KernelPartition implements Partition {
   @Override
   public Output.Lines of(Output output) {
     run.checkRunning();
-    return lines;
+    return lines.apply(output);
   }
 
   @Override

@@ -9,13 +9,14 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import tessera.api.Kernel;
 import tessera.api.Output;
 import tessera.api.Partition;
 import tessera.api.PublishedInput;
 import tessera.engine.job.RoundOrder;
 import tessera.engine.job.RoundReport;
-import tessera.engine.kernel.part.ComparedPart;
+import tessera.engine.kernel.part.PartitionParts;
 import tessera.engine.kernel.part.Parts;
 import tessera.engine.kernel.view.KernelRun;
 import tessera.engine.published.RowCollector;
@@ -96,28 +97,32 @@ final class Round implements Step {
     KernelRun run =
         new KernelRun(
             index, lane, workshop.tables(), workshop.bench(lane.index()), workshop.misuse());
-    ComparedPart lines = parts.of(order, run);
+    PartitionParts files =
+        new PartitionParts(
+            parts, order, run, workshop.placement().partitions(), workshop.job().allOutputs());
     busy.add(index);
-    try (lines) {
+    try (files) {
       lane.at("round " + order.round() + ", partition " + index);
-      Optional<Output.Lines> file = workshop.job().declaredOutput().map(_ -> lines);
-      Optional<RowEncoder> rows = published.map(each -> each.lines(file, run::checkRunning, lane));
-      body.accept(
-          new KernelPartition(
-              workshop, order.round(), run, tally, rows.isPresent() ? rows.get() : lines));
+      Optional<RowEncoder> rows =
+          published.map(
+              each ->
+                  each.lines(
+                      workshop.job().declaredOutput().map(files::of), run::checkRunning, lane));
+      // Only the main output is published.
+      Function<Output, Output.Lines> lines =
+          output -> output.index() == 0 && rows.isPresent() ? rows.get() : files.of(output);
+      body.accept(new KernelPartition(workshop, order.round(), run, tally, lines));
       rows.ifPresent(
           each -> tally.update(workshop.job().published().orElseThrow().rows(), each.finish()));
       run.checkHandedOver();
-      if (lines.commit()) {
-        tally.addPart(index, parts.settle(lines, order, index));
-      }
+      files.commit(tally::addPart);
     } catch (Aborted e) {
       throw e;
     } catch (Throwable e) {
 
       String where = ", partition " + index;
       throw run.inputFailure()
-          .or(lines::failure)
+          .or(files::failure)
           .map(cause -> at(where, cause))
           .orElseGet(() -> blame(where, e));
     } finally {

@@ -78,9 +78,9 @@ final class Tally {
   }
 
   /** Notes a durable output file, and how its name ends if an earlier epoch wrote it. */
-  void addPart(int partition, Optional<String> keptSuffix) {
-    parts.add(partition);
-    keptSuffix.ifPresent(suffix -> keptParts.put(partition, suffix));
+  void addPart(int number, Optional<String> keptSuffix) {
+    parts.add(number);
+    keptSuffix.ifPresent(suffix -> keptParts.put(number, suffix));
   }
 
   void addReplies(Map<Integer, byte[]> more) {

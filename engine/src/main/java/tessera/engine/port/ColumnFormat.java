@@ -6,8 +6,16 @@ import java.util.List;
 
 /** Writes results as typed columns, as Parquet does. Methods block. */
 public interface ColumnFormat {
-  /** Begins a file with these columns. The stream is never closed. */
-  Encoder begin(OutputStream file, List<ColumnType> columns) throws IOException;
+  /**
+   * Begins a file with these columns. The stream is never closed.
+   *
+   * @param names one for each column, or none for the usual names
+   */
+  Encoder begin(OutputStream file, List<ColumnType> columns, List<String> names) throws IOException;
+
+  default Encoder begin(OutputStream file, List<ColumnType> columns) throws IOException {
+    return begin(file, columns, List.of());
+  }
 
   enum ColumnType {
     SIGNED,

@@ -156,7 +156,8 @@ public final class ProgramRun implements Controller {
   @Override
   public void write(Output output, String fileName, byte[] content) {
     checkThread();
-    if (!fileName.matches("[A-Za-z0-9][A-Za-z0-9._-]*") || fileName.startsWith(PART)) {
+    if (!fileName.matches("[A-Za-z0-9][A-Za-z0-9._-]*")
+        || job.allOutputs().stream().map(Output::partPrefix).anyMatch(fileName::startsWith)) {
       throw new IllegalArgumentException(
           "\"" + fileName + "\" is not a plain file name, or is a part's");
     }
@@ -230,12 +231,15 @@ public final class ProgramRun implements Controller {
   private Map<String, String> partsOf(Ran ran) {
     int earlier = products.writingRounds();
     Map<String, String> parts = new TreeMap<>();
-    for (int partition : ran.outcome().parts()) {
-      String part = PART + RoundOrder.digitsOf(partition);
+    for (int number : ran.outcome().parts()) {
+      Output output = job.allOutputs().get(number / partitions());
+      String part = output.partPrefix() + RoundOrder.digitsOf(number % partitions());
       String name = earlier == 0 ? part : part + "-" + earlier;
       parts.put(
           name + job.outputFormat().extension() + job.outputCompression().extension(),
-          part + ran.outcome().keptParts().getOrDefault(partition, ran.partSuffix()));
+          PART
+              + RoundOrder.digitsOf(number)
+              + ran.outcome().keptParts().getOrDefault(number, ran.partSuffix()));
     }
     return parts;
   }

@@ -33,7 +33,7 @@ final class OutputFiles implements FileStore, OutputServices {
 
   @Override
   public ColumnFormat parquet() {
-    return (_, _) -> {
+    return (_, _, _) -> {
       throw new UnsupportedOperationException();
     };
   }

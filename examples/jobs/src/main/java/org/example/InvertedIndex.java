@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.StringTokenizer;
 import java.util.stream.Collectors;
 import tessera.api.Codec;
+import tessera.api.Column;
 import tessera.api.Fields;
 import tessera.api.FileInput;
 import tessera.api.Job;
@@ -19,7 +20,7 @@ import tessera.api.Tables;
 /**
  * An inverted index of documents with the columns {@code id} and {@code text}, in CSV, Parquet or
  * tab-separated text. For each word, in lower case, it writes the ids of the documents that have
- * it.
+ * it. A second output, {@code lengths}, has the number of words in each document.
  */
 public final class InvertedIndex implements Job {
   private static final String SEPARATORS = " \t\r\n.,;:!?\"()";
@@ -37,7 +38,8 @@ public final class InvertedIndex implements Job {
             .scan(tables, "documents");
     ObjectTable<String, Postings> index =
         tables.objects("index", Codec.STRING, Postings.CODEC, Postings::addAll);
-    Output postings = tables.output();
+    Output postings = tables.output(List.of(Column.text("word"), Column.text("documents")));
+    Output lengths = tables.output("lengths", List.of(Column.int64("id"), Column.int64("words")));
 
     var invert =
         tables.kernel(
@@ -51,9 +53,11 @@ public final class InvertedIndex implements Job {
                           var words =
                               new StringTokenizer(
                                   document.text.toLowerCase(Locale.ROOT), SEPARATORS);
-                          while (words.hasMoreTokens()) {
+                          long length = 0;
+                          for (; words.hasMoreTokens(); length++) {
                             partition.of(index).update(words.nextToken(), one);
                           }
+                          partition.of(lengths).add(document.id).add(length).endLine();
                         }));
     var write =
         tables.kernel(

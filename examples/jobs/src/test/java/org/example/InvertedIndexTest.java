@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tessera.testkit.JobResult;
@@ -33,5 +34,8 @@ class InvertedIndexTest {
             .run(InvertedIndex::new, "--input=documents.csv", "--header");
 
     assertThat(result.byKey()).isEqualTo(expected);
+    assertThat(result.lines("lengths"))
+        .isEqualTo(
+            IntStream.range(0, 400).mapToObj(id -> id + " " + (1 + id % 9)).sorted().toList());
   }
 }

@@ -1,7 +1,9 @@
 package tessera.jobs.wordcount;
 
+import java.util.List;
 import tessera.api.ByteSlice;
 import tessera.api.Codec;
+import tessera.api.Column;
 import tessera.api.FileInput;
 import tessera.api.Job;
 import tessera.api.ObjectTable;
@@ -25,7 +27,7 @@ public final class WordCount implements Job {
             .scan(tables, "text");
     ObjectTable<ByteSlice, Long> counts =
         tables.objects("counts", ByteSlice.CODEC, Codec.LONG, Long::sum);
-    Output output = tables.output();
+    Output output = tables.output(List.of(Column.text("word"), Column.int64("count")));
 
     var count =
         tables.kernel(

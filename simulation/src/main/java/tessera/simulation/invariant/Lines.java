@@ -10,8 +10,13 @@ public final class Lines {
 
   /** The lines of all the {@code part-} files, sorted. */
   public static List<String> ofParts(Map<String, byte[]> files) {
+    return ofParts(files, "part-");
+  }
+
+  /** The lines of all the files whose names begin so, sorted. */
+  public static List<String> ofParts(Map<String, byte[]> files, String prefix) {
     return files.entrySet().stream()
-        .filter(file -> file.getKey().startsWith("part-"))
+        .filter(file -> file.getKey().startsWith(prefix))
         .flatMap(file -> new String(file.getValue(), StandardCharsets.UTF_8).lines())
         .sorted()
         .toList();

@@ -21,7 +21,10 @@ import org.apache.parquet.schema.Types;
 import org.jspecify.annotations.Nullable;
 import tessera.engine.port.ColumnFormat;
 
-/** Results as Parquet, in columns named {@code id}, {@code value}, {@code value2} and so on. */
+/**
+ * Results as Parquet, in the declared columns or else in {@code id}, {@code value}, {@code value2}
+ * and so on.
+ */
 public final class ParquetResults implements ColumnFormat {
   /** Each thread that writes holds one in memory. */
   private static final long ROW_GROUP_BYTES = 32 << 20;
@@ -29,13 +32,15 @@ public final class ParquetResults implements ColumnFormat {
   private record Row(long[] numbers, byte[][] texts) {}
 
   @Override
-  public Encoder begin(OutputStream file, List<ColumnType> columns) throws IOException {
+  public Encoder begin(OutputStream file, List<ColumnType> columns, List<String> names)
+      throws IOException {
+    MessageType schema = schema(columns, names);
     PartFile part = new PartFile(file);
     ParquetWriter<Row> writer =
-        new Builder(part, new RowWriter(columns))
+        new Builder(part, new RowWriter(columns, schema))
             .withConf(new PlainParquetConfiguration())
             .withCompressionCodec(CompressionCodecName.SNAPPY)
-            .withDictionaryEncoding("id", false)
+            .withDictionaryEncoding(schema.getFieldName(0), false)
             .withRowGroupSize(ROW_GROUP_BYTES)
             .build();
     return new Encoder() {
@@ -51,7 +56,7 @@ public final class ParquetResults implements ColumnFormat {
     };
   }
 
-  private static MessageType schema(List<ColumnType> columns) {
+  private static MessageType schema(List<ColumnType> columns, List<String> names) {
     Types.MessageTypeBuilder schema = Types.buildMessage();
     for (int column = 0; column < columns.size(); column++) {
       var field =
@@ -68,7 +73,8 @@ public final class ParquetResults implements ColumnFormat {
             case TEXT ->
                 Types.required(PrimitiveTypeName.BINARY).as(LogicalTypeAnnotation.stringType());
           };
-      schema.addField(field.named(column == 0 ? "id" : column == 1 ? "value" : "value" + column));
+      String usual = column == 0 ? "id" : column == 1 ? "value" : "value" + column;
+      schema.addField(field.named(names.isEmpty() ? usual : names.get(column)));
     }
     return schema.named("results");
   }
@@ -78,9 +84,9 @@ public final class ParquetResults implements ColumnFormat {
     private final MessageType schema;
     private @Nullable RecordConsumer consumer;
 
-    RowWriter(List<ColumnType> columns) {
+    RowWriter(List<ColumnType> columns, MessageType schema) {
       this.columns = columns;
-      schema = schema(columns);
+      this.schema = schema;
     }
 
     @Override

@@ -15,7 +15,8 @@ record NpyHeader(Encoding encoding, long rows, long columns, long bytes) {
   static final String MAGIC = "\u0093NUMPY";
 
   private static final int LONGEST_BYTES = 1 << 16;
-  private static final Pattern TYPE = Pattern.compile("['\"]descr['\"]\\s*:\\s*['\"]([^'\"]*)['\"]");
+  private static final Pattern TYPE =
+      Pattern.compile("['\"]descr['\"]\\s*:\\s*['\"]([^'\"]*)['\"]");
   private static final Pattern ROW_MAJOR = Pattern.compile("['\"]fortran_order['\"]\\s*:\\s*False");
   private static final Pattern MATRIX =
       Pattern.compile(

@@ -20,7 +20,8 @@ final class ParquetPoints implements RecordSink {
 
   private Optional<String> flaw = Optional.empty();
 
-  ParquetPoints(PointFiles input, PointFile file, long fileFirst, PointPartition partition, Lane lane) {
+  ParquetPoints(
+      PointFiles input, PointFile file, long fileFirst, PointPartition partition, Lane lane) {
     this.input = input;
     this.file = file;
     this.fileFirst = fileFirst;

@@ -1,6 +1,5 @@
 package tessera.storage.vectors;
 
-import tessera.storage.records.RecordFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -11,6 +10,7 @@ import java.util.zip.CRC32C;
 import tessera.api.BadInputException;
 import tessera.engine.port.FileStore;
 import tessera.engine.step.Lane;
+import tessera.storage.records.RecordFiles;
 
 /** Fills one partition from the files, checking every vector. */
 final class PartitionReader {
@@ -33,7 +33,10 @@ final class PartitionReader {
     for (PointFile file : input.files()) {
       long fileEnd = fileFirst + file.count();
       if (Math.max(fileFirst, partition.first()) < Math.min(fileEnd, partition.end())) {
-        Optional<String> flaw = file.encoding() == PointFile.Encoding.PARQUET ? readParquet(lane, file, fileFirst) : readFixedSize(lane, file, fileFirst);
+        Optional<String> flaw =
+            file.encoding() == PointFile.Encoding.PARQUET
+                ? readParquet(lane, file, fileFirst)
+                : readFixedSize(lane, file, fileFirst);
         if (flaw.isPresent()) {
           return flaw;
         }
@@ -48,7 +51,8 @@ final class PartitionReader {
     return (int) checksum.getValue();
   }
 
-  private Optional<String> readParquet(Lane lane, PointFile file, long fileFirst) throws IOException {
+  private Optional<String> readParquet(Lane lane, PointFile file, long fileFirst)
+      throws IOException {
     ParquetPoints rows = new ParquetPoints(input, file, fileFirst, partition, lane);
     int sum = new RecordFiles(store).read(PointFile.wholeOf(file.entry()), rows).checksum();
     checksum.update(ByteBuffer.allocate(Integer.BYTES).putInt(sum).array());
@@ -77,7 +81,12 @@ final class PartitionReader {
             flaw = partition.checkFinite(fileFirst + at);
           }
           if (flaw.isPresent()) {
-            String place = file.location() + ": vector " + at + " at byte " + (file.headerBytes() + at * recordBytes);
+            String place =
+                file.location()
+                    + ": vector "
+                    + at
+                    + " at byte "
+                    + (file.headerBytes() + at * recordBytes);
             flaw = Optional.of(place + ": " + flaw.get());
           }
         }
@@ -99,7 +108,9 @@ final class PartitionReader {
   private Optional<String> checkLength(
       PointFile.Encoding encoding, ByteBuffer bytes, int start, int available) {
     int dimensions = input.dimensions();
-    if (encoding == PointFile.Encoding.FVECS && available >= Integer.BYTES && bytes.getInt(start) != dimensions) {
+    if (encoding == PointFile.Encoding.FVECS
+        && available >= Integer.BYTES
+        && bytes.getInt(start) != dimensions) {
       return Optional.of(
           "expected %d dimensions, as the first vector of %s has, found %d"
               .formatted(dimensions, input.files().getFirst().entry().name(), bytes.getInt(start)));

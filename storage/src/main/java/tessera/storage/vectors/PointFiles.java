@@ -1,11 +1,11 @@
 package tessera.storage.vectors;
 
-import java.util.Comparator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,11 +23,12 @@ import tessera.storage.records.ValueType;
 import tessera.storage.vectors.PointFile.Encoding;
 
 /**
- * The files of one input, in name order, none of them empty. Only their headers and footers are read.
+ * The files of one input, in name order, none of them empty. Only their headers and footers are
+ * read.
  *
- * <p>Vectors in {@code .fvecs} are counted from the files' sizes, as if all were as long as the first.
- * If one is not, every place up to it is still right, so the earliest flaw that any reader finds is
- * the true one.
+ * <p>Vectors in {@code .fvecs} are counted from the files' sizes, as if all were as long as the
+ * first. If one is not, every place up to it is still right, so the earliest flaw that any reader
+ * finds is the true one.
  *
  * @param idType empty if vectors are known only by their numbers
  */
@@ -65,7 +66,8 @@ public record PointFiles(int dimensions, Optional<ValueType> idType, List<PointF
     // A file's last split ends where the file does.
     for (Split split : new RecordFiles(store).split(points.files(), Long.MAX_VALUE)) {
       byLocation.put(
-          split.location(), new FileStore.Entry(split.location(), false, split.end(), split.version()));
+          split.location(),
+          new FileStore.Entry(split.location(), false, split.end(), split.version()));
     }
     return List.copyOf(byLocation.values());
   }
@@ -113,7 +115,8 @@ public record PointFiles(int dimensions, Optional<ValueType> idType, List<PointF
 
   private static PointFiles fvecs(FileStore.Entry file, int dimensions) {
     long count = Math.ceilDiv(file.bytes(), Encoding.FVECS.recordBytes(dimensions));
-    return of(new PointFile(file, Encoding.FVECS, count, 0, List.of()), dimensions, Optional.empty());
+    return of(
+        new PointFile(file, Encoding.FVECS, count, 0, List.of()), dimensions, Optional.empty());
   }
 
   private static PointFiles npy(FileStore.Entry file, NpyHeader header) {
@@ -180,7 +183,8 @@ public record PointFiles(int dimensions, Optional<ValueType> idType, List<PointF
 
   private String describeFirst() {
     return "%s has vectors of %d dimensions with %s ids"
-        .formatted(files.getFirst().location(), dimensions, idType.map(ValueType::toString).orElse("no"));
+        .formatted(
+            files.getFirst().location(), dimensions, idType.map(ValueType::toString).orElse("no"));
   }
 
   public long count() {

@@ -3,9 +3,9 @@ package tessera.storage.vectors;
 import java.util.Objects;
 import java.util.Optional;
 import tessera.api.Output;
-import tessera.storage.records.RecordBatch;
 import tessera.api.Points;
 import tessera.engine.step.Lane;
+import tessera.storage.records.RecordBatch;
 
 /** One partition's points, packed end to end in a few large arrays. */
 final class PointPartition {

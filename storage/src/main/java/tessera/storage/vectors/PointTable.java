@@ -103,9 +103,7 @@ public final class PointTable implements KernelInput {
     for (int worker = 0; worker < placement.workers(); worker++) {
       Placement.Machine machine = placement.machines().get(worker);
       double needed =
-          (double) perPartition
-              * placement.partitionsOf(worker).length
-              * input.bytesEach();
+          (double) perPartition * placement.partitionsOf(worker).length * input.bytesEach();
       double room = machine.heapBytes() * HEAP_SHARE;
       if (needed > room || perPartition > MAX_POINTS_IN_PARTITION) {
         throw new BadInputException(

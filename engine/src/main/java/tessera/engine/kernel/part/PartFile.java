@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -55,10 +56,11 @@ abstract sealed class PartFile implements Closeable permits PartLines, PartRows 
       String location,
       Output.Format format,
       Output.Compression compression,
+      List<String> columnNames,
       OutputServices services) {
     return switch (format) {
       case TEXT -> new PartLines(files, location, compression, services);
-      case PARQUET -> new PartRows(files, location, services.parquet());
+      case PARQUET -> new PartRows(files, location, services.parquet(), columnNames);
     };
   }
 

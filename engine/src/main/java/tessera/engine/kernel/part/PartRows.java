@@ -15,6 +15,7 @@ final class PartRows extends PartFile {
   private static final byte[] NO_TEXT = {};
 
   private final ColumnFormat format;
+  private final List<String> names;
   private final List<ColumnType> columns = new ArrayList<>();
   private long[] numbers = {};
   private byte[][] texts = {};
@@ -26,9 +27,10 @@ final class PartRows extends PartFile {
   /** Made once, so that a row allocates nothing. */
   private final Writing addRow = file -> encoder(file).add(numbers, texts);
 
-  PartRows(FileStore files, String location, ColumnFormat format) {
+  PartRows(FileStore files, String location, ColumnFormat format, List<String> names) {
     super(files, location);
     this.format = format;
+    this.names = names;
   }
 
   @Override
@@ -95,7 +97,7 @@ final class PartRows extends PartFile {
 
   private ColumnFormat.Encoder encoder(OutputStream file) throws IOException {
     if (encoder == null) {
-      encoder = format.begin(file, List.copyOf(columns));
+      encoder = format.begin(file, List.copyOf(columns), names);
     }
     return encoder;
   }

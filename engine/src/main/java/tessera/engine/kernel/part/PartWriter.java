@@ -3,6 +3,7 @@ package tessera.engine.kernel.part;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import tessera.api.Output;
 import tessera.engine.port.FileStore;
 import tessera.engine.port.OutputServices;
@@ -15,7 +16,7 @@ public final class PartWriter implements Output.Lines, Closeable {
   private final PartFile file;
 
   public PartWriter(FileStore files, String location, Output output, OutputServices services) {
-    file = PartFile.of(files, location, output.format(), output.compression(), services);
+    file = PartFile.of(files, location, output.format(), output.compression(), List.of(), services);
   }
 
   @Override

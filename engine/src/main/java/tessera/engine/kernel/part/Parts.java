@@ -1,6 +1,8 @@
 package tessera.engine.kernel.part;
 
+import java.util.List;
 import java.util.Optional;
+import tessera.api.Column;
 import tessera.api.Output;
 import tessera.engine.job.RoundOrder;
 import tessera.engine.kernel.view.KernelRun;
@@ -14,11 +16,16 @@ public record Parts(
     Output.Compression compression,
     OutputServices services,
     WrittenParts written) {
+  /** The kernel's part of a main output without declared columns. */
   public ComparedPart of(RoundOrder order, KernelRun run) {
+    return of(order, run, run.partition(), List.of());
+  }
+
+  ComparedPart of(RoundOrder order, KernelRun run, int number, List<Column> columns) {
     return new ComparedPart(
-        fresh(order, run.partition()),
+        fresh(order, number, columns),
         run,
-        written.earlier(order, run.partition()).map(WrittenParts.Written::fingerprint),
+        written.earlier(order, number).map(WrittenParts.Written::fingerprint),
         services);
   }
 
@@ -27,16 +34,17 @@ public record Parts(
    *
    * @return how the name ends of the earlier file that stands in for it, if one does
    */
-  public Optional<String> settle(ComparedPart part, RoundOrder order, int partition) {
+  Optional<String> settle(ComparedPart part, RoundOrder order, int number) {
     if (part.isKept()) {
-      return Optional.of(written.earlier(order, partition).orElseThrow().suffix());
+      return Optional.of(written.earlier(order, number).orElseThrow().suffix());
     }
-    written.add(order, partition, part.fingerprint());
+    written.add(order, number, part.fingerprint());
     return Optional.empty();
   }
 
-  private PartFile fresh(RoundOrder order, int partition) {
-    String location = order.partPrefix() + RoundOrder.digitsOf(partition) + order.partSuffix();
-    return PartFile.of(files, location, format, compression, services);
+  private PartFile fresh(RoundOrder order, int number, List<Column> columns) {
+    String location = order.partPrefix() + RoundOrder.digitsOf(number) + order.partSuffix();
+    List<String> names = columns.stream().map(Column::name).toList();
+    return PartFile.of(files, location, format, compression, names, services);
   }
 }

@@ -6,12 +6,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import tessera.engine.job.RoundOrder;
 
 /**
- * The last output file that a worker made durable for each partition. It outlasts an epoch, so that
- * a round which is run again need not write again. A staged file is never changed or removed before
- * its job ends, and wins only by being named in a report of the present epoch.
+ * The last output file that a worker made durable under each part's number. It outlasts an epoch,
+ * so that a round which is run again need not write again. A staged file is never changed or
+ * removed before its job ends, and wins only by being named in a report of the present epoch.
  */
 public final class WrittenParts {
-  private final Map<Integer, Written> byPartition = new ConcurrentHashMap<>();
+  private final Map<Integer, Written> byNumber = new ConcurrentHashMap<>();
 
   /** What tells one file's fields from another's. */
   record Fingerprint(long hash, long lines) {}
@@ -19,15 +19,15 @@ public final class WrittenParts {
   record Written(String prefix, int writingRound, String suffix, Fingerprint fingerprint) {}
 
   /** Only a file that was meant for the same final name will do: it cannot be given two. */
-  Optional<Written> earlier(RoundOrder order, int partition) {
-    return Optional.ofNullable(byPartition.get(partition))
+  Optional<Written> earlier(RoundOrder order, int number) {
+    return Optional.ofNullable(byNumber.get(number))
         .filter(file -> file.prefix.equals(order.partPrefix()))
         .filter(file -> file.writingRound == order.writingRound());
   }
 
-  void add(RoundOrder order, int partition, Fingerprint fingerprint) {
-    byPartition.put(
-        partition,
+  void add(RoundOrder order, int number, Fingerprint fingerprint) {
+    byNumber.put(
+        number,
         new Written(order.partPrefix(), order.writingRound(), order.partSuffix(), fingerprint));
   }
 }

@@ -1,0 +1,53 @@
+package tessera.api;
+
+/**
+ * A column of an {@link Output}. Its name and type go into Parquet files. In any format, a line
+ * whose fields are not of the declared types fails the job.
+ */
+public record Column(String name, Type type) {
+  /** Each is written by one method of {@link Output.Lines}. */
+  public enum Type {
+    /** By {@code add(long)}. */
+    INT64,
+    /** By {@code addUnsigned}. */
+    UINT64,
+    /** By {@code addInt32}. */
+    INT32,
+    /** By {@code addUnsignedInt32}. */
+    UINT32,
+    /** By {@code add(double)}. */
+    DOUBLE,
+    /** By {@code add(String)}, or as bytes. */
+    TEXT,
+    /** An integer or text, for ids that keep the type that they have in the input. */
+    ID
+  }
+
+  public Column {
+    if (!name.matches("[A-Za-z_][A-Za-z0-9_]*")) {
+      throw new IllegalArgumentException(
+          "a column's name is letters, digits and underscores, not \"" + name + "\"");
+    }
+  }
+
+  public static Column int64(String name) {
+    return new Column(name, Type.INT64);
+  }
+
+  public static Column float64(String name) {
+    return new Column(name, Type.DOUBLE);
+  }
+
+  public static Column text(String name) {
+    return new Column(name, Type.TEXT);
+  }
+
+  public static Column id(String name) {
+    return new Column(name, Type.ID);
+  }
+
+  @Override
+  public String toString() {
+    return name + " " + type;
+  }
+}
