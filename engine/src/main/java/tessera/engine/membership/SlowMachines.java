@@ -289,7 +289,11 @@ public final class SlowMachines {
   }
 
   private static boolean isOutlier(Machine machine, Resource resource, double slowCost) {
-    boolean sharedWithStorage = resource == Resource.PROCESSOR && machine.hasBusyStorage();
+    // While the job exchanges updates it writes no output, and the disks work for someone else.
+    boolean sharedWithStorage =
+        resource == Resource.PROCESSOR
+            && machine.hasBusyStorage()
+            && machine.sample.linkBytes() == 0;
     return machine.busy[resource.ordinal()] >= LEAST_BUSY
         && machine.cost[resource.ordinal()]
             >= slowCost * (sharedWithStorage ? BUSY_STORAGE_ALLOWANCE : 1);
