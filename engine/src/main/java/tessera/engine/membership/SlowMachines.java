@@ -101,6 +101,12 @@ public final class SlowMachines {
 
   private static final double BUSY_STORAGE_ALLOWANCE = 1.5;
 
+  /**
+   * With several cores, the compiler's and the collector's threads add to the processor time
+   * without being counted as demand. A quarter of the processor then costs as little as 2.2.
+   */
+  private static final double MULTI_CORE_DISCOUNT = 0.8;
+
   /** Several jobs on one worker sample the same half seconds, which must count once. */
   private static final int LEAST_TICKS_BETWEEN_SAMPLES = 3;
 
@@ -294,9 +300,9 @@ public final class SlowMachines {
         resource == Resource.PROCESSOR
             && machine.hasBusyStorage()
             && machine.sample.linkBytes() == 0;
-    return machine.busy[resource.ordinal()] >= LEAST_BUSY
-        && machine.cost[resource.ordinal()]
-            >= slowCost * (sharedWithStorage ? BUSY_STORAGE_ALLOWANCE : 1);
+    double discount = resource == Resource.PROCESSOR && machine.worker.lanes() > 1 ? MULTI_CORE_DISCOUNT : 0;
+    double threshold = (slowCost - discount) * (sharedWithStorage ? BUSY_STORAGE_ALLOWANCE : 1);
+    return machine.busy[resource.ordinal()] >= LEAST_BUSY && machine.cost[resource.ordinal()] >= threshold;
   }
 
   /** How much an outlier counts: less if a healthy machine could have produced it. */

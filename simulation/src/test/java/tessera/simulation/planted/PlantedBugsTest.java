@@ -164,7 +164,7 @@ class PlantedBugsTest {
           new PlantedBug(
               "a processor that is judged by its load and not by its speed",
               "engine/membership/SlowMachines",
-              "slowCost * (sharedWithStorage ? BUSY_STORAGE_ALLOWANCE : 1)",
+              "(slowCost - discount)",
               "(resource == Resource.PROCESSOR ? 0 : slowCost)",
               "OnlySlowMachinesAreBlamed"),
           new PlantedBug(
