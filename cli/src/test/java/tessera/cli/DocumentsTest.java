@@ -56,6 +56,13 @@ class DocumentsTest {
   }
 
   @Test
+  void theJobThatReadsAPublishedTableCompiles(@TempDir Path work) throws Exception {
+    String source = Markdown.at("docs/published-tables.md").blocks("java").getLast();
+
+    assertThat(Tools.compile(work, "TotalRank", "import tessera.api.*;" + source)).exists();
+  }
+
+  @Test
   void theReadmeLinksToEveryDocumentAndNoLinkIsBroken() throws IOException {
     Markdown readme = Markdown.at("README.md");
     List<Path> documents;

@@ -37,6 +37,7 @@ final class Referee {
     jobsFinish = new JobsFinish(world);
     for (Workload workload : workloads) {
       Submission job = workload.submission();
+      workload.watch(damage);
       job.onEvent(event -> saved.checkEvent(job.spec().name(), event));
       job.onEvent(new NothingReportsAViolation(world)::checkEvent);
       job.onEvent(

@@ -24,6 +24,7 @@ import tessera.simulation.invariant.SlowWorkerIsLeftOut;
 import tessera.simulation.workload.ComparedWorkload;
 import tessera.simulation.workload.CountersWorkload;
 import tessera.simulation.workload.LedgerWorkload;
+import tessera.simulation.workload.PublishingWorkload;
 import tessera.simulation.workload.WitnessWorkload;
 import tessera.simulation.workload.Workload;
 import tessera.simulation.world.Chance;
@@ -42,6 +43,9 @@ public final class Simulation {
   /** In the billion seeds from this one, every job is a graph job with text ids. */
   public static final long FIRST_TEXT_ID_SEED = 2_000_000_000;
 
+  /** In the billion seeds from this one, every job publishes a table that clients read. */
+  public static final long FIRST_PUBLISHING_SEED = 5_000_000_000L;
+
   /** Longer than any run's faults. */
   private static final long STORM = 2000 * SECOND;
 
@@ -49,6 +53,7 @@ public final class Simulation {
   private final Chance chance;
   private final Cluster cluster;
   private final boolean textIds;
+  private final boolean publishing;
 
   /** Whether the only faults are pauses of the leader or of everyone. */
   private final boolean harmless;
@@ -90,6 +95,7 @@ public final class Simulation {
   private Simulation(World world, long seed) {
     this.world = world;
     textIds = seed / 1_000_000_000 == FIRST_TEXT_ID_SEED / 1_000_000_000;
+    publishing = seed / 1_000_000_000 == FIRST_PUBLISHING_SEED / 1_000_000_000;
     chance = world.chance();
     int kind = chance.below(13);
     oneSlowMachine = kind == 12;
@@ -196,6 +202,9 @@ public final class Simulation {
   }
 
   private Workload anyWorkload(String name) {
+    if (publishing) {
+      return new PublishingWorkload(cluster, name);
+    }
     if (textIds) {
       return ComparedWorkload.withTextIds(cluster, name);
     }

@@ -66,6 +66,20 @@ class SimulationTest {
   }
 
   @Test
+  void publishedTablesStayWholeAndCurrentWhateverFails() {
+    Seeds seeds =
+        Seeds.run(Simulation.FIRST_PUBLISHING_SEED, Simulation.FIRST_PUBLISHING_SEED + 199, 5);
+
+    assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
+    assertThat(seeds.reached())
+        .containsKeys(
+            "event: recovery",
+            "a table was read",
+            "a replaced version was read",
+            "a published table was repaired");
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     LongStream.rangeClosed(1, 100)
         .parallel()

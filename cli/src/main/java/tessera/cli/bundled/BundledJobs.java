@@ -69,7 +69,7 @@ public final class BundledJobs {
           new Entry(
               Frontier.CODE,
               Frontier::new,
-              "--port PORT [--tls-certificate FILE --tls-key FILE (--tls-clients FILE | --allow-any-client)]",
+              "--port PORT [--order-by TABLE] [--tls-certificate FILE --tls-key FILE (--tls-clients FILE | --allow-any-client)]",
               "Serves the URLFrontier gRPC API on every controller until it is cancelled."));
 
   /** The jobs that have a process beside every controller. */

@@ -19,6 +19,7 @@ import tessera.engine.record.Term;
 import tessera.engine.task.Ticks;
 import tessera.engine.wire.Member;
 import tessera.engine.wire.Message;
+import tessera.engine.wire.PieceName;
 import tessera.engine.wire.TableInfo;
 import tessera.engine.wire.Wire;
 
@@ -183,7 +184,7 @@ public final class Catalog {
     return version(id).map(TableVersion::info);
   }
 
-  Stream<TableVersion> all() {
+  private Stream<TableVersion> all() {
     return versions.values().stream();
   }
 
@@ -233,7 +234,16 @@ public final class Catalog {
   }
 
   public void received(Member worker, Message.ReplicaReport report) {
-    all().forEach(version -> version.rereplication().received(worker, report));
+    if (report.outcome() == Message.ReplicaReport.Outcome.MISSING) {
+      PieceName.parse(report.problem()).ifPresent(piece -> reportBadCopy(worker.address(), piece));
+    } else {
+      all().forEach(version -> version.rereplication().received(worker, report));
+    }
+  }
+
+  /** The holder will check its copy, which is then repaired if it is indeed missing or damaged. */
+  void reportBadCopy(String address, PieceName piece) {
+    all().forEach(version -> version.reportBadCopy(address, piece));
   }
 
   /** The name of a table that has a copy on the worker. */

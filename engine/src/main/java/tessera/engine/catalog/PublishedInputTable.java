@@ -1,5 +1,6 @@
 package tessera.engine.catalog;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,13 @@ import tessera.engine.wire.Wire;
 
 /** A published table as a job's input. Loading only tells the executors which version to read. */
 final class PublishedInputTable implements KernelInput {
+  /**
+   * How long a read is tried before the kernel is told. Clients are waiting for a job that serves.
+   */
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+  private static final Duration SERVING_PATIENCE = Duration.ofSeconds(3);
+
   private record Opened(Optional<TableInfo> table) {}
 
   private final PublishedInput input;
@@ -61,7 +69,10 @@ final class PublishedInputTable implements KernelInput {
   @Override
   public Step step(Placement placement, int worker, byte[] common, byte[] own) {
     Optional<TableInfo> table = Wire.decode(Opened.class, common).table;
-    reader = table.map(info -> new TableReader(info, Objects.requireNonNull(nodes), scheduler));
+    Duration patience = followsLatest() ? SERVING_PATIENCE : PATIENCE;
+    reader =
+        table.map(
+            info -> new TableReader(info, patience, Objects.requireNonNull(nodes), scheduler));
     return Step.reporting(new byte[0]);
   }
 

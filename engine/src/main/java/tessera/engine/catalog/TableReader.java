@@ -34,19 +34,27 @@ import tessera.engine.wire.Wire;
  * lives on the loop.
  */
 final class TableReader {
-  private static final Duration PATIENCE = Duration.ofSeconds(20);
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   private final TableInfo table;
+  private final Duration patience;
   private final KernelInput.Nodes nodes;
   private final Scheduler scheduler;
   private final ReplicaClient replicas;
   private final Map<Integer, ShardLocation> locations = new HashMap<>();
 
-  TableReader(TableInfo table, KernelInput.Nodes nodes, Scheduler scheduler) {
+  /**
+   * Until then, as a read has just been given up, others get one attempt. Any thread may set it.
+   */
+  private volatile long impatientUntilNanos;
+
+  TableReader(TableInfo table, Duration patience, KernelInput.Nodes nodes, Scheduler scheduler) {
     this.table = table;
+    this.patience = patience;
     this.nodes = nodes;
     this.scheduler = scheduler;
+    impatientUntilNanos = scheduler.nowNanos();
     replicas = new ReplicaClient(scheduler, nodes.requests(), (_, _) -> {});
   }
 
@@ -117,7 +125,9 @@ final class TableReader {
       if (reply.join() instanceof Reply.Rows) {
         return rows;
       }
-      if (lane.nowNanos() - startNanos > PATIENCE.toNanos()) {
+      long nowNanos = lane.nowNanos();
+      if (nowNanos - startNanos > patience.toNanos() || nowNanos - impatientUntilNanos < 0) {
+        impatientUntilNanos = nowNanos + patience.toNanos();
         throw new PublishedInput.Unavailable(
             "no good copy of part of the published table " + table.name() + " is within reach");
       }

@@ -37,11 +37,7 @@ public final class TableRequests {
   public TableRequests(Catalog catalog, Term term, Scheduler scheduler, Forwarder forwarder) {
     this.catalog = catalog;
     this.term = term;
-    replicas =
-        new ReplicaClient(
-            scheduler,
-            forwarder,
-            (address, piece) -> catalog.all().forEach(each -> each.reportBadCopy(address, piece)));
+    replicas = new ReplicaClient(scheduler, forwarder, catalog::reportBadCopy);
   }
 
   /** The caller confirms its leadership before it passes on any reply but rows and files. */

@@ -138,7 +138,6 @@ final class TableVersion {
         piece.holders().stream().flatMap(holder -> roster.addressOf(holder).stream()).toList());
   }
 
-  /** A read has found that a holder's copy is missing or damaged. */
   void reportBadCopy(String address, PieceName name) {
     if (pieces.containsKey(name)) {
       roster.workers().stream()

@@ -36,6 +36,7 @@ public final class PieceStore {
   private List<Message.Retention> swept = List.of();
   private int directivesSinceSweep = DIRECTIVES_BETWEEN_SWEEPS;
   private boolean sweeping;
+  private volatile List<Message.ReplicaReport> missing = List.of();
 
   public PieceStore(Ports ports, Peers peers, String stateDirectory) {
     files = ports.files();
@@ -97,10 +98,31 @@ public final class PieceStore {
         () -> {
           try {
             removeUnneeded(kept, directive.horizon());
+            missing = findMissing(directive.tables());
           } finally {
             scope.post(() -> sweeping = false);
           }
         });
+  }
+
+  /** The pieces of published tables that the last sweep should have found, and did not. */
+  public List<Message.ReplicaReport> missing() {
+    return missing;
+  }
+
+  private List<Message.ReplicaReport> findMissing(List<Message.Retention> tables)
+      throws IOException {
+    List<Message.ReplicaReport> reports = new ArrayList<>();
+    for (Message.Retention table : tables) {
+      for (PieceName piece : table.keep()) {
+        if (files.describe(onDisk(table.dataset()).locationOf(piece)).isEmpty()) {
+          reports.add(
+              new Message.ReplicaReport(
+                  0, Message.ReplicaReport.Outcome.MISSING, piece.fileName()));
+        }
+      }
+    }
+    return reports;
   }
 
   /** On a task. It must not throw, since its queue would lose a slot for as long as it lives. */

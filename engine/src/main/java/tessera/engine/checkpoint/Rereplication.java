@@ -178,6 +178,7 @@ public final class Rereplication {
           worker.intact.put(name, false);
         }
       }
+      case MISSING -> {}
       case FAILED -> {
         LOG.warn("{} cannot copy piece {}: {}", member.name(), name.fileName(), report.problem());
         avoid(member, worker);

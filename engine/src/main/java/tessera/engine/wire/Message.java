@@ -172,7 +172,11 @@ public sealed interface Message {
       /** The piece that was to be copied or checked is missing, corrupt or out of reach. */
       UNREADABLE,
       /** The worker could not do it, as on a full disk. */
-      FAILED
+      FAILED,
+      /**
+       * Of no task: the worker lacks a piece of a published table. The problem is its file's name.
+       */
+      MISSING
     }
   }
 

@@ -1,10 +1,12 @@
 package tessera.jobs.frontier;
 
+import java.util.Optional;
 import tessera.api.Controller;
 import tessera.api.Derived;
 import tessera.api.Job;
 import tessera.api.Options;
 import tessera.api.Program;
+import tessera.api.PublishedInput;
 import tessera.api.Tables;
 import tessera.jobs.frontier.protocol.Answer;
 import tessera.jobs.frontier.protocol.Command;
@@ -23,8 +25,11 @@ public final class Frontier implements Job {
     // Only the gateways use these options, but reading them here refuses bad ones at submit.
     Endpoint.from(options);
     FrontierTables saved = FrontierTables.declare(tables);
+    Optional<PublishedInput> ranks = RankOrder.declare(tables, options);
     Derived<FrontierPartition> held =
-        tables.derived("partition", partition -> new FrontierPartition(saved, partition));
+        tables.derived(
+            "partition",
+            partition -> new FrontierPartition(saved, new RankOrder(ranks), partition));
     tables.service(
         SERVICE,
         Envelope.CODEC,

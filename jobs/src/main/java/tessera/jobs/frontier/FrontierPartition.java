@@ -30,11 +30,13 @@ final class FrontierPartition {
   private final Queues queues;
   private final Leases leases;
   private final Rota rota;
+  private final RankOrder order;
   private final Receipts receipts;
   private Settings settings;
   private long answeredBytes;
 
-  FrontierPartition(FrontierTables tables, Partition partition) {
+  FrontierPartition(FrontierTables tables, RankOrder order, Partition partition) {
+    this.order = order;
     this.tables = tables;
     shareBytes = ROUND_ANSWER_BYTES / partition.count();
     Round round = Round.of(tables, partition);
@@ -55,6 +57,7 @@ final class FrontierPartition {
           held.queue().calendar.add(round, held.slot(), date);
           rota.file(held.queue());
         });
+    order.beginRound(partition);
     answeredBytes = 0;
     List<Answer> answers = new ArrayList<>();
     for (Envelope envelope : envelopes) {
@@ -66,6 +69,7 @@ final class FrontierPartition {
                   .orElseGet(Answer.Unreadable::new)
               : new Answer.Resized(partition.count()));
     }
+    order.endRound(round, queues.unsaved());
     queues.save(round);
     round.flush();
     return answers;
@@ -89,7 +93,7 @@ final class FrontierPartition {
       }
       case Command.Lease lease ->
           settings.active()
-              ? ifRoom(new Grant(round, lease, queues, leases, rota, shareBytes)::make)
+              ? ifRoom(new Grant(round, lease, queues, leases, rota, order, shareBytes)::make)
               : new Answer.Leased(List.of(), 0, false, 0);
       case Command.Once(long token, Change change) ->
           new Answer.Done(receipts.once(round, token, () -> make(round, change)));

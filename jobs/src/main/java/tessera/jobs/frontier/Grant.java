@@ -26,6 +26,7 @@ final class Grant {
   private final Queues queues;
   private final Leases leases;
   private final Rota rota;
+  private final RankOrder order;
   private final List<Url> urls = new ArrayList<>();
   private long roomBytes;
   private int servedQueues;
@@ -33,7 +34,15 @@ final class Grant {
   /** The size of the URL that did not fit, once one has not. */
   private int leftOutBytes;
 
-  Grant(Round round, Lease asked, Queues queues, Leases leases, Rota rota, long shareBytes) {
+  Grant(
+      Round round,
+      Lease asked,
+      Queues queues,
+      Leases leases,
+      Rota rota,
+      RankOrder order,
+      long shareBytes) {
+    this.order = order;
     roomBytes = Math.max(shareBytes, asked.roomBytes());
     this.round = round;
     this.asked = asked;
@@ -96,7 +105,7 @@ final class Grant {
   private int takeFrom(Queue queue) {
     int taken = 0;
     for (; taken < wanted.perQueue(); taken++) {
-      Optional<Queue.Next> next = queue.next(round, asked.today());
+      Optional<Queue.Next> next = queue.next(round, asked.today(), order);
       if (next.isEmpty() || !include(next.get().url())) {
         break;
       }

@@ -2,6 +2,7 @@ package tessera.jobs.frontier;
 
 import java.util.Optional;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 import tessera.jobs.frontier.protocol.Answer;
 import tessera.jobs.frontier.protocol.QueueName;
 import tessera.jobs.frontier.protocol.Url;
@@ -10,7 +11,7 @@ import tessera.jobs.frontier.protocol.Url;
  * One queue. Each of its URLs is in one of four states:
  *
  * <pre>
- * fresh     only discovered, and at or after the cursor in the members
+ * fresh     only discovered and never leased, and at or after the cursor in the members
  * leased    in Leases; when the term ends it waits, already due
  * waiting   in the calendar, until its date
  * finished  completed, with no date
@@ -64,6 +65,7 @@ final class Queue {
   int leased;
   long restingSinceNanos;
   private boolean freshGoesFirst = true;
+  @Nullable RankHeap ranked;
 
   // Kept here for the Rota and for Queues, which would otherwise need a map entry for each queue.
   Rota.Place place = Rota.Place.NONE;
@@ -157,7 +159,7 @@ final class Queue {
   }
 
   /** The URL to lease next. Fresh and due ones take turns, so that neither kind starves. */
-  Optional<Next> next(Round round, long today) {
+  Optional<Next> next(Round round, long today, RankOrder order) {
     OptionalInt due =
         fresh > 0 && freshGoesFirst ? OptionalInt.empty() : calendar.firstDue(round, today);
     if (due.isPresent()) {
@@ -166,18 +168,33 @@ final class Queue {
     for (; fresh > 0; cursor++) {
       int slot = members.slot(round, cursor);
       StoredUrl url = stored(round, slot);
-      if (url.neverCompleted()) {
-        return Optional.of(new Next(slot, url.in(name), true));
+      if (isFresh(round, slot, url)) {
+        int best = order.best(round, this).orElse(slot);
+        return Optional.of(
+            new Next(best, (best == slot ? url : stored(round, best)).in(name), true));
       }
     }
     return Optional.empty();
+  }
+
+  /** For a URL at or after the cursor. It may have been leased out of turn, because of its rank. */
+  boolean isFresh(Round round, int slot, StoredUrl url) {
+    return url.neverCompleted()
+        && round.leases().get(key(slot)).isEmpty()
+        && round.dates().get(key(slot)).isEmpty();
+  }
+
+  int cursor() {
+    return cursor;
   }
 
   /** Takes the URL that {@link #next} has just named. */
   void take(Round round, Next next) {
     freshGoesFirst = !freshGoesFirst;
     if (next.fresh) {
-      cursor++;
+      if (members.slot(round, cursor) == next.slot) {
+        cursor++;
+      }
       fresh--;
     } else {
       calendar.removeFirst(round);

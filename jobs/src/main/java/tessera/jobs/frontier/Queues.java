@@ -93,6 +93,11 @@ final class Queues {
     }
   }
 
+  /** Those that have changed in this round. */
+  List<Queue> unsaved() {
+    return unsaved;
+  }
+
   void delete(Queue queue) {
     byName.remove(queue.name);
     queue.deleted = true;

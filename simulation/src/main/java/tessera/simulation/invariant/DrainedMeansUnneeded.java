@@ -18,9 +18,10 @@ import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
 
 /**
- * From when a drain is confirmed until that worker's process ends, no recorded checkpoint has a
- * piece on it, whoever leads and whatever state the checkpoint's job is in. The process is the one
- * that ran when the operator asked, whether or not the leader had heard of it.
+ * From when a drain is confirmed until that worker's process ends, no recorded checkpoint or
+ * published table has a piece on it, whoever leads and whatever state the checkpoint's job is in.
+ * The process is the one that ran when the operator asked, whether or not the leader had heard of
+ * it.
  */
 public final class DrainedMeansUnneeded extends Invariant implements Observer {
   private final Cluster cluster;
@@ -82,7 +83,8 @@ public final class DrainedMeansUnneeded extends Invariant implements Observer {
     for (Drain drain : confirmed) {
       entries.forEach(
           (key, value) -> {
-            if (key.startsWith("checkpoint-") && holdersOf(value).contains(drain.name)) {
+            if ((key.startsWith("checkpoint-") || key.startsWith(PublishedMeansDurable.MANIFEST))
+                && holdersOf(value).contains(drain.name)) {
               broken("%s was drained, but %s has a piece on it", drain.name, key);
             }
           });

@@ -4,6 +4,7 @@ import java.util.List;
 import tessera.engine.wire.JobSpec;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.Submission;
+import tessera.simulation.fault.Damage;
 import tessera.simulation.world.Chance;
 import tessera.simulation.world.World;
 
@@ -25,6 +26,9 @@ public interface Workload {
   default boolean idle() {
     return submission().state().stopped();
   }
+
+  /** Called before anything runs, with the account of what faults will have done. */
+  default void watch(Damage damage) {}
 
   /** The faults have ended. */
   default void windDown() {}

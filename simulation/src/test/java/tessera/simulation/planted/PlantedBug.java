@@ -26,10 +26,16 @@ import javax.tools.ToolProvider;
  * @param file under the package {@code tessera}, without {@code .java}
  * @param right code that must occur exactly once, however it is laid out
  * @param caughtBy the invariant that some seed must break
+ * @param firstSeed where the search for that seed starts
  */
-record PlantedBug(String name, String file, String right, String wrong, String caughtBy) {
+record PlantedBug(
+    String name, String file, String right, String wrong, String caughtBy, long firstSeed) {
 
   private static final String CLASS_PATH = System.getProperty("java.class.path");
+
+  PlantedBug(String name, String file, String right, String wrong, String caughtBy) {
+    this(name, file, right, wrong, caughtBy, 1);
+  }
 
   /** Loads the whole project afresh, with the changed file in place of the real one. */
   URLClassLoader plant(Path classes) throws IOException {

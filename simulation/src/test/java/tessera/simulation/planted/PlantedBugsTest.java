@@ -108,6 +108,34 @@ class PlantedBugsTest {
               "!copy.durable.isEmpty()",
               "SavedMeansDurable"),
           new PlantedBug(
+              "a checkpoint that leaves out rows to publish",
+              "engine/recovery/Epoch",
+              "if (results.hasRows())",
+              "if (false)",
+              "PublishedRowsAreExact",
+              Simulation.FIRST_PUBLISHING_SEED),
+          new PlantedBug(
+              "a lookup that skips its block's checksum",
+              "engine/published/SegmentFormat",
+              "throw new IOException(\"a block fails its checksum\");",
+              "",
+              "PublishedRowsAreExact",
+              Simulation.FIRST_PUBLISHING_SEED),
+          new PlantedBug(
+              "a lookup that does not confirm its leader",
+              "engine/catalog/TableRequests",
+              "unconfirmed.add(() -> leading.complete(true));",
+              "leading.complete(true);",
+              "LatestIsNeverStale",
+              Simulation.FIRST_PUBLISHING_SEED),
+          new PlantedBug(
+              "no repair of published tables",
+              "engine/catalog/Catalog",
+              "version.rereplication().tick();",
+              "",
+              "PublishedMeansDurable",
+              Simulation.FIRST_PUBLISHING_SEED),
+          new PlantedBug(
               "no re-replication",
               "engine/recovery/JobRun",
               "rereplication.tick();",
@@ -190,7 +218,7 @@ class PlantedBugsTest {
           new PlantedBug(
               "a finished job's pieces kept",
               "engine/checkpoint/PieceStore",
-              "job < directive.horizon()",
+              "job < horizon",
               "false",
               "OldPiecesAreRemoved"),
           new PlantedBug(
@@ -224,7 +252,7 @@ scheduler.schedule(LENGTH, () -> {
       Method run = sabotaged.loadClass(Simulation.class.getName()).getMethod("run", long.class);
 
       OptionalLong seed =
-          LongStream.rangeClosed(1, MOST_SEEDS)
+          LongStream.range(bug.firstSeed(), bug.firstSeed() + MOST_SEEDS)
               .filter(each -> verdict(run, each).equals(bug.caughtBy()))
               .findFirst();
 

@@ -1,6 +1,7 @@
 package tessera.engine.node.worker;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.engine.checkpoint.PieceStore;
@@ -83,7 +84,7 @@ public final class WorkerNode {
             executors.processes(),
             mark.seen(),
             executors.progress(),
-            replicator.reports(),
+            Stream.concat(replicator.reports().stream(), store.missing().stream()).toList(),
             mark.writeProblem()));
   }
 

@@ -1,0 +1,61 @@
+# Published tables
+
+**The problem.** Tables ended with their job. To share a result, a job wrote files, and whoever wanted one key had to load them all. A published
+table has to outlive its job and be served by workers, which run no job's code and have at most 512 MB of heap.
+
+## What a row is
+
+| Option | Verdict |
+|---|---|
+| Keep a job's last checkpoint under a name | It needs the job's codecs to read. PageRank stores no ranks, and a dense table has no keys without its graph. Not built |
+| **A line of the job's output** | Every job already turns its state into typed fields, with the user's own ids. So `--publish` is an option of `Tables.output`, and no bundled job changed to get it |
+
+## Where a row goes
+
+| Option | Verdict |
+|---|---|
+| Leave it with the partition that wrote it, and record each partition's range of keys | No shuffle, but it works only for numeric graphs. Text ids are ordered by reversed host, and a user's job may write any key anywhere. Not built |
+| Shuffle, sort by key, and keep a block index, as an SSTable does | It allows range scans, which nothing asks for. It needs sampled splitters, and an index in each worker's heap that grows with the table. Not built |
+| **Shuffle, and sort by the key's hash** | Hashes are uniform, so shard, segment and block follow from multiplying. A lookup is two reads and the worker holds nothing. `Partitioner.hash` cuts the same range, so a later job's partition is consecutive rows on any cluster size |
+
+A block's checksum covers its number and offsets as well. With a checksum of the rows alone, an index entry of zeros is a valid empty block, and
+a damaged file would say "absent".
+
+A shard is one piece, written and repaired by the code that does so for checkpoints. It is never striped, since a lookup should need one disk.
+
+## Rows and checkpoints
+
+Rows wait in the executors until the program returns. A checkpoint taken after a writing round would resume without them. They could be made durable in
+every writing round, but then a table is several runs, and repeated keys are found only by merging those. Instead an epoch takes no checkpoint once it
+has rows. Bundled jobs write in their last pass, so they lose nothing.
+
+## Never a stale version
+
+A read that names its version cannot be stale, whoever answers. Only "this is the latest" needs proof of leadership: a write to the record, shared by all
+requests that arrive during the one before (Raft's ReadIndex). A leader lease would avoid the write, but nothing else in Tessera trusts a clock for safety.
+So the client offers both kinds of read.
+
+## Figures
+
+`bench/published/run`, with 4 workers of 4 threads, 3 controllers and one client, all on one machine. Every answer was checked.
+
+| Run | Single lookups at 100,000 a second, 99% within | The same from a snapshot | Batches of 4,096 |
+|---|---|---|---|
+| 4M keys, on 22 cores of a machine with a load average over 200 | 23 ms | 13 ms | 1.8M keys a second |
+
+## What the simulator found
+
+Four planted bugs are caught within 76 seeds. The first 2,300 seeds and the directed tests found these real ones:
+
+- A connection from the leader to a worker that had gone silent was used for ever, and reads of that shard never ended (5 seeds in 300). Log requests had
+  the same fault. A request that times out with nothing heard meanwhile now replaces the connection.
+- A client that was retrying a read of a destroyed version kept that version from being removed. Only reads that succeed count as use now.
+- Each partition waited its own 20 s for a destroyed table. After one gives up, the others get one attempt.
+- **A wrong guess:** that lookups would find lost copies. They go to the first holder, so when files vanished under running workers, one after another, the
+  second and third copies went unnoticed and the table was lost. A worker's periodic sweep now also reports the files that it should have and does not.
+
+## The frontier
+
+The frontier cannot be recomputed, so ordering it must not put its saved state at risk. Ranks are therefore not saved in it at all: each queue in use has a heap
+in memory, filled by batched lookups, and thrown away at each new version. Rewriting 100M saved URLs each night was the alternative. The one change to the saved
+state's meaning is that a URL after a queue's cursor may already be leased, which the tables of leases and dates show.

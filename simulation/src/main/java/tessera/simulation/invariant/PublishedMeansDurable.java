@@ -1,0 +1,134 @@
+package tessera.simulation.invariant;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import tessera.engine.checkpoint.Manifest;
+import tessera.engine.wire.Wire;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.fault.Damage;
+import tessera.simulation.invariant.Copies.Place;
+import tessera.simulation.world.Disk;
+import tessera.simulation.world.Machine;
+import tessera.simulation.world.Observer;
+
+/**
+ * A version of a table is recorded only once every copy of it is durable. No node removes a copy
+ * that the record names, and copies that faults destroy are made again with no job running.
+ */
+public final class PublishedMeansDurable extends Invariant implements Observer {
+  static final String MANIFEST = "table-manifest-";
+
+  private final Cluster cluster;
+  private final Damage damage;
+  private final Copies copies;
+  private final Map<Long, Manifest> versions = new TreeMap<>();
+
+  /** Versions that at some time had a piece with no intact copy. */
+  private final Set<Long> ruined = new HashSet<>();
+
+  public PublishedMeansDurable(Cluster cluster, Damage damage) {
+    super(cluster.world());
+    this.cluster = cluster;
+    this.damage = damage;
+    copies = new Copies(cluster, damage);
+    world.addObserver(this);
+    world.addObserver(copies);
+  }
+
+  /** Whether faults destroyed every copy of some of a version's rows. */
+  public boolean isRuined(long version) {
+    Manifest manifest = versions.get(version);
+    if (manifest != null
+        && manifest.pieces().stream()
+            .anyMatch(piece -> placesOf(manifest, piece).stream().noneMatch(copies::isIntact))) {
+      ruined.add(version);
+    }
+    return ruined.contains(version);
+  }
+
+  /** Lets time pass until a version has the copies that the remaining workers can hold. */
+  public void awaitRepair(long version) {
+    long usable = cluster.workers().stream().filter(damage::isUsable).count();
+    long due = Math.min(SavedMeansDurable.COPIES, usable - (damage.pathBrokenForGood() ? 1 : 0));
+    if (!world
+        .timeline()
+        .poll(() -> isRuined(version) || fewestCopies(version) >= due, JobsFinish.PATIENCE)) {
+      broken(
+          "version %d still has %d copies on %d workers", version, fewestCopies(version), usable);
+    }
+    world.timeline().runFor(0);
+  }
+
+  private long fewestCopies(long version) {
+    Manifest manifest = versions.get(version);
+    return manifest == null
+        ? 0
+        : manifest.pieces().stream()
+            .mapToLong(piece -> placesOf(manifest, piece).stream().filter(copies::exists).count())
+            .min()
+            .orElseThrow();
+  }
+
+  @Override
+  public void recorded(Machine leader, Map<String, byte[]> puts, Set<String> deletes) {
+    versions.keySet().removeIf(version -> deletes.contains(MANIFEST + version));
+    puts.forEach(
+        (key, value) -> {
+          if (key.startsWith(MANIFEST)) {
+            check(
+                Long.parseLong(key.substring(MANIFEST.length())),
+                Wire.decode(Manifest.class, value));
+          }
+        });
+  }
+
+  private void check(long version, Manifest manifest) {
+    // Each member of the job's epoch wrote one shard.
+    int published = Math.min(SavedMeansDurable.COPIES, manifest.chains().size());
+    int due = published;
+    if (versions.put(version, manifest) != null) {
+      world.reach("a published table was repaired");
+      due = published == SavedMeansDurable.COPIES ? 2 : 1;
+    }
+    for (Manifest.Piece piece : manifest.pieces()) {
+      List<Place> places = placesOf(manifest, piece);
+      if (Set.copyOf(places).size() < due) {
+        broken("version %d needs %d copies, and has a piece only at %s", version, due, places);
+      }
+      places.stream()
+          .filter(place -> !copies.wasCommitted(place))
+          .forEach(place -> broken("version %d was recorded without %s", version, place));
+    }
+  }
+
+  @Override
+  public void created(Machine machine, Disk disk, String location) {
+    deleting(machine, disk, location);
+  }
+
+  @Override
+  public void deleting(Machine machine, Disk disk, String location) {
+    String holder = copies.holderOf(machine, disk);
+    versions.forEach(
+        (version, manifest) -> {
+          if (manifest.pieces().stream()
+              .flatMap(piece -> placesOf(manifest, piece).stream())
+              .anyMatch(place -> Copies.covers(holder, location, place))) {
+            broken("%s destroyed %s, which version %d needs", machine, location, version);
+          }
+        });
+  }
+
+  private static List<Place> placesOf(Manifest manifest, Manifest.Piece piece) {
+    String location =
+        Cluster.STATE
+            + "/pieces/"
+            + Long.toHexString(manifest.id())
+            + "/"
+            + piece.name().fileName();
+    return piece.holders().stream().map(holder -> new Place(holder, location)).toList();
+  }
+}
