@@ -45,12 +45,14 @@ So the client offers both kinds of read.
 
 ## What the simulator found
 
-Four planted bugs are caught within 76 seeds. The first 2,300 seeds and the directed tests found these real ones:
+Four planted bugs are caught within 76 seeds. Random seeds and the directed tests found these real ones:
 
 - A connection from the leader to a worker that had gone silent was used for ever, and reads of that shard never ended (5 seeds in 300). Log requests had
   the same fault. A request that times out with nothing heard meanwhile now replaces the connection.
 - A client that was retrying a read of a destroyed version kept that version from being removed. Only reads that succeed count as use now.
 - Each partition waited its own 20 s for a destroyed table. After one gives up, the others get one attempt.
+- Re-replication chose the same targets again after one of them could not reach the only copy, for ever (1 seed in 1,500). Checkpoints share that code. Such a
+  target is now passed over for that piece.
 - **A wrong guess:** that lookups would find lost copies. They go to the first holder, so when files vanished under running workers, one after another, the
   second and third copies went unnoticed and the table was lost. A worker's periodic sweep now also reports the files that it should have and does not.
 

@@ -80,6 +80,11 @@ class SimulationTest {
   }
 
   @Test
+  void repairPassesOverAWorkerThatCannotReachTheOnlyCopy() {
+    assertThat(Simulation.run(Simulation.FIRST_PUBLISHING_SEED + 848).failure()).isEmpty();
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     LongStream.rangeClosed(1, 100)
         .parallel()

@@ -112,6 +112,12 @@ public final class Rereplication {
   private final Map<Member, Worker> workers = new LinkedHashMap<>();
   private final Map<PieceName, Copy> copies = new LinkedHashMap<>();
   private final Map<PieceName, Long> notBeforeTicks = new HashMap<>();
+
+  /**
+   * Targets that could not read a piece. They may have no path to its holders, so others go first.
+   */
+  private final Map<PieceName, Set<Member>> failedReaders = new HashMap<>();
+
   private Map<PieceName, Long> degradedSinceTicks = new HashMap<>();
   private long unwrittenSinceTick;
   private boolean reported;
@@ -174,6 +180,7 @@ public final class Rereplication {
         if (task.copies) {
           abandon(name);
           notBeforeTicks.put(name, roster.now() + RETRY_TICKS);
+          failedReaders.computeIfAbsent(name, _ -> new HashSet<>()).add(member);
         } else {
           worker.intact.put(name, false);
         }
@@ -240,6 +247,7 @@ public final class Rereplication {
       }
     }
     notBeforeTicks.keySet().retainAll(current);
+    failedReaders.keySet().retainAll(current);
     workers.values().forEach(worker -> worker.intact.keySet().retainAll(current));
     if (!finished.isEmpty()) {
       LOG.info("re-replicated {} pieces of {}", finished.size(), Long.toHexString(dataset.id()));
@@ -342,7 +350,8 @@ public final class Rereplication {
     }
 
     void startCopy(Piece piece) {
-      int count = Math.min(possibleCopies, candidates.size());
+      List<Member> readers = readersOf(piece);
+      int count = Math.min(possibleCopies, readers.size());
       if (count == 0
           || !isEnough(piece, count)
           || copies.containsKey(piece.name())
@@ -351,7 +360,7 @@ public final class Rereplication {
           || liveHolders(piece).stream().filter(candidates::contains).anyMatch(this::isBusy)) {
         return;
       }
-      List<Member> targets = chooseTargets(piece, count);
+      List<Member> targets = chooseTargets(piece, readers, count);
       if (targets.stream().anyMatch(this::isBusy)) {
         return;
       }
@@ -367,6 +376,20 @@ public final class Rereplication {
       targets.forEach(target -> addresses.put(target.name(), target.address()));
       targets.forEach(
           target -> assign(target, piece, Optional.of(relocation.piece().name()), addresses));
+    }
+
+    /**
+     * The candidates that have not failed to read the piece; all of them again if those are too
+     * few.
+     */
+    private List<Member> readersOf(Piece piece) {
+      Set<Member> failed = failedReaders.getOrDefault(piece.name(), Set.of());
+      List<Member> others = candidates.stream().filter(each -> !failed.contains(each)).toList();
+      if (!others.isEmpty() && isEnough(piece, Math.min(possibleCopies, others.size()))) {
+        return others;
+      }
+      failedReaders.remove(piece.name());
+      return candidates;
     }
 
     void startChecks(Piece piece) {
@@ -387,10 +410,10 @@ public final class Rereplication {
      * disks. Pieces that shared their holders get the same new ones, so that few sets of three
      * disks can destroy anything.
      */
-    private List<Member> chooseTargets(Piece piece, int count) {
+    private List<Member> chooseTargets(Piece piece, List<Member> readers, int count) {
       long group = piece.holders().stream().mapToLong(String::hashCode).sum();
       List<Member> preferred =
-          candidates.stream()
+          readers.stream()
               .sorted(
                   Comparator.comparing((Member each) -> !piece.holders().contains(each.name()))
                       .thenComparing(each -> exclusions.reason(each).isPresent())

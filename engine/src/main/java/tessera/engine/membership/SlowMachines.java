@@ -300,9 +300,11 @@ public final class SlowMachines {
         resource == Resource.PROCESSOR
             && machine.hasBusyStorage()
             && machine.sample.linkBytes() == 0;
-    double discount = resource == Resource.PROCESSOR && machine.worker.lanes() > 1 ? MULTI_CORE_DISCOUNT : 0;
+    double discount =
+        resource == Resource.PROCESSOR && machine.worker.lanes() > 1 ? MULTI_CORE_DISCOUNT : 0;
     double threshold = (slowCost - discount) * (sharedWithStorage ? BUSY_STORAGE_ALLOWANCE : 1);
-    return machine.busy[resource.ordinal()] >= LEAST_BUSY && machine.cost[resource.ordinal()] >= threshold;
+    return machine.busy[resource.ordinal()] >= LEAST_BUSY
+        && machine.cost[resource.ordinal()] >= threshold;
   }
 
   /** How much an outlier counts: less if a healthy machine could have produced it. */
