@@ -14,6 +14,9 @@ import tessera.engine.wire.Payload;
 /**
  * The way in on one hop. A step's hop is whole when every source has said how many batches it sent,
  * and that many have been dealt with; never on a timer. Lives on the loop.
+ *
+ * <p>A source's last batch, if small, is left for the step's own task, which saves starting
+ * another. That cannot stall its sender, who has nothing more to send on this hop.
  */
 final class Inlet {
   /** Credit goes back in so many parts, rather than in a message for each batch. */
@@ -25,6 +28,9 @@ final class Inlet {
     void handle(Payload batch, int slot);
   }
 
+  /** A whole hop: the bytes that came, and the small batches that the step has yet to handle. */
+  record Whole(long bytes, List<Payload> deferred) {}
+
   private record Arrival(int source, Payload batch) {}
 
   private final Scope scope;
@@ -34,14 +40,18 @@ final class Inlet {
   private final int hop;
   private final int sources;
   private final int creditBytes;
+  private final int mostDeferredBytes;
   private final int[] arrived;
   private final int[] owedBytes;
 
   /** Batches from workers that heard the order before this one did. Their windows bound them. */
   private final List<Arrival> early = new ArrayList<>();
 
+  private final List<Arrival> deferred = new ArrayList<>();
+  private int deferredBytes;
+
   private @Nullable Handler handler;
-  private CompletableFuture<Long> whole = new CompletableFuture<>();
+  private CompletableFuture<Whole> whole = new CompletableFuture<>();
 
   /** The step that is under way, or else the least that may come next: some take another grid. */
   private long step = 1;
@@ -59,12 +69,13 @@ final class Inlet {
     tasks = new TaskQueue(scope, hop == Grid.TO_RELAY ? "relay" : "merge", seat.member().lanes());
     sources = grid.sources(seat.self(), hop).length;
     creditBytes = seat.plan().windowBytes() / CREDITS_PER_WINDOW;
+    mostDeferredBytes = seat.smallBatchBytes();
     arrived = new int[grid.workers()];
     owedBytes = new int[grid.workers()];
   }
 
-  /** Starts on the next step. The future gets the bytes that came, once the hop is whole. */
-  void open(long number, Handler stepHandler, CompletableFuture<Long> stepWhole) {
+  /** Starts on the next step. The future completes once the hop is whole. */
+  void open(long number, Handler stepHandler, CompletableFuture<Whole> stepWhole) {
     if (!turnTo(number)) {
       scope.fail(new Violation("step " + number + " was ordered in step " + step));
       return;
@@ -95,9 +106,12 @@ final class Inlet {
       arrived[source] = 0;
       finishedSources++;
     }
-    if (batch.length() > 0) {
+    bytes += batch.length();
+    if (batch.length() > 0 && last && deferredBytes + batch.length() <= mostDeferredBytes) {
+      deferred.add(new Arrival(source, batch));
+      deferredBytes += batch.length();
+    } else if (batch.length() > 0) {
       unhandled++;
-      bytes += batch.length();
       if (handler == null) {
         early.add(new Arrival(source, batch));
       } else {
@@ -127,18 +141,25 @@ final class Inlet {
   }
 
   private void handled(int source, int length) {
+    credit(source, length);
+    unhandled--;
+    closeIfWhole();
+  }
+
+  private void credit(int source, int length) {
     owedBytes[source] += length;
     if (owedBytes[source] >= creditBytes) {
       streams.send(source, new EpochMessage.Credit(columns, hop, owedBytes[source]));
       owedBytes[source] = 0;
     }
-    unhandled--;
-    closeIfWhole();
   }
 
   private void closeIfWhole() {
     if (handler != null && finishedSources == sources && unhandled == 0) {
-      long total = bytes;
+      deferred.forEach(arrival -> credit(arrival.source, arrival.batch.length()));
+      Whole total = new Whole(bytes, deferred.stream().map(Arrival::batch).toList());
+      deferred.clear();
+      deferredBytes = 0;
       handler = null;
       finishedSources = 0;
       bytes = 0;

@@ -2,7 +2,6 @@ package tessera.engine.exchange;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.engine.task.Scope;
@@ -14,6 +13,7 @@ final class Mesh {
   private final Scope scope;
   private final Grid grid;
   private final int self;
+  private final int smallBatchBytes;
   private final int[][] targets = new int[Grid.HOPS][];
   private final Inlet[] inlets = new Inlet[Grid.HOPS];
   private final Outlet[] outlets;
@@ -24,6 +24,7 @@ final class Mesh {
     this.grid = grid;
     scope = seat.scope();
     self = seat.self();
+    smallBatchBytes = seat.smallBatchBytes();
     outlets = new Outlet[grid.workers()];
     for (int hop = 0; hop < Grid.HOPS; hop++) {
       inlets[hop] = new Inlet(seat, grid, hop);
@@ -88,8 +89,7 @@ final class Mesh {
             : Stream.concat(laneBatches.stream(), relayBatches.stream()).toList();
     List<List<Payload>> remaining = new ArrayList<>();
     for (int target : targets[hop]) {
-      remaining.add(
-          openBatches.stream().map(each -> each.take(target)).filter(Objects::nonNull).toList());
+      remaining.add(takeJoined(openBatches, target));
     }
     scope.post(
         () -> {
@@ -99,5 +99,23 @@ final class Mesh {
             outlets[targets[hop][turn]].finish(step, remaining.get(turn));
           }
         });
+  }
+
+  /** Joins small batches, so that a light step sends one message to each neighbour. */
+  private List<Payload> takeJoined(List<OpenBatches> openBatches, int target) {
+    List<Payload> taken = new ArrayList<>();
+    for (OpenBatches open : openBatches) {
+      Payload batch = open.take(target);
+      if (batch == null) {
+        continue;
+      }
+      if (!taken.isEmpty() && taken.getLast().length() + batch.length() <= smallBatchBytes) {
+        taken.getLast().buffer().put(batch.array(), 0, batch.length());
+        batch.recycle();
+      } else {
+        taken.add(batch);
+      }
+    }
+    return taken;
   }
 }

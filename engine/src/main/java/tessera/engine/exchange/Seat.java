@@ -16,6 +16,11 @@ public record Seat(Scope scope, Streams streams, Plan plan, int self) {
     return plan.members().get(self);
   }
 
+  /** Up to this size, copying or merging a batch costs less than a message or a thread's wake-up. */
+  int smallBatchBytes() {
+    return Math.min(16 << 10, plan.windowBytes() / 4);
+  }
+
   /** In the {@link Tree}; the root's is {@link Plan#CONTROLLER}. */
   public int parent() {
     return Tree.of(plan).parentOf(self);

@@ -25,8 +25,8 @@ public final class Transfer {
   private final StepLanes lanes;
   private final long number;
   private final Step step;
-  private final CompletableFuture<Long> relayedBytes = new CompletableFuture<>();
-  private final CompletableFuture<Long> mergedBytes = new CompletableFuture<>();
+  private final CompletableFuture<Inlet.Whole> relayed = new CompletableFuture<>();
+  private final CompletableFuture<Inlet.Whole> merged = new CompletableFuture<>();
 
   private Transfer(Seat seat, Mesh mesh, StepLanes lanes, long number, Step step) {
     this.seat = seat;
@@ -62,11 +62,11 @@ public final class Transfer {
     long bytes = 0;
     if (mesh.hasRelays()) {
       mesh.finish(number, Grid.TO_RELAY);
-      bytes += seat.scope().await(relayedBytes);
+      bytes += awaitHop(relayed);
       step.release(lanes);
     }
     mesh.finish(number, Grid.TO_OWNER);
-    return bytes + seat.scope().await(mergedBytes);
+    return bytes + awaitHop(merged);
   }
 
   /** Ends without counts. Only if every worker's sending is known to be over, and none sent any. */
@@ -74,9 +74,19 @@ public final class Transfer {
     seat.scope().post(mesh::closeUnused);
   }
 
+  /** Once a hop is whole none of its inlet's tasks is running, so any slot is free. */
+  private long awaitHop(CompletableFuture<Inlet.Whole> hop) {
+    Inlet.Whole whole = seat.scope().await(hop);
+    for (Payload batch : whole.deferred()) {
+      unpack(batch, 0);
+      batch.recycle();
+    }
+    return whole.bytes();
+  }
+
   private void openInlets() {
-    mesh.inlet(Grid.TO_RELAY).open(number, this::unpack, relayedBytes);
-    mesh.inlet(Grid.TO_OWNER).open(number, this::unpack, mergedBytes);
+    mesh.inlet(Grid.TO_RELAY).open(number, this::unpack, relayed);
+    mesh.inlet(Grid.TO_OWNER).open(number, this::unpack, merged);
   }
 
   /**
