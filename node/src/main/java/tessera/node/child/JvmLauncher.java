@@ -184,7 +184,7 @@ public final class JvmLauncher implements Launcher {
 
     private ProcessExit readUntilExit(DataInputStream in) throws IOException {
       while (true) {
-        Pipe.Frame frame = Pipe.read(in);
+        Pipe.Frame frame = pipe.read(in);
         switch (frame.kind()) {
           case MESSAGE -> deliver(frame.bytes());
           case STACKS -> sampledStacks = new String(frame.bytes(), StandardCharsets.UTF_8);

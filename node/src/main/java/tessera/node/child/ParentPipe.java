@@ -80,7 +80,7 @@ public final class ParentPipe implements Parent {
   private void read(Consumer<byte[]> receiver) {
     try {
       while (true) {
-        byte[] message = Pipe.read(in).bytes();
+        byte[] message = pipe.read(in).bytes();
         scheduler.post(() -> receiver.accept(message));
       }
     } catch (IOException _) {
