@@ -48,6 +48,7 @@ are those of the day it was written, often from a busy machine.
 - [edges-of-splits](edges-of-splits.md): why a split that is read where it lies still opened new paths.
 - [full-heap](full-heap.md): why no JVM could be protected from a kernel that fills its heap.
 - [isolation](isolation.md): a job's code in drivers and executors of its own, their memory, and what they cost.
+- [light-rounds](light-rounds.md): thread wake-ups and messages in a round that does little.
 - [simulator](simulator.md): the real engine on a seeded network, disk and clock, and the bugs that it found.
 
 ## Processes and clients

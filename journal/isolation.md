@@ -92,7 +92,7 @@ It cannot simply be left out, because a frontier that inherited such a process w
 
 A light round costs 2.4 ms more. It wakes six more threads, since each direction of the driver's pipe has a writer and a reader
 besides the loop. A Unix socket served by the loops themselves would leave two; it has not been built. Writing from the
-controller's loop directly was rejected, as a paused driver could then block it.
+controller's loop directly was rejected, as a paused driver could then block it; [light-rounds](light-rounds.md) has a safe way.
 
 An idle worker is 97 MB resident, an idle executor 122 MB and an idle driver 80 MB.
 

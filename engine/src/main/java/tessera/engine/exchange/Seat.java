@@ -16,7 +16,9 @@ public record Seat(Scope scope, Streams streams, Plan plan, int self) {
     return plan.members().get(self);
   }
 
-  /** Up to this size, copying or merging a batch costs less than a message or a thread's wake-up. */
+  /**
+   * Up to this size, copying or merging a batch costs less than a message or a thread's wake-up.
+   */
   int smallBatchBytes() {
     return Math.min(16 << 10, plan.windowBytes() / 4);
   }
