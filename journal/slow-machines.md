@@ -77,7 +77,7 @@ On 16 VMs, with T near 39 s, a slow processor from the start took 37.5 s. Hashed
 - **That allowance hid a slow processor** on one shared machine, whose disks were busy for other programs: a fault test failed.
   It now applies only while the job exchanges nothing. The same machine showed that a quarter of several cores costs only 2.2
   to 4.8, since the JVM's own threads count as supply, and it took 13 s to notice. Workers with several threads now have a
-  threshold of 2.0. Neither change has been run on the VMs.
+  threshold of 2.0, and one more run took about 7 s, so this measure still understates a stopped process. Neither change has been run on the VMs.
 - **A slow disk went unnoticed for 120 s.** Disks were compared with the median of each machine's *worst* recent cost, and
   the traces showed idle disks with costs of seconds a MiB, from a stray small write. The median is now of averages. The simulator then showed
   that a stall of all disks at once outran those, so no disk is blamed while over a quarter of them are outliers.
