@@ -13,7 +13,7 @@ from ..network import CLIENT
 from ..record import now
 
 # Enough for a grid of two hops, and for a tree of several levels.
-MANY_WORKERS = 90
+MANY_WORKERS = 130
 
 
 def five_controllers(setting):

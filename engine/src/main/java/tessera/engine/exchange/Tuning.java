@@ -11,7 +11,7 @@ package tessera.engine.exchange;
  */
 public record Tuning(
     int fanOut, int mostDirect, int mostHeardDirectly, int inFlightBytes, Costs costs) {
-  public static final Tuning DEFAULT = new Tuning(12, 80, 64, 48 << 20, new Costs(32 << 10, 9));
+  public static final Tuning DEFAULT = new Tuning(12, 128, 64, 48 << 20, new Costs(32 << 10, 9));
 
   /**
    * What the parts of an exchange cost in terms of each other, as measured on one-core machines;
