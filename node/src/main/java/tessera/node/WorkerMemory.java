@@ -16,8 +16,8 @@ public record WorkerMemory(long totalBytes, long heapBytes) {
   /** Of the machine. The rest is for the JVMs themselves, the system and its file cache. */
   public static final double DEFAULT_PERCENT = 80;
 
-  /** So that a job which fills its heap still leaves room for a small one beside it. */
-  private static final double HEAP_SHARE = 0.9;
+  /** The rest is for what the executor holds off the heap, and for a small job beside it. */
+  private static final double HEAP_SHARE = 0.84;
 
   private static final long LEAST_HEAP_BYTES = 32 << 20;
 
@@ -30,6 +30,11 @@ public record WorkerMemory(long totalBytes, long heapBytes) {
     long heap = given.isEmpty() ? (long) (HEAP_SHARE * total) : sizeOrShare("TESSERA_HEAP", given);
     heap = Math.max(LEAST_HEAP_BYTES, heap >> 20 << 20);
     return new WorkerMemory(Math.max(total, heap), heap);
+  }
+
+  /** The heap that an executor gets by default on a machine with this much memory. */
+  public static long defaultHeapBytes(long machineBytes) {
+    return (long) (HEAP_SHARE * DEFAULT_PERCENT / 100 * machineBytes);
   }
 
   /** Reads a size such as {@code 900m}, {@code 1.5g} or {@code 2GiB}, in powers of 1024. */

@@ -16,6 +16,7 @@ import tessera.cli.command.Numbers;
 import tessera.engine.job.Arguments;
 import tessera.engine.job.Declarations;
 import tessera.engine.port.FileStore;
+import tessera.node.WorkerMemory;
 import tessera.storage.Storage;
 
 /** {@code tessera plan}. */
@@ -35,7 +36,7 @@ import tessera.storage.Storage;
     })
 public final class PlanCommand implements Action {
   /** What a worker takes by default of a machine with 4 GiB. */
-  private static final long USUAL_HEAP_BYTES = (4L << 30) * 72 / 100;
+  private static final long USUAL_HEAP_BYTES = WorkerMemory.defaultHeapBytes(4L << 30);
 
   @Mixin JobChoice job = new JobChoice();
 
