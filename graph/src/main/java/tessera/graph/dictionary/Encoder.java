@@ -23,10 +23,7 @@ import tessera.storage.links.TextEdges;
  * known, and after that they are sent as soon as they are full.
  */
 final class Encoder {
-  /**
-   * So many names fit in the cache. A chunk grows larger only while that may find more repeats: not
-   * if its names hardly repeat, nor once the sources have moved on to another host.
-   */
+  /** So many names fit in the cache. A chunk grows larger only if its names repeat. */
   private static final int SMALL_CHUNK_NAMES = 1 << 14;
 
   private static final double POOR_NAMES_PER_RECORD = 1.25;
@@ -64,8 +61,6 @@ final class Encoder {
 
   private long recordsTaken;
   private long recordsSeen;
-
-  private final ByteString lastHost = new ByteString();
 
   // For one call from the reader: the names to look up, their indexes, and where each record's are.
   private final int[] nameStarts = new int[2 * TextEdges.CAPACITY];
@@ -202,10 +197,7 @@ final class Encoder {
     recordsTaken = recordsSeen;
     chunkRecords += count - first;
     charge();
-    boolean newHost = hostChanged(records);
-    if (names.bytes() > shared.chunkBytes()
-        || looksShuffled()
-        || (newHost && names.size() > SMALL_CHUNK_NAMES)) {
+    if (names.bytes() > shared.chunkBytes() || looksShuffled()) {
       endChunk(lane);
     }
     if (router == null && shared.isOverBudget()) {
@@ -244,17 +236,6 @@ final class Encoder {
       batch.fill(bytes, nameStarts, nameEnds, from, Math.min(count, from + NameBatch.CAPACITY));
       names.addAll(bytes, batch, indexes, from);
     }
-  }
-
-  /** Whether the last of these sources has another host than the last of the call before. */
-  private boolean hostChanged(TextEdges records) {
-    int last = records.count() - 1;
-    ByteString key =
-        sortKeys.toKey(records.bytes(), records.sourceStarts()[last], records.sourceEnds()[last]);
-    key.resize(SortKeys.hostLength(key));
-    boolean changed = key.compareTo(lastHost) != 0;
-    lastHost.set(key.array(), 0, key.length());
-    return changed;
   }
 
   private void endChunk(Lane lane) {
