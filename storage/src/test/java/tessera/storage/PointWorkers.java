@@ -20,32 +20,17 @@ import tessera.engine.step.Step;
 import tessera.engine.step.Steps;
 import tessera.storage.vectors.PointTable;
 
-/** Some workers' tables of points, which take their steps in turn on the calling thread. */
-final class PointWorkers implements Steps, Lanes, Lane {
-  private final Points points;
-  private final List<PointTable> tables;
-  private Placement placement;
-
+/** Some workers' tables of points. */
+final class PointWorkers extends InlineWorkers<PointTable> {
   PointWorkers(String location, int workers) {
-    points = new Points(0, "vectors", location);
-    tables = Stream.generate(() -> new PointTable(points, Storage.files())).limit(workers).toList();
-  }
-
-  Loaded load(Optional<Loaded> recorded, int... owners) throws IOException {
-    Placement.Machine machine = new Placement.Machine("host", 1, 1L << 30);
-    placement = new Placement(owners, Collections.nCopies(tables.size(), machine));
-    return new PointTable(points, Storage.files()).load(this, recorded);
-  }
-
-  long bytesOf(int worker) {
-    return tables.get(worker).bytes();
+    super(() -> new PointTable(new Points(0, "vectors", location), Storage.files()), workers);
   }
 
   /** Every point, at the place of its number. */
   List<List<Float>> points() {
     List<List<Float>> all = new ArrayList<>();
-    for (int partition = 0; partition < placement.partitions(); partition++) {
-      Points.View view = tables.get(placement.ownerOf(partition)).view(partition, this);
+    for (int partition = 0; partition < placement().partitions(); partition++) {
+      Points.View view = tables.get(placement().ownerOf(partition)).view(partition, this);
       view.forEach(
           (number, values, offset) ->
               all.add(
@@ -57,69 +42,4 @@ final class PointWorkers implements Steps, Lanes, Lane {
     return all;
   }
 
-  @Override
-  public Placement placement() {
-    return placement;
-  }
-
-  @Override
-  public byte[] run(byte[] common, Map<Integer, byte[]> own) {
-    byte[] combined = null;
-    try {
-      for (int worker = 0; worker < tables.size(); worker++) {
-        Step step = tables.get(worker).step(placement, worker, common, new byte[0]);
-        step.send(this);
-        byte[] report = step.finish(this);
-        combined = combined == null ? report : step.combine(combined, report);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return combined;
-  }
-
-  @Override
-  public int count() {
-    return 1;
-  }
-
-  @Override
-  public void forEach(int items, Work work) throws IOException {
-    for (int item = 0; item < items; item++) {
-      work.run(this, item);
-    }
-  }
-
-  @Override
-  public int index() {
-    return 0;
-  }
-
-  @Override
-  public long nowNanos() {
-    return 0;
-  }
-
-  @Override
-  public void checkAborted() {}
-
-  @Override
-  public ByteBuffer parcel(int worker, int maxBytes) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void send() {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public CompletableFuture<byte[]> ask(int worker, byte[] question) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public byte[] await(CompletableFuture<byte[]> answer) {
-    throw new UnsupportedOperationException();
-  }
 }

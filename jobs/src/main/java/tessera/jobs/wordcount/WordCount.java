@@ -33,9 +33,9 @@ public final class WordCount implements Job {
         tables.kernel(
             "count",
             partition -> {
-              ObjectTable.View<ByteSlice, Long> view = partition.of(counts);
-              ByteSlice word = new ByteSlice();
-              partition.of(text).forEach(line -> countWords(line, word, view));
+              FrequentWords words = new FrequentWords(partition.of(counts));
+              partition.of(text).forEach(line -> split(line, words));
+              words.finish();
             });
     var write =
         tables.kernel(
@@ -58,17 +58,17 @@ public final class WordCount implements Job {
     };
   }
 
-  private static void countWords(
-      ByteSlice line, ByteSlice word, ObjectTable.View<ByteSlice, Long> counts) {
+  private static void split(ByteSlice line, FrequentWords words) {
     byte[] bytes = line.array();
     int end = line.offset() + line.length();
     for (int at = line.offset(); at < end; at++) {
       int start = at;
+      int hash = 0;
       while (at < end && !isWhiteSpace(bytes[at])) {
-        at++;
+        hash = 31 * hash + bytes[at++];
       }
       if (at > start) {
-        counts.update(word.set(bytes, start, at - start), 1L);
+        words.add(bytes, start, at - start, hash);
       }
     }
   }

@@ -155,7 +155,6 @@ record ColumnChoice(Schema schema, Columns kind, List<String> requested, boolean
           !parquet
               || type.isNumber()
               || type == ValueType.NESTED
-              || type == ValueType.NUMBER_LIST
               || WEIGHT_LIKE.matcher(name).matches();
       // pandas adds its row numbers under such a name.
       if (possible && !ids.contains(column) && !name.startsWith("__index_level_")) {

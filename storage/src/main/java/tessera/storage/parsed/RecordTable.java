@@ -88,7 +88,7 @@ public final class RecordTable<T> implements KernelInput {
     }
   }
 
-  RecordTable(Records<T> records, FileStore store) {
+  public RecordTable(Records<T> records, FileStore store) {
     this.records = records;
     files = new RecordFiles(store);
   }
