@@ -28,6 +28,26 @@ with half its input. So the kernel's run remembers the failure, as it does for o
 Holding the parser's objects would make each visit free, but their size cannot be known for `plan` or `status`, a kernel could change
 them and so behave differently after a recovery, and the collector would trace them all. They are held encoded, in 64 KiB blocks.
 
+## The speed of wordcount
+
+These runs were on a shared machine with three times as many busy threads as cores, so they are rough. The text has 100M words, 4.5M of them
+distinct, with Zipf frequencies. All answers were identical.
+
+The first version sent one update a word, through a reused `ByteSlice`, so it allocated nothing. The second counts frequent words in a cache of
+32K slots first. On 2 workers of 2 threads, in turn, the round took 6.4, 6.5 and 6.5 s without the cache, and 4.7, 5.2 and 5.2 s with it.
+The guess had been twice as fast. What remains is probably the rare words, which still send 500 MB; that was not profiled.
+
+Whole runs on 16 cores, from `bench/wordcount/run SCRATCH 100000000 1 tessera loop spark`, three times:
+
+| | Seconds | Median, against Tessera's |
+|---|--:|--:|
+| Tessera, 4 x 4, with starting its cluster | 8.4, 9.8, 10.3 | |
+| A plain loop on one thread | 14.2, 17.4, 16.4 | 1.7 |
+| Spark SQL, with starting it | 29.1, 30.5, 34.7 | 3.1 |
+
+The target was four times the loop, on an input that takes the loop 30 s or more. **That has not been shown.** Tessera's round was only 3.3 to
+4.3 s of its time here, and start-up weighs on Spark too, so both ratios need a larger input on a quiet machine.
+
 ## Vectors from Parquet
 
 k-means gives each partition an equal run of vectors. Assigning whole row groups, as records do, would put a file from pandas, which has

@@ -1,26 +1,22 @@
 package tessera.storage;
 
-import java.util.function.Supplier;
-import tessera.engine.step.InputTable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
-import tessera.api.Points;
+import tessera.engine.step.InputTable;
 import tessera.engine.step.InputTable.Loaded;
 import tessera.engine.step.Lane;
 import tessera.engine.step.Lanes;
 import tessera.engine.step.Placement;
 import tessera.engine.step.Step;
 import tessera.engine.step.Steps;
-import tessera.storage.vectors.PointTable;
 
 /** Some workers' shares of an input table, which take their steps in turn on the calling thread. */
 class InlineWorkers<T extends InputTable> implements Steps, Lanes, Lane {
@@ -53,7 +49,10 @@ class InlineWorkers<T extends InputTable> implements Steps, Lanes, Lane {
     byte[] combined = null;
     try {
       for (int worker = 0; worker < tables.size(); worker++) {
-        Step step = tables.get(worker).step(placement, worker, common, own.getOrDefault(worker, new byte[0]));
+        Step step =
+            tables
+                .get(worker)
+                .step(placement, worker, common, own.getOrDefault(worker, new byte[0]));
         step.send(this);
         byte[] report = step.finish(this);
         combined = combined == null ? report : step.combine(combined, report);

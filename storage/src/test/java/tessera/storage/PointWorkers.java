@@ -1,23 +1,9 @@
 package tessera.storage;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import tessera.api.Points;
-import tessera.engine.step.InputTable.Loaded;
-import tessera.engine.step.Lane;
-import tessera.engine.step.Lanes;
-import tessera.engine.step.Placement;
-import tessera.engine.step.Step;
-import tessera.engine.step.Steps;
 import tessera.storage.vectors.PointTable;
 
 /** Some workers' tables of points. */
@@ -41,5 +27,4 @@ final class PointWorkers extends InlineWorkers<PointTable> {
     }
     return all;
   }
-
 }

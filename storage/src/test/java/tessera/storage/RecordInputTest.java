@@ -33,7 +33,8 @@ class RecordInputTest {
     Files.writeString(input.resolve("a"), "1\n2\n3\n");
     Files.writeString(input.resolve("b"), "4\n5\n");
     Records.Source<Integer> source =
-        Records.columns(FileInput.of(input.toString()), List.of("n"), _ -> parsed.incrementAndGet());
+        Records.columns(
+            FileInput.of(input.toString()), List.of("n"), _ -> parsed.incrementAndGet());
     Records<Integer> records = new Records<>(0, "numbers", source, Optional.of(Codec.INT));
     workers = new InlineWorkers<>(() -> new RecordTable<>(records, Storage.files()), 2);
     loaded = workers.load(Optional.empty(), 0, 1);

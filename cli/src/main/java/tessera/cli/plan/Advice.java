@@ -32,7 +32,9 @@ record Advice(Sizing sizing, int workers, long heapBytes) {
     StringJoiner counts = new StringJoiner(" and ", "The input has about ", ".\n");
     forecast
         .counts()
-        .forEach((name, count) -> counts.add(Numbers.grouped(rounded(count)) + " " + name));
+        .forEach(
+            (name, count) ->
+                counts.add(Numbers.grouped(rounded(count)) + " " + name.replace('_', ' ')));
     StringJoiner text = new StringJoiner("\n").add(counts.toString());
     text.add("Memory, with --workers " + workers + ":");
     forecast.tableBytes(workers).forEach((table, bytes) -> text.add(row("table " + table, bytes)));

@@ -18,7 +18,9 @@ final class FrequentWords {
   private final byte[] words = new byte[SLOT_BYTES << SLOT_BITS];
   private final long[] counts = new long[1 << SLOT_BITS];
 
-  /** Rises with each hit and falls with each miss, so that a rare word seldom evicts a frequent one. */
+  /**
+   * Rises with each hit and falls with each miss, so that a rare word seldom evicts a frequent one.
+   */
   private final byte[] credits = new byte[1 << SLOT_BITS];
 
   private final ByteSlice key = new ByteSlice();
@@ -30,7 +32,8 @@ final class FrequentWords {
   void add(byte[] text, int start, int length, int hash) {
     int slot = hash * 0x9e3779b1 >>> Integer.SIZE - SLOT_BITS;
     int at = slot * SLOT_BYTES;
-    if (words[at] == length && Arrays.equals(words, at + 1, at + 1 + length, text, start, start + length)) {
+    if (words[at] == length
+        && Arrays.equals(words, at + 1, at + 1 + length, text, start, start + length)) {
       counts[slot]++;
       credits[slot] = (byte) Math.min(credits[slot] + 1, Byte.MAX_VALUE);
     } else if (length >= SLOT_BYTES || --credits[slot] >= 0) {
