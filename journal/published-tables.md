@@ -37,11 +37,19 @@ So the client offers both kinds of read.
 
 ## Figures
 
-`bench/published/run`, with 4 workers of 4 threads, 3 controllers and one client, all on one machine. Every answer was checked.
+`bench/published/run SCRATCH 4000000 4`: 4 workers of 4 threads, 3 controllers and one client, on 22 cores of a busy machine (load average 90 to 115). The
+two clients ran alternately, three times each, and every answer was checked. Single lookups came at 100,000 a second; the table gives the time within which 99% were answered.
 
-| Run | Single lookups at 100,000 a second, 99% within | The same from a snapshot | Batches of 4,096 |
+| The client sends a batch of single lookups | Latest version, ms | Snapshot, ms | Batches of 4,096, million keys a second |
 |---|---|---|---|
-| 4M keys, on 22 cores of a machine with a load average over 200 | 23 ms | 13 ms | 1.8M keys a second |
+| Whenever fewer than four are unanswered | 336, 20, 18 | 17, 14, 13 | 1.8, 1.3, 1.4 |
+| **Whenever fewer than two are, or 64 keys are waiting** | 27, 14, 14 | 7.9, 9.1, 10.0 | 1.4, 1.8, 1.5 |
+
+Batches that share a write to the record are answered together. The first then took all waiting keys, three tiny ones used up the limit, and later keys waited a whole
+round trip. Publishing the 4M rows took 3.1 and 3.7 s on a cluster that had just started.
+
+**The target is missed as measured:** 99% within 10 ms holds only for snapshots, and the table was a tenth of the 40M keys that it asks for. The rest of the delay is
+presumably the record's write on a disk shared with other work; that was not measured apart, nor was a quiet machine.
 
 ## What the simulator found
 

@@ -16,8 +16,11 @@ import tessera.api.Row;
  * threads, whose single lookups are sent in batches.
  */
 public abstract sealed class TableLookups permits PublishedTable, TableSnapshot {
-  /** Single lookups wait for the next batch while this many are unanswered. */
-  private static final int MOST_OPEN_BATCHES = 4;
+  /** While this many batches are unanswered, another is sent only if it has enough keys. */
+  private static final int MOST_OPEN_SMALL_BATCHES = 2;
+
+  private static final int ENOUGH_KEYS = 64;
+  private static final int MOST_OPEN_BATCHES = 32;
 
   private static final int MOST_BATCHED_KEYS = 4096;
 
@@ -70,7 +73,8 @@ public abstract sealed class TableLookups permits PublishedTable, TableSnapshot 
   private void sendBatch() {
     List<Waiting> batch = new ArrayList<>();
     synchronized (this) {
-      if (waiting.isEmpty() || openBatches == MOST_OPEN_BATCHES) {
+      int limit = waiting.size() < ENOUGH_KEYS ? MOST_OPEN_SMALL_BATCHES : MOST_OPEN_BATCHES;
+      if (waiting.isEmpty() || openBatches >= limit) {
         return;
       }
       openBatches++;
