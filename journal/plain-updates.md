@@ -1,6 +1,80 @@
-# Combining plain updates
+# Plain updates, and the other operations on tables
 
-**The problem.** `update(key, value)` knows nothing of links, so it cannot use prepared routes. PageRank
+**The problem.** Only `sendAlong` was fast. At ce631d0, on 16 cores, 500M updates to 40M random long keys took 9.5 s, where a
+throw-away loop in one process took 1.0 s. 100M updates to 10M string keys took 17.9 s, against 1.4 to 2.1 s. A list that grew was
+decoded and encoded again for every update that reached its owner.
+
+RESULTS
+
+Unless they are in that table, the figures below are processor time from a sampling profiler, on a 32-core machine whose load
+stood between 40 and 250. They compare methods; they are not speeds.
+
+## Numbers
+
+**On the sender.** `Combiner` replaced `KeyBlocks` (described at the end). It uses an array for keys that fill a range, a map while
+its hit rate suggests that all keys will fit, and otherwise only a small cache for hot keys. With binning on the owner, two rounds of the
+500M updates went from 9.9 and 6.8 s to 8.7 and 6.0 s, and from 152 to 114 core-seconds: probing and merging bins 22, binning 20,
+network 14, G1 copying mid-sized arrays 10, JIT 7, sorting by partition 6, the hot-key cache 4, commit 4. Skipping that cache while it
+hits nothing was rejected: it would save 4 ns, and leave a key that turns hot uncombined until the next look.
+
+**On the owner, binning was not worth keeping.** `bench/updates/MergeMethods.java` merges 31M updates into 2.5M keys on each of 8
+threads. Nanoseconds an update, making the key included, as the range of three runs:
+
+| | Probing loop | Branch-free passes |
+|---|--:|--:|
+| One map, with a loop that loads the slots first | 28 to 31 | **25 to 26** |
+| 64 bins, 16 MB in all | 26 to 33 | 22 to 28 |
+| 64 bins, 64 MB | 23 to 27 | 19 to 26 |
+| 256 bins, 16 MB | 25 to 33 | 21 to 30 |
+| 256 bins, 64 MB | 22 to 28 | 19 to 26 |
+
+Bins win a fifth only when they double the memory. In the engine they cost 52 ns (binning, merging and G1), and the one map with
+branch-free passes about 25, so `PendingBin` was removed; 1291967 has it. The map hashes as the frozen index does, so a
+commit still visits one shard of that index at a time. A processor with a smaller last-level cache than this one's 260 MB may favour
+bins; that was not measured.
+
+**On the network.** Keys and values are offsets from the least in their chunk, in whole bytes. A count for a random key takes 9 bytes
+instead of 16. A round of PageRank on 100M edges sends 33 MB instead of 59 on `web`, and 87 instead of 152 on R-MAT.
+
+**A kernel's own vertices** take most updates on a web graph. Nanoseconds an edge for that part of the work:
+
+| | |
+|---|--:|
+| Three passes under the partition's lock: pick out own keys, find them by a bitmap, merge | 6.3 |
+| The same in one branch-free pass | 5.4 to 6.4 |
+| A thread's own array over the partition's range of keys, merged after the kernel (`OwnKeyCombiner`) | 4.2 |
+
+The guess that the passes waited for memory was wrong. A microbenchmark gave 3.3 to 4.4 ns for one pass, three passes and a plain
+branch alike: the cost is the number of instructions. The single pass was never committed.
+
+**R-MAT lost nothing** by the removal of `KeyBlocks`: on 100M edges a round took 0.46 to 0.61 s before, and 0.36 to 0.63 after.
+
+## Objects
+
+A write is encoded once, with its key's hash, and keeps those bytes up to its owner's commit. One class, `WriteCombiner`, groups a
+buffer by key and merges each group. The sender runs it on 1 MB if a sample of 1,024 hashes shows repeats. The owner runs it on each
+of 64 bins when that has tripled, and at the commit. No decoded value outlives its group, so all die young.
+
+- **Binning does pay here**, by reasoning and not by a trial: a lookup of a string is two cache misses, and a merge a decoding and an encoding.
+- **Merging in a balanced tree.** A merge of lists must sort or copy to be commutative, so folding n updates in a row takes
+  O(n^2). In `ManyWritesTest`, 300,000 elements for one key are each copied fewer than 40 times.
+- **Placement** is still FNV-1a, because saved tables depend on it. `KeyHash` lets the table hash the bytes that it has.
+- **Not done:** values are still boxed to be merged, and a value that grows is still copied once in each round that touches it.
+
+## The new operations
+
+- **`put`.** "The last wins" has no meaning between machines, and within a kernel it would depend on the order of a visit. "The
+  highest partition wins" would depend on the number of partitions. Resolving by the table's merge would add two puts of 5 to 10.
+  "The greatest wins" needs no more bytes, and can be applied on the sender. A winning put is a removal and an update, so no saved format changed.
+- **`fetch`** returns a handle, and does not go through the read cache. An asynchronous `prefetch` would have needed no new
+  method, but the next batch could then evict the present one, and every key would cost two more lookups.
+- **`keep`** is a call of the kernel. A call of the program would have had to travel with the round's order, and a lifetime of
+  "until the next update" needs every worker to know whether any other was updated.
+- **`topK`** is an ordinary aggregate, and needed nothing from the engine.
+
+## Earlier: blocks of nearby keys
+
+`update(key, value)` knows nothing of links, so it cannot use prepared routes. PageRank
 written with it (`bench/updates/`) must take under 1.3 s a round on 500M links and 16 cores, and aims at
 0.53 s: 42 and 17 ns a link, both ends included.
 
