@@ -115,6 +115,7 @@ final class Round implements Step {
       rows.ifPresent(
           each -> tally.update(workshop.job().published().orElseThrow().rows(), each.finish()));
       run.checkHandedOver();
+      workshop.bench(lane.index()).endKernel();
       files.commit(tally::addPart);
     } catch (Aborted e) {
       throw e;

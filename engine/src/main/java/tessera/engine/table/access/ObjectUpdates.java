@@ -37,6 +37,9 @@ public final class ObjectUpdates<K, V> implements TableAccess {
   private final WriteCombiner<K, V> combiner;
   private int unsampled;
 
+  /** How many writes the last flush left in the buffer. */
+  private int kept;
+
   // By write, while the buffer is being sent.
   private int[] places = {};
   private int[] partitions = {};
@@ -76,13 +79,14 @@ public final class ObjectUpdates<K, V> implements TableAccess {
     outbox.lane().checkAborted();
     handover.begin();
     findPlaces();
-    if (keysRepeat()) {
+    if (buffer.count() > kept && keysRepeat()) {
       combiner.combine(buffer);
       findPlaces();
     }
     if (buffer.length() > bytesToKeep) {
       send();
     }
+    kept = buffer.count();
     handover.end();
   }
 
@@ -156,6 +160,14 @@ public final class ObjectUpdates<K, V> implements TableAccess {
     }
     outbox.send();
     return to;
+  }
+
+  /** Combines now, so that a merge that fails is reported with the partition that wrote. */
+  @Override
+  public void endKernel() {
+    if (buffer.count() > kept) {
+      flush(maxBytes);
+    }
   }
 
   @Override

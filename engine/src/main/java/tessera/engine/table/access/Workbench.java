@@ -69,6 +69,10 @@ public final class Workbench {
     return (A) byTable.computeIfAbsent(table.index(), _ -> make.get());
   }
 
+  public void endKernel() {
+    updates.values().forEach(TableAccess::endKernel);
+  }
+
   /** Sends the updates that are still held back, through any lane. */
   public void endRound(Lane lane) {
     attach(lane);

@@ -79,6 +79,13 @@ class CombinerTest {
     assertThat(timesReceived.get(7L)).isLessThan(UPDATES / 2000);
   }
 
+  @Test
+  void keysThatWouldFitButSeldomRepeatAreNotHeld() {
+    Combiner combiner = new Combiner(SUM, 1, 256 << 20, this::receive);
+    send(combiner, UPDATES, random -> random.nextInt(3_000_000) * 0x1234_5678_9abL);
+    assertThat(combiner.bytes()).isLessThan(2 << 20);
+  }
+
   private void send(Combiner combiner, int updates, ToLongFunction<Random> keys) {
     long[] batch = new long[BATCH * (1 + width)];
     for (int done = 0; done < updates; done += BATCH) {
