@@ -193,6 +193,19 @@ class SavedDataTest {
     checkCounts();
   }
 
+  @Test
+  void resumeThatACancelOvertakesAttachesToTheCancelledJob() {
+    start(3);
+    failJob();
+    List<Reply> replies = new ArrayList<>();
+    client.ask(new Request.Resume("counters"), replies::add);
+    client.ask(new Request.Cancel("counters"), replies::add);
+    await(() -> replies.size() == 2, PATIENCE);
+
+    assertThat(replies).hasOnlyElementsOfType(Reply.Accepted.class);
+    assertThat(status().jobs().getFirst().state()).isEqualTo(JobState.CANCELLED);
+  }
+
   private void start(int workers) {
     cluster = new Cluster(world, new Shape(3, workers, 1, 0, 2 * SECOND, Tuning.DEFAULT));
     client = new Client(cluster, "client", 2 * SECOND);

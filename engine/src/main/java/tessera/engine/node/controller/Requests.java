@@ -110,17 +110,17 @@ final class Requests {
   }
 
   private void cancel(String name, Consumer<Reply> client) {
+    // First, so that a resume which this interrupts finds the job cancelled.
+    jobs.named(name).ifPresent(JobRun::cancel);
     submissions.admissions().cancel(name);
     if (jobs.named(name).isEmpty() && submissions.admissions().wasAborted(name)) {
       client.accept(new Reply.Accepted());
     } else {
-      withJob(name, client, job -> cancel(job, client));
+      withJob(
+          name,
+          client,
+          job -> client.accept(job.isAtRest() ? new Reply.Accepted() : new Reply.Busy()));
     }
-  }
-
-  private void cancel(JobRun job, Consumer<Reply> client) {
-    job.cancel();
-    client.accept(job.isAtRest() ? new Reply.Accepted() : new Reply.Busy());
   }
 
   private void drain(String name, Consumer<Reply> client) {

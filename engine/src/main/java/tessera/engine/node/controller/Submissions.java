@@ -114,7 +114,12 @@ final class Submissions {
       Optional<DriverMessage.Resumed> resumed =
           Optional.of(new DriverMessage.Resumed(submitted, record.publication.get()))
               .filter(_ -> job.needsStaging());
-      admit(record.spec(), resumed, client, again -> recordAgain(record, again, client));
+      // If a cancel overtakes the admission, the client asks again and attaches to a cancelled job.
+      Consumer<Reply> refuse =
+          why ->
+              client.accept(
+                  job.isStopping() || job.state() == JobState.CANCELLED ? new Reply.Busy() : why);
+      admit(record.spec(), resumed, refuse, again -> recordAgain(record, again, client));
     }
   }
 
