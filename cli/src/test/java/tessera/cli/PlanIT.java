@@ -84,7 +84,7 @@ class PlanIT {
 
   @Test
   void relaysAreCountedOnceWorkersFormAGrid() throws Exception {
-    assertThat((double) plannedTableBytes(81) / plannedTableBytes(80)).isBetween(1.05, 2.0);
+    assertThat((double) plannedTableBytes(129) / plannedTableBytes(128)).isBetween(1.05, 2.0);
   }
 
   private static long plannedTableBytes(int workers) throws Exception {
