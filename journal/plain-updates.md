@@ -4,9 +4,29 @@
 throw-away loop in one process took 1.0 s. 100M updates to 10M string keys took 17.9 s, against 1.4 to 2.1 s. A list that grew was
 decoded and encoded again for every update that reached its owner.
 
-RESULTS
+**Results.** The targets are set at full size on a quiet machine, and that run has not been made. These runs are a fifth of that size
+or less, with `bench/updates/run` on 16 cores of a 32-core machine whose load stood between 27 and 100. Old and new ran in turn on the
+same seeds, three times each. The figures are the seconds of all rounds, cold ones included.
 
-Unless they are in that table, the figures below are processor time from a sampling profiler, on a 32-core machine whose load
+| | ce631d0 | Now | Ratio of medians | Target |
+|---|---|---|--:|--:|
+| 3 rounds of 100M updates to 8M long keys | 5.9, 6.1, 5.6 | 3.2, 3.5, 3.7 | **1.7** | 3 |
+| 3 rounds of 20M updates to 2M string keys | 13.2, 19.6, 31.7 | 4.5, 4.3, 5.5 | 4.3 | 4 |
+| 7 rounds of PageRank by `update`, `web` 100M | 2.3, 2.4, 2.5 | 2.6, 2.4, 3.3 | **0.9** | 2.5 |
+| `components`, `web` 50M with random ids | 3.2, 4.4, 3.6 | 3.7, 4.5, 4.1 | **0.9** | 2.5 |
+
+The two graph jobs gained nothing at this size, where all keys fit in the old build's blocks and maps. At 500M edges they do not, so
+the ratio there may differ. Their outputs were identical to the old build's. The string row is too noisy to call its target met.
+
+| One run of `bench/updates/examples`, whole processes | Plain loop, s | Job, s | Ratio | Target |
+|---|--:|--:|--:|--:|
+| Product of two matrices of side 8,192 | 69.4 | 18.6 | **3.7** | 4 |
+| Logistic regression, 300 batches of 1M examples | 44.1 | 50.3 | **0.9** | 4 |
+
+In the regression a partition fetches and updates a key for every few features that it adds up, at about 300 ns for both, and the plain
+loop pays about 4 ns a feature. One copy of the weights for each worker, instead of each partition, is the next thing to try.
+
+Unless they are in those tables, the figures below are processor time from a sampling profiler, on a 32-core machine whose load
 stood between 40 and 250. They compare methods; they are not speeds.
 
 ## Numbers
@@ -16,6 +36,10 @@ its hit rate suggests that all keys will fit, and otherwise only a small cache f
 500M updates went from 9.9 and 6.8 s to 8.7 and 6.0 s, and from 152 to 114 core-seconds: probing and merging bins 22, binning 20,
 network 14, G1 copying mid-sized arrays 10, JIT 7, sorting by partition 6, the hot-key cache 4, commit 4. Skipping that cache while it
 hits nothing was rejected: it would save 4 ns, and leave a key that turns hot uncombined until the next look.
+
+"All keys will fit" proved the wrong test. With 8M keys and 6M updates a thread, the maps grew to hold keys that seldom came
+again, and three rounds took as long as on the old build (7.7 to 8.8 s against 7.8 to 8.7). A map of more than 512K keys must now also
+expect three updates for each.
 
 **On the owner, binning was not worth keeping.** `bench/updates/MergeMethods.java` merges 31M updates into 2.5M keys on each of 8
 threads. Nanoseconds an update, making the key included, as the range of three runs:
@@ -52,7 +76,7 @@ branch alike: the cost is the number of instructions. The single pass was never 
 ## Objects
 
 A write is encoded once, with its key's hash, and keeps those bytes up to its owner's commit. One class, `WriteCombiner`, groups a
-buffer by key and merges each group. The sender runs it on 1 MB if a sample of 1,024 hashes shows repeats. The owner runs it on each
+buffer by key and merges each group. The sender runs it on 1 MB, and when a kernel ends, if a sample of 1,024 hashes shows repeats. The owner runs it on each
 of 64 bins when that has tripled, and at the commit. No decoded value outlives its group, so all die young.
 
 - **Binning does pay here**, by reasoning and not by a trial: a lookup of a string is two cache misses, and a merge a decoding and an encoding.
