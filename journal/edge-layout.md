@@ -92,6 +92,25 @@ This is the first version, d0630cc, with sliced rows.
 | 500M `rmat`, 4 x 4 | 11.9, 13.1, 17.1 | 11.7, 12.6, 13.6 | 170, 190, 205 | 159, 176, 182 |
 | 67M `web`, one core | 17.1, 18.0, 19.7 | 16.2, 17.3, 17.5 | 195, 196, 201 | 149, 161, 162 |
 
+Then 1209a98, on another such machine with seed 7202. It also has [a job's own processes](../docs/operations.md), and cheaper
+output and checkpoints, so the differences are not the layout's alone. The one-core cases ran beside the others, on a core of their own.
+
+| | Whole process, s: before | After | Median round, ms: before | After | Peak, GB: before | After |
+|---|---|---|---|---|--:|--:|
+| 500M `web`, 4 x 4 | 13.1, 14.0, 18.6 | 10.9, 12.1, 13.2 | 217, 223, 246 | 133, 151, 170 | 9.6 | 7.7 |
+| 500M `rmat` with three hubs | 13.5, 13.5, 15.7 | 10.8, 11.7, 12.1 | 191, 199, 202 | 117, 124, 124 | 10.6 | 6.9 |
+| 500M `web`, hashed ids, shuffled | 26.9, 33.0, 40.1 | 23.8, 26.4, 29.2 | 403, 463, 540 | 335, 375, 402 | 24.3 | 11.5 |
+| 67M `web`, one core | 20.0, 21.2, 26.6 | 20.2, 24.1, 24.6 | 198, 246, 249 | 148, 160, 221 | 1.6 | 1.3 |
+| 400M `web`, one core | | 74.9, 76.1, 76.2 | | 770, 809, 828 | | 2.7 for the worker and its executor |
+
+**Memory met its target, and speed did not.** The targets were 1.7 times for the whole process and 2 for a round; `web` gained 1.2 and
+1.5, and hashed ids 1.2 where 2 was wanted, with 23 bytes an edge where 20 was. On one core the whole process got no faster, and by
+the medians slower: starting JVMs and compiling take about 8 of its 21 s, and a cold load takes 9 s where it took 8.
+
+*Wrong guess: that the throw-away loop's 65 ms were within reach.* One thread takes 26 ns a vertex, which on 16 would be 63 ms. But 16
+threads in four processes each take over twice that, as they did with the old layout. We did not find how that divides among the
+network, waiting, memory bandwidth and shared cores.
+
 ## Left undone
 
 - Values for other workers leave after a worker's kernels have all run, so its internal edges are not summed while they travel.
