@@ -95,6 +95,7 @@ public final class LeaderProxy implements Script.Progress, Script.StepRunner {
         report -> {
           step = report;
           leader.accept(request);
+          scope.stepBegan();
         });
   }
 

@@ -143,6 +143,7 @@ public final class Barrier {
     open = done;
     startedNanos = scope.nowNanos();
     streams.send(Tree.ROOT, orderOfStep.apply(step));
+    scope.stepBegan();
   }
 
   private void receive(EpochMessage message) {

@@ -109,6 +109,7 @@ public final class WorkerEpoch {
           saver.warm();
         }
         orders.add(_ -> carryOut(order));
+        seat.scope().stepBegan();
       }
       case EpochMessage.Save save -> {
         subtree.passDown(save);

@@ -42,7 +42,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
   public NettyNetwork(LoopScheduler scheduler, Tls tls, int threads) {
     this.scheduler = scheduler;
     this.tls = tls;
-    loops = threads == 0 ? scheduler.loop() : Transport.threads("network", threads);
+    loops =
+        threads == 0
+            ? scheduler.loop()
+            : Transport.threads("network", threads, scheduler.polling());
     loops.forEach(scheduler::watch);
     connections = new OpenConnections(scheduler, tls.credentials());
   }

@@ -24,6 +24,7 @@ final class ProcessorDemand {
 
   private final Scheduler scheduler;
   private final Set<Thread> taskThreads;
+  private final BusyPolling polling;
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final OperatingSystemMXBean system =
       (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -32,8 +33,10 @@ final class ProcessorDemand {
   private int samplesLeft;
   private long sampledNanos;
   private long runnableNanos;
+  private long processorNanos;
 
-  ProcessorDemand(Scheduler scheduler, Set<Thread> taskThreads) {
+  ProcessorDemand(Scheduler scheduler, Set<Thread> taskThreads, BusyPolling polling) {
+    this.polling = polling;
     this.scheduler = scheduler;
     this.taskThreads = taskThreads;
   }
@@ -52,7 +55,8 @@ final class ProcessorDemand {
   }
 
   long processorNanos() {
-    return system.getProcessCpuTime();
+    processorNanos = Math.max(processorNanos, system.getProcessCpuTime() - polling.spentNanos());
+    return processorNanos;
   }
 
   private void sampleRegularly() {

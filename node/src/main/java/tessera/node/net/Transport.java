@@ -49,11 +49,13 @@ public final class Transport {
   public static void load() {}
 
   /** Daemon threads, each of which starts when it is first given work. */
-  public static EventLoopGroup threads(String name, int count) {
+  static EventLoopGroup threads(String name, int count, BusyPolling polling) {
     return new MultiThreadIoEventLoopGroup(
         count,
         new DefaultThreadFactory(name, true),
-        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        EPOLL
+            ? EpollIoHandler.newFactory(0, polling::newSelectStrategy)
+            : NioIoHandler.newFactory());
   }
 
   static Bootstrap dialler(EventLoop loop) {
