@@ -25,7 +25,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
 import tessera.engine.port.ColumnFormat;
 import tessera.engine.port.ColumnFormat.ColumnType;
+import tessera.jobs.bfs.BreadthFirstSearch;
+import tessera.jobs.cdlp.LabelPropagation;
 import tessera.jobs.components.Components;
+import tessera.jobs.lcc.ClusteringCoefficient;
 import tessera.jobs.pagerank.PageRank;
 import tessera.jobs.paths.Paths;
 import tessera.storage.Storage;
@@ -76,6 +79,23 @@ class InputFormatsTest {
             "--damping=1",
             "--iterations=1");
     assertThat(ranks.byKey()).containsEntry("3", "0.625").containsKeys("-5", "-7");
+  }
+
+  @Test
+  void graphalyticsJobsTakeSignedIds(JobTester tester) throws IOException {
+    tester.crashRuns(0).file("edges", parquet(ColumnType.SIGNED, -5, 3, 3, 7, 7, -5));
+    assertThat(
+            tester
+                .run(LabelPropagation::new, "--input=edges", "--columns=0,1", "--iterations=1")
+                .lines())
+        .containsExactlyInAnyOrder("-5 3", "3 -5", "7 -5");
+    assertThat(
+            tester
+                .run(BreadthFirstSearch::new, "--input=edges", "--columns=0,1", "--source=-5")
+                .lines())
+        .containsExactlyInAnyOrder("-5 0", "3 1", "7 2");
+    assertThat(tester.run(ClusteringCoefficient::new, "--input=edges", "--columns=0,1").lines())
+        .containsExactlyInAnyOrder("-5 0.5", "3 0.5", "7 0.5");
   }
 
   @Test

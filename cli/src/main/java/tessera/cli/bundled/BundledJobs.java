@@ -9,10 +9,14 @@ import java.util.function.Supplier;
 import tessera.api.Job;
 import tessera.engine.port.JobLoader;
 import tessera.gateway.FrontierSidecar;
+import tessera.jobs.bfs.BreadthFirstSearch;
+import tessera.jobs.cdlp.LabelPropagation;
 import tessera.jobs.components.Components;
 import tessera.jobs.counters.Counters;
 import tessera.jobs.frontier.Frontier;
+import tessera.jobs.harmonic.HarmonicCentrality;
 import tessera.jobs.kmeans.KMeans;
+import tessera.jobs.lcc.ClusteringCoefficient;
 import tessera.jobs.ledger.Ledger;
 import tessera.jobs.pagerank.PageRank;
 import tessera.jobs.paths.Paths;
@@ -46,6 +50,26 @@ public final class BundledJobs {
               Paths::new,
               "--input IN --output OUT --source ID",
               "Finds each page's shortest distance from the source, along weighted links."),
+          new Entry(
+              "bfs",
+              BreadthFirstSearch::new,
+              "--input IN --output OUT --source ID",
+              "Counts the fewest edges from the source to each vertex (LDBC Graphalytics)."),
+          new Entry(
+              "cdlp",
+              LabelPropagation::new,
+              "--input IN --output OUT [--iterations 10]",
+              "Detects communities by label propagation (LDBC Graphalytics)."),
+          new Entry(
+              "lcc",
+              ClusteringCoefficient::new,
+              "--input IN --output OUT",
+              "Finds each vertex's local clustering coefficient (LDBC Graphalytics)."),
+          new Entry(
+              "harmonic",
+              HarmonicCentrality::new,
+              "--input IN --output OUT [--registers 64]",
+              "Estimates each vertex's harmonic centrality by HyperBall."),
           new Entry(
               "kmeans",
               KMeans::new,

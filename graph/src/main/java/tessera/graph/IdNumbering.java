@@ -1,0 +1,63 @@
+package tessera.graph;
+
+import java.util.Arrays;
+import tessera.api.Partitioner;
+
+/**
+ * Numbers distinct ids from 0, in the order in which they are added. With it a kernel can keep what
+ * it knows of other partitions' vertices in plain arrays, and fetch each of them once.
+ */
+public final class IdNumbering {
+  private long[] ids = new long[16];
+
+  /** Open addressing with linear probing. A slot holds a number plus one, or 0 if it is free. */
+  private int[] slots = new int[2 * ids.length];
+
+  private int size;
+
+  /** The id's number, which is the next unused one if the id is new. */
+  public int add(long id) {
+    int slot = slotOf(id);
+    if (slots[slot] != 0) {
+      return slots[slot] - 1;
+    }
+    ids[size] = id;
+    slots[slot] = ++size;
+    if (size == ids.length) {
+      grow();
+    }
+    return size - 1;
+  }
+
+  /** The id's number, or -1 if it was never added. */
+  public int find(long id) {
+    return slots[slotOf(id)] - 1;
+  }
+
+  /** How many distinct ids were added. */
+  public int size() {
+    return size;
+  }
+
+  /** The ids, indexed by their numbers. */
+  public long[] toArray() {
+    return Arrays.copyOf(ids, size);
+  }
+
+  private int slotOf(long id) {
+    int mask = slots.length - 1;
+    int slot = (int) Partitioner.mix(id) & mask;
+    while (slots[slot] != 0 && ids[slots[slot] - 1] != id) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+
+  private void grow() {
+    slots = new int[Math.multiplyExact(4, size)];
+    ids = Arrays.copyOf(ids, 2 * size);
+    for (int number = 0; number < size; number++) {
+      slots[slotOf(ids[number])] = number + 1;
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package tessera.jobs.bfs;
+
+import tessera.api.BadInputException;
+import tessera.api.Codec;
+import tessera.api.Job;
+import tessera.api.Kernel;
+import tessera.api.LongAggregate;
+import tessera.api.LongTable;
+import tessera.api.Merge;
+import tessera.api.Options;
+import tessera.api.Output;
+import tessera.api.Program;
+import tessera.api.Tables;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
+
+/**
+ * LDBC Graphalytics' BFS: the fewest edges on a path from {@code --source} to each vertex, or
+ * 9223372036854775807, the greatest long, if there is no path. Each round visits one level.
+ */
+public final class BreadthFirstSearch implements Job {
+  @Override
+  public Program declare(Tables tables, Options options) {
+    GraphInput input = GraphInput.from(options, GraphInput.Use.FOLLOW);
+    Graph graph = Graph.declare(tables, "links", input);
+    String source = input.idOption(options, "--source");
+    LongTable depths = tables.longs("depths", graph.vertices(), Merge.min());
+    LongAggregate reached = tables.longAggregate("reached", Merge.sum());
+    Output output = tables.output();
+
+    Kernel<Codec.Nothing> seed =
+        tables.kernel(
+            "seed",
+            partition -> {
+              Graph.View own = partition.of(graph);
+              own.ids().parse(source).stream()
+                  .filter(own::hasVertex)
+                  .forEach(
+                      id -> {
+                        partition.of(depths).update(id, 0);
+                        partition.update(reached, 1);
+                      });
+            });
+    Kernel<Codec.Nothing> expand =
+        tables.kernel(
+            "expand",
+            partition -> {
+              Graph.View own = partition.of(graph);
+              LongTable.View table = partition.of(depths);
+              table.forEachChanged(
+                  (vertex, depth) -> {
+                    partition.update(reached, 1);
+                    own.forEachEdge(vertex, (target, _) -> table.update(target, depth + 1));
+                  });
+            });
+    Kernel<Codec.Nothing> write =
+        tables.kernel(
+            "write",
+            partition -> {
+              Output.Lines lines = partition.of(output);
+              Graph.View own = partition.of(graph);
+              own.forEachVertex(
+                  vertex -> own.ids().write(lines, vertex.id()).add(vertex.get(depths)).endLine());
+            });
+
+    return controller -> {
+      controller.pass(seed);
+      if (controller.get(reached) == 0) {
+        throw new BadInputException(
+            "--source: %s is not a vertex of %s".formatted(source, input.location()));
+      }
+      controller.loop(
+          Codec.LONG,
+          1L,
+          levelSize -> levelSize > 0,
+          _ -> {
+            controller.round(expand);
+            return controller.get(reached);
+          });
+      controller.pass(write);
+    };
+  }
+}

@@ -1,0 +1,2 @@
+/** Breadth-first search from one source. */
+package tessera.jobs.bfs;

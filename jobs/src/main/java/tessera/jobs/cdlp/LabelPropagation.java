@@ -1,0 +1,90 @@
+package tessera.jobs.cdlp;
+
+import java.util.stream.IntStream;
+import tessera.api.Codec;
+import tessera.api.Job;
+import tessera.api.Kernel;
+import tessera.api.Lifetime;
+import tessera.api.LongAggregate;
+import tessera.api.LongTable;
+import tessera.api.Merge;
+import tessera.api.Options;
+import tessera.api.Output;
+import tessera.api.Program;
+import tessera.api.Tables;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
+import tessera.graph.Neighbours;
+import tessera.graph.VertexIds;
+
+/**
+ * LDBC Graphalytics' CDLP. Each vertex starts with its id as its label. In each round it takes the
+ * label that is most frequent among its neighbours, and the smallest of those that tie. Every edge
+ * counts at both of its ends, so a neighbour that is linked both ways counts twice, as does a
+ * self-loop. A vertex without edges keeps its label.
+ */
+public final class LabelPropagation implements Job {
+  private static final int LABELS_PER_BATCH = 1 << 14;
+
+  @Override
+  public Program declare(Tables tables, Options options) {
+    Graph graph =
+        Graph.declare(tables, "links", GraphInput.from(options, GraphInput.Use.FOLLOW).bothWays());
+    long iterations = options.integer("--iterations", 0, 1_000_000, 10);
+    Neighbours neighbours = Neighbours.declare(tables, graph);
+    LongTable labels = tables.longs("labels", graph.vertices(), Merge.sum(), Lifetime.ROUND);
+    LongAggregate changed = tables.longAggregate("changed", Merge.sum());
+    Output output = tables.output();
+
+    Kernel<Codec.Nothing> seed =
+        tables.kernel(
+            "seed",
+            partition ->
+                partition.of(graph).forEachVertex(vertex -> vertex.update(labels, vertex.id())));
+    Kernel<Codec.Nothing> propagate =
+        tables.kernel(
+            "propagate",
+            partition -> {
+              LabelCounter counter = new LabelCounter(partition.of(graph).ids().areSigned());
+              neighbours.gather(
+                  partition,
+                  labels,
+                  (vertex, heard, count) -> {
+                    long label = count == 0 ? vertex.id() : counter.mostFrequent(heard, count);
+                    vertex.update(labels, label);
+                    if (label != vertex.get(labels)) {
+                      partition.update(changed, 1);
+                    }
+                  });
+            });
+    Kernel<Codec.Nothing> write =
+        tables.kernel(
+            "write",
+            partition -> write(partition.of(graph), partition.of(labels), partition.of(output)));
+
+    return controller -> {
+      controller.pass(seed);
+      for (long done = 0; done < iterations; done++) {
+        controller.round(propagate);
+        if (controller.get(changed) == 0) {
+          break;
+        }
+      }
+      controller.pass(write);
+    };
+  }
+
+  /** A label is an id, and as text it may be on another worker; so labels go in batches. */
+  private static void write(Graph.View own, LongTable.View labels, Output.Lines lines) {
+    VertexIds ids = own.ids();
+    for (int first = 0; first < own.size(); first += LABELS_PER_BATCH) {
+      int end = Math.min(own.size(), first + LABELS_PER_BATCH);
+      long[] vertices = IntStream.range(first, end).mapToLong(own::idAt).toArray();
+      long[] batch = labels.fetch(vertices).await();
+      ids.prefetch(batch, batch.length);
+      for (int i = 0; i < batch.length; i++) {
+        ids.write(ids.write(lines, vertices[i]), batch[i]).endLine();
+      }
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Community detection by label propagation. */
+package tessera.jobs.cdlp;

@@ -1,0 +1,2 @@
+/** Harmonic centrality, estimated by HyperBall. */
+package tessera.jobs.harmonic;

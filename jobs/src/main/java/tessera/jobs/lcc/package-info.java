@@ -1,0 +1,2 @@
+/** The local clustering coefficient. */
+package tessera.jobs.lcc;
