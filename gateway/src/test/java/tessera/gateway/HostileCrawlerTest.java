@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -80,12 +81,13 @@ class HostileCrawlerTest {
   @Test
   void unreadAcknowledgementsAreDroppedWithTheirConnection() throws Exception {
     ManagedChannel hostile = connect();
+    AtomicBoolean disconnected = watchForDisconnection(hostile);
     URLItem bad = URLItem.newBuilder().setID("x".repeat(400_000)).build();
     var stream = start(hostile, URLFrontierGrpc.getPutURLsMethod());
     for (int item = 0; item < 250; item++) {
       stream.sendMessage(bad);
     }
-    awaitDisconnected(hostile);
+    awaitDisconnected(disconnected);
     crawlOnePage();
   }
 
@@ -93,12 +95,13 @@ class HostileCrawlerTest {
   void messagesThatAreNotAskedForAreBoundedWhileTheClusterIsDown() throws Exception {
     clusterUp = new CompletableFuture<>();
     ManagedChannel hostile = connect();
+    AtomicBoolean disconnected = watchForDisconnection(hostile);
     URLItem item = discovered("http://a.example/" + "x".repeat(15_000));
     for (int streams = 0; streams < 100; streams++) {
       var stream = start(hostile, URLFrontierGrpc.getPutURLsMethod());
       Collections.nCopies(100, item).forEach(stream::sendMessage);
     }
-    awaitDisconnected(hostile);
+    awaitDisconnected(disconnected);
     clusterUp.complete(null);
     crawlOnePage();
   }
@@ -178,8 +181,15 @@ class HostileCrawlerTest {
     await().atMost(PATIENCE).until(() -> stubs.server.heldBytes() <= LIMITS.heldBytes());
   }
 
-  private void awaitDisconnected(ManagedChannel channel) {
-    await().atMost(PATIENCE).until(() -> channel.getState(false) == ConnectivityState.IDLE);
+  /** Polling the channel's state could miss it, because a later call connects again. */
+  private static AtomicBoolean watchForDisconnection(ManagedChannel channel) {
+    AtomicBoolean disconnected = new AtomicBoolean();
+    channel.notifyWhenStateChanged(ConnectivityState.READY, () -> disconnected.set(true));
+    return disconnected;
+  }
+
+  private void awaitDisconnected(AtomicBoolean disconnected) {
+    await().atMost(PATIENCE).untilTrue(disconnected);
     awaitWithinLimit();
   }
 
