@@ -61,7 +61,7 @@ public final class Simulation {
   /** Whether, besides, no worker is slow. */
   private final boolean steady;
 
-  /** Whether the only fault is one worker whose processor, disk or link turns slow for long. */
+  /** Whether the only fault is a processor, disk, link or path that turns slow for long. */
   private final boolean oneSlowMachine;
 
   private final List<Workload> workloads = new ArrayList<>();
@@ -161,6 +161,10 @@ public final class Simulation {
       timeline.after(chance.span(SECOND / 10, 2 * SECOND), workload.submission()::submit);
     }
 
+    // Most jobs would otherwise end before a slow machine could be noticed.
+    if (oneSlowMachine && chance.oneIn(2)) {
+      nemesis.strikeNow();
+    }
     if (chance.oneIn(4)) {
       askForStatus(new Client(cluster, "dashboard", SECOND));
     }

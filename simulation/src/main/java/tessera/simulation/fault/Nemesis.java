@@ -71,6 +71,11 @@ public final class Nemesis implements Observer {
     strikesLeft = Math.min(strikesLeft, strikes);
   }
 
+  /** Deals out the next fault at once. */
+  public void strikeNow() {
+    strike(chance.among(cluster.machines()));
+  }
+
   /** What puts a worker's disk back to some earlier time. */
   Runnable backupOf(Machine worker) {
     return backups.getOrDefault(worker, worker.disk()::erase);

@@ -1,5 +1,7 @@
 package tessera.simulation.world;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ public final class Machine {
   private long clockOffset;
   private int slowness = 1;
   private long lagNanos;
+  private final Map<Machine, Long> pathDelayNanos = new HashMap<>();
   private long handshakeNanos;
   private long nanosAByte;
   private long linkFreeAt;
@@ -122,6 +125,16 @@ public final class Machine {
   /** Delays what the machine sends and receives by about this much. */
   public void setLag(long nanos) {
     lagNanos = nanos;
+  }
+
+  /** Delays what passes between this machine and one other, both ways, by exactly this much. */
+  public void setDelayTo(Machine other, long nanos) {
+    pathDelayNanos.put(other, nanos);
+    other.pathDelayNanos.put(this, nanos);
+  }
+
+  long delayNanosTo(Machine other) {
+    return pathDelayNanos.getOrDefault(other, 0L);
   }
 
   /** Makes each connection that it dials take this much longer to open, as under heavy load. */

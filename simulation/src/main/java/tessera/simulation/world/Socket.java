@@ -106,8 +106,8 @@ public final class Socket implements Network.Connection {
     long usual = world.pace().network() + life.machine().lagNanos() + remote.lagNanos();
     int length = bytes == null ? 0 : bytes.length;
     long queued = Math.max(life.machine().transmit(length), remote.transmit(length));
-    inFlight.add(
-        new InFlight(world.timeline().now() + queued + world.chance().around(usual), bytes));
+    long delay = life.machine().delayNanosTo(remote) + world.chance().around(usual);
+    inFlight.add(new InFlight(world.timeline().now() + queued + delay, bytes));
     carry();
   }
 
