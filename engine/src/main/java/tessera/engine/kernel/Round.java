@@ -1,5 +1,6 @@
 package tessera.engine.kernel;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -74,7 +75,7 @@ final class Round implements Step {
           serving
               ? "serving"
               : "in kernel " + workshop.job().allKernels().get(order.kernel()).name();
-      lanes.forEach(partitions.length, (lane, item) -> runKernel(body, partitions[item], lane));
+      runKernels(body, partitions, lanes);
       phase = "sending updates";
       List<Integer> used = List.copyOf(tallyByLane.keySet());
       lanes.forEach(used.size(), (lane, item) -> workshop.bench(used.get(item)).endRound(lane));
@@ -90,6 +91,23 @@ final class Round implements Step {
   private <A> Consumer<Partition> bodyOf(Kernel<A> kernel) {
     A argument = kernel.argument().decode(order.argument());
     return partition -> kernel.body().run(partition, argument);
+  }
+
+  private void runKernels(Consumer<Partition> body, int[] partitions, Lanes lanes)
+      throws IOException {
+    AtomicInteger unstarted = new AtomicInteger(partitions.length);
+    AtomicInteger unfinished = new AtomicInteger(partitions.length);
+    lanes.forEach(
+        partitions.length,
+        (lane, item) -> {
+          unstarted.decrementAndGet();
+          runKernel(body, partitions[item], lane);
+          if (unfinished.decrementAndGet() > 0 && unstarted.get() == 0) {
+            for (PreparedExchange exchange : workshop.exchanges()) {
+              exchange.useIdleLane(lane, () -> unfinished.get() > 0);
+            }
+          }
+        });
   }
 
   private void runKernel(Consumer<Partition> body, int index, Lane lane) {

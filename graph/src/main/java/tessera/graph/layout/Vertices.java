@@ -33,6 +33,10 @@ public final class Vertices implements DenseKeys {
   private final int gapBytes;
   private final long gapMask;
   private final char[] degrees;
+
+  /** A bit for each vertex: whether it has edges. */
+  private final long[] sources;
+
   private final int[] largeVertices;
   private final int[] largeDegrees;
   private final double @Nullable [] outWeights;
@@ -62,10 +66,12 @@ public final class Vertices implements DenseKeys {
     gapMask = Bits.mask(Byte.SIZE * gapBytes);
     gaps = new byte[Math.toIntExact((long) count * gapBytes + Long.BYTES)];
     degrees = new char[count];
+    sources = new long[Math.ceilDiv(count, Long.SIZE)];
     IntStream.Builder large = IntStream.builder();
     for (int i = 0; i < count; i++) {
       LONGS.set(gaps, i * gapBytes, ids[i] - frameIds[i >>> FRAME_BITS] - (i & IN_FRAME));
       degrees[i] = (char) Math.min(outDegrees[i], LARGE);
+      sources[i >>> 6] |= (long) Integer.signum(outDegrees[i]) << i;
       if (outDegrees[i] >= LARGE) {
         large.add(i);
       }
@@ -129,30 +135,24 @@ public final class Vertices implements DenseKeys {
   }
 
   /**
-   * Lists some vertices: first those with edges, ascending, and then the others. Returns how many
-   * have edges, and puts their degrees at the start of the other array.
+   * A bit for each of the 64 vertices from {@code first}, a multiple of 64: whether it has edges
+   * and is in a range, which must overlap them.
    */
-  public int sourcesFirst(int from, int to, int[] order, long[] outDegrees) {
-    int front = 0;
-    int last = to - 1;
-    for (int vertex = from; vertex < to; vertex++) {
-      char degree = degrees[vertex];
-      order[front] = vertex;
-      order[last - vertex + front] = vertex;
-      outDegrees[front] = degree;
-      front += -degree >>> 31;
-    }
-    int found = Arrays.binarySearch(largeVertices, from);
-    for (int i = found < 0 ? ~found : found;
-        i < largeVertices.length && largeVertices[i] < to;
-        i++) {
-      outDegrees[Arrays.binarySearch(order, 0, front, largeVertices[i])] = largeDegrees[i];
-    }
-    return front;
+  public long withEdges(int first, int from, int to) {
+    return sources[first >>> 6] & inRange(first, from, to);
+  }
+
+  /** As {@link #withEdges}, for the vertices that have none. */
+  public long withoutEdges(int first, int from, int to) {
+    return ~sources[first >>> 6] & inRange(first, from, to);
+  }
+
+  private static long inRange(int first, int from, int to) {
+    return (-1L << Math.max(0, from - first)) & (-1L >>> Math.max(0, first + Long.SIZE - to));
   }
 
   long bytes() {
-    return 8L * frameIds.length + gaps.length + (outWeights == null ? 2L : 10L) * count;
+    return 8L * (frameIds.length + sources.length) + gaps.length + (outWeights == null ? 2L : 10L) * count;
   }
 
   private @Nullable IdIndex indexAfter(int moreSearches) {

@@ -7,7 +7,6 @@ import tessera.api.DoubleTable;
 import tessera.api.LongTable;
 import tessera.api.Table;
 import tessera.engine.kernel.view.KernelRun;
-import tessera.engine.table.primitive.Fold;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.VertexIds;
@@ -23,16 +22,11 @@ final class GraphView implements Graph.View {
    */
   private static final int BATCH = 2048;
 
-  /** Some vertices in the order of their visit, and the degrees of those that have edges. */
-  private record Batch(int[] order, long[] degrees) {}
-
   /** Computes what some vertices send. */
   @FunctionalInterface
   private interface Evaluation {
-    /**
-     * Visits the first {@code count} vertices; those up to {@code sources} get consecutive slots.
-     */
-    void evaluate(Batch batch, int count, int sources, long[] values, int firstSlot);
+    /** Visits a range of vertices, gives its sources consecutive slots, and counts those. */
+    int evaluate(int from, int to, long[] values, int firstSlot);
   }
 
   private final GraphViews views;
@@ -97,14 +91,13 @@ final class GraphView implements Graph.View {
   public void sendAlong(LongTable table, ToLongFunction<Graph.Vertex> value) {
     try (VertexCursor cursor = cursor()) {
       cursor.values(table, table.keys());
-      long[] sent = new long[batchLength()];
+      Consumer<Graph.Vertex> ignoringResult = value::applyAsLong;
       send(
           table,
-          (batch, count, sources, values, firstSlot) -> {
-            for (int i = 0; i < count; i++) {
-              sent[i] = value.applyAsLong(cursor.at(batch.order[i]));
-            }
-            System.arraycopy(sent, 0, values, firstSlot, sources);
+          (from, to, values, firstSlot) -> {
+            int sources = evaluateSources(cursor, value, from, to, values, firstSlot);
+            visitWithoutEdges(cursor, ignoringResult, from, to);
+            return sources;
           });
     }
   }
@@ -112,16 +105,16 @@ final class GraphView implements Graph.View {
   @Override
   public void sendAlong(DoubleTable table, ToDoubleFunction<Graph.Vertex> value) {
     try (VertexCursor cursor = cursor()) {
-      VertexColumn target = cursor.values(table, table.keys());
-      double[] sent = new double[batchLength()];
+      VertexColumn target = cursor.expectReads(table);
+      SourceBatch batch = new SourceBatch(vertices, Math.min(BATCH, vertices.count()));
+      Consumer<Graph.Vertex> ignoringResult = value::applyAsDouble;
       send(
           table,
-          (batch, count, sources, values, firstSlot) -> {
-            evaluate(cursor, value, batch.order, count, sent);
-            target.addMagnitude(
-                vertices.hasWeights()
-                    ? keepForWeighing(target.fold(), sent, batch.order, sources, values, firstSlot)
-                    : convert(target.fold(), sent, batch.degrees, sources, values, firstSlot));
+          (from, to, values, firstSlot) -> {
+            int sources = batch.evaluate(cursor, value, from, to);
+            visitWithoutEdges(cursor, ignoringResult, from, to);
+            target.addMagnitude(batch.convert(target.fold(), values, firstSlot));
+            return sources;
           });
     }
   }
@@ -132,118 +125,55 @@ final class GraphView implements Graph.View {
           "sending along edges needs GraphInput.Use.SEND_ALONG or BOTH");
     }
     Scatter scatter = views.scatter(table, sendsByTable[table.index()]++, partition);
-    long[] values = scatter.values(run.lane());
-    Batch batch = new Batch(new int[batchLength()], new long[batchLength()]);
     run.beginHandover();
     int next = 0;
     for (EdgePartition.Block block : partition.blocks()) {
-      evaluate(next, block.endVertex(), evaluation, batch, values);
+      evaluate(next, block.endVertex(), evaluation, scatter.values(run.lane()));
       scatter.scatter(run.partition(), block, run.lane());
       next = block.endVertex();
     }
     // The vertices after the last source.
-    evaluate(next, vertices.count(), evaluation, batch, values);
+    evaluate(next, vertices.count(), evaluation, scatter.values(run.lane()));
     run.endHandover();
   }
 
-  /**
-   * Within a batch sources go first, so a kernel's test for vertices without edges is predictable.
-   */
-  private void evaluate(int first, int end, Evaluation evaluation, Batch batch, long[] values) {
+  private void evaluate(int first, int end, Evaluation evaluation, long[] values) {
     for (int from = first, slot = 1; from < end; from += BATCH) {
       run.lane().checkAborted();
-      int to = Math.min(end, from + BATCH);
-      int sources = vertices.sourcesFirst(from, to, batch.order, batch.degrees);
-      evaluation.evaluate(batch, to - from, sources, values, slot);
-      slot += sources;
+      slot += evaluation.evaluate(from, Math.min(end, from + BATCH), values, slot);
     }
   }
 
-  private static void evaluate(
+  private int evaluateSources(
       VertexCursor cursor,
-      ToDoubleFunction<Graph.Vertex> value,
-      int[] order,
-      int count,
-      double[] sent) {
-    for (int i = 0; i < count; i++) {
-      sent[i] = value.applyAsDouble(cursor.at(order[i]));
-    }
-  }
-
-  /** Returns the summed magnitudes of what the sources' edges will carry, for an exact sum. */
-  private static long convert(
-      Fold fold, double[] sent, long[] degrees, int sources, long[] values, int first) {
-    if (fold.isExact()) {
-      // Each of these loops is simple enough for the compiler to vectorise.
-      double scale = 1 / fold.toDouble(1);
-      double mostUnits = Math.rint(greatestMagnitude(sent, sources) * scale);
-      if (mostUnits * sum(degrees, sources) < 0x1p62 && !fold.exceeds((long) mostUnits)) {
-        round(sent, scale, sources, values, first);
-        return magnitude(values, first, degrees, sources);
+      ToLongFunction<Graph.Vertex> value,
+      int from,
+      int to,
+      long[] values,
+      int firstSlot) {
+    int slot = firstSlot;
+    for (int first = from & -Long.SIZE; first < to; first += Long.SIZE) {
+      for (long rest = vertices.withEdges(first, from, to); rest != 0; rest &= rest - 1) {
+        values[slot++] = value.applyAsLong(cursor.at(first + Long.numberOfTrailingZeros(rest)));
       }
     }
-    long magnitude = 0;
-    for (int i = 0; i < sources; i++) {
-      long bits = fold.toBits(sent[i]);
-      values[first + i] = bits;
-      long product = Math.abs(bits) * degrees[i];
-      boolean overflows = Math.multiplyHigh(Math.abs(bits), degrees[i]) != 0 || product < 0;
-      magnitude = Fold.addMagnitudes(magnitude, overflows ? Long.MAX_VALUE : product);
-    }
-    return magnitude;
+    return slot - firstSlot;
   }
 
-  /** NaN if any is. */
-  private static double greatestMagnitude(double[] numbers, int count) {
-    long bits = 0;
-    for (int i = 0; i < count; i++) {
-      bits = Math.max(bits, Double.doubleToRawLongBits(numbers[i]) & Long.MAX_VALUE);
+  /** Visited apart from the sources, so that a kernel's test for having edges is predictable. */
+  private void visitWithoutEdges(
+      VertexCursor cursor, Consumer<Graph.Vertex> visitor, int from, int to) {
+    for (int first = from & -Long.SIZE; first < to; first += Long.SIZE) {
+      for (long rest = vertices.withoutEdges(first, from, to); rest != 0; rest &= rest - 1) {
+        visitor.accept(cursor.at(first + Long.numberOfTrailingZeros(rest)));
+      }
     }
-    return Double.longBitsToDouble(bits);
-  }
-
-  private static double sum(long[] numbers, int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += numbers[i];
-    }
-    return (double) sum;
-  }
-
-  private static void round(double[] numbers, double scale, int count, long[] values, int first) {
-    for (int i = 0; i < count; i++) {
-      values[first + i] = (long) Math.rint(numbers[i] * scale);
-    }
-  }
-
-  private static long magnitude(long[] values, int first, long[] degrees, int count) {
-    long magnitude = 0;
-    for (int i = 0; i < count; i++) {
-      magnitude += Math.abs(values[first + i]) * degrees[i];
-    }
-    return magnitude;
-  }
-
-  /** As {@link #convert}, but values stay doubles until they have met their weights. */
-  private long keepForWeighing(
-      Fold fold, double[] sent, int[] order, int sources, long[] values, int first) {
-    long magnitude = 0;
-    for (int i = 0; i < sources; i++) {
-      values[first + i] = Double.doubleToLongBits(sent[i]);
-      long bits = fold.toBits(sent[i] * vertices.outWeight(order[i]));
-      magnitude = Fold.addMagnitudes(magnitude, Math.abs(bits));
-    }
-    return magnitude;
   }
 
   private static void visit(VertexCursor cursor, Consumer<Graph.Vertex> visitor, int from, int to) {
     for (int vertex = from; vertex < to; vertex++) {
       visitor.accept(cursor.at(vertex));
     }
-  }
-
-  private int batchLength() {
-    return Math.min(BATCH, vertices.count());
   }
 
   private VertexCursor cursor() {

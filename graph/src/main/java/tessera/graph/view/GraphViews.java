@@ -1,5 +1,8 @@
 package tessera.graph.view;
 
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import tessera.engine.step.Lane;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -111,6 +114,17 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
           bytesInScatters.addAndGet(scatter.bytes());
           return scatter;
         });
+  }
+
+  @Override
+  public void useIdleLane(Lane lane, BooleanSupplier kernelsAreRunning) {
+    for (Scatter scatter : scattersSoFar()) {
+      scatter.mergePostponed(lane, kernelsAreRunning);
+    }
+  }
+
+  private synchronized List<Scatter> scattersSoFar() {
+    return List.copyOf(scatters.values());
   }
 
   @Override

@@ -17,6 +17,8 @@ final class VertexCursor implements Graph.Vertex, AutoCloseable {
   private final Vertices vertices;
   private final KernelRun run;
   private final @Nullable VertexColumn[] byTable;
+  private @Nullable DoubleTable expectedTable;
+  private @Nullable VertexColumn expectedColumn;
   private int vertex;
   private boolean closed;
 
@@ -54,8 +56,12 @@ final class VertexCursor implements Graph.Vertex, AutoCloseable {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality") // An equal handle only takes the longer way.
   public double get(DoubleTable table) {
-    VertexColumn values = values(table, table.keys());
+    VertexColumn values = expectedColumn;
+    if (table != expectedTable || values == null) {
+      values = values(table, table.keys());
+    }
     return values.fold().toDouble(values.get(vertex));
   }
 
@@ -73,6 +79,17 @@ final class VertexCursor implements Graph.Vertex, AutoCloseable {
   @Override
   public void forEachEdge(Graph.EdgeVisitor visitor) {
     partition.forEachEdge(vertex, visitor);
+  }
+
+  /**
+   * Opens the table that the visit is most likely to read. A loop that reads no other then has no
+   * call in it, and the compiler can move the look-ups out of the loop.
+   */
+  VertexColumn expectReads(DoubleTable table) {
+    VertexColumn values = values(table, table.keys());
+    expectedTable = table;
+    expectedColumn = values;
+    return values;
   }
 
   VertexColumn values(Table table, Keys keys) {
