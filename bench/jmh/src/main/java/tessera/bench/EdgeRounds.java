@@ -1,5 +1,6 @@
 package tessera.bench;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,11 +48,15 @@ public class EdgeRounds {
   private record Rows(int[] targets, int[] starts, char[] slots) {}
 
   private final Combiner exactSum = new Combiner(Fold.ofDoubles("sum", Merge.exactSum(1)), false);
+  private final Combiner weightedSum = new Combiner(exactSum.fold(), true);
   private final SplittableRandom random = new SplittableRandom(1);
   private final long[] values = random.longs(SLOTS, 0, 1L << 32).toArray();
+  private final long[] doubles =
+      random.doubles(SLOTS, 0, 1e-9).mapToLong(Double::doubleToRawLongBits).toArray();
   private final long[] totals = new long[BLOCKS * BLOCK_EDGES / 12];
   private final List<Rows> rows = new ArrayList<>();
   private final List<GroupedRows> grouped = new ArrayList<>();
+  private final List<GroupedRows> weighted = new ArrayList<>();
   private final List<TargetBlock> targetBlocks = new ArrayList<>();
   private final long[] bins = new long[BINNED_EDGES];
   private final long[] blockTotals = new long[SLOTS];
@@ -63,7 +68,8 @@ public class EdgeRounds {
     IdCounts counts = new IdCounts();
     for (int block = 0; block < BLOCKS; block++) {
       rows.add(sort(crawl, block * BLOCK_EDGES, counts));
-      group(rows.getLast());
+      grouped.addAll(group(rows.getLast(), null));
+      weighted.addAll(group(rows.getLast(), random.doubles(BLOCK_EDGES).toArray()));
     }
     int[] tileStarts = new int[BLOCKS + 1];
     Arrays.setAll(tileStarts, tile -> tile * TILE_EDGES);
@@ -79,6 +85,15 @@ public class EdgeRounds {
   public void groupedRows() {
     for (GroupedRows each : grouped) {
       each.mergeInto(totals, values, exactSum);
+    }
+  }
+
+  /** The same edges, each with a weight. */
+  @Benchmark
+  @OperationsPerInvocation(BLOCKS * BLOCK_EDGES)
+  public void weightedRows() {
+    for (GroupedRows each : weighted) {
+      each.mergeInto(totals, doubles, weightedSum);
     }
   }
 
@@ -140,12 +155,14 @@ public class EdgeRounds {
     return new Rows(ids, starts, slots);
   }
 
-  private void group(Rows block) {
+  private static List<GroupedRows> group(Rows block, double @Nullable [] weights) {
+    List<GroupedRows> grouped = new ArrayList<>();
     for (int from = 0; from < block.targets.length; from += GroupedRows.MAX_ROWS) {
       int to = Math.min(block.targets.length, from + GroupedRows.MAX_ROWS);
-      grouped.add(GroupedRows.of(block.starts, from, to, block.slots, null));
+      grouped.add(GroupedRows.of(block.starts, from, to, block.slots, weights));
       grouped.getLast().renumber(Arrays.copyOfRange(block.targets, from, to));
     }
+    return grouped;
   }
 
   private char[] randomSlots() {

@@ -73,7 +73,8 @@ public final class GroupedRows {
     if (scattered != null || !combiner.isSum()) {
       merge(totals, values, combiner);
     } else if (combiner.weighted()) {
-      sumWeighted(totals, base, values, Objects.requireNonNull(weights), combiner.scale());
+      WeightedSums.sum(
+          pieces, ends, Objects.requireNonNull(weights), combiner.scale(), values, totals, base);
     } else {
       sum1(pieces, ends[0], ends[1], values, totals, base);
       sum2(pieces, ends[1], ends[2], values, totals, base);
@@ -168,23 +169,6 @@ public final class GroupedRows {
 
   private static long four(char[] slots, int at, long[] values) {
     return two(slots, at, values) + two(slots, at + 2, values);
-  }
-
-  private void sumWeighted(
-      long[] totals, int first, long[] values, double[] factors, double scale) {
-    char[] p = pieces;
-    int edge = 0;
-    for (int length = 1; length <= MAX_LENGTH; length++) {
-      for (int at = ends[length - 1], end = ends[length]; at < end; ) {
-        int target = first + p[at++];
-        int last = at + length;
-        long sum = 0;
-        do {
-          sum += Combiner.weigh(one(p, at++, values), factors[edge++], scale);
-        } while (at != last);
-        totals[target] += sum;
-      }
-    }
   }
 
   private void merge(long[] totals, long[] values, Combiner combiner) {
