@@ -1,9 +1,9 @@
 package tessera.engine.kernel;
 
-import java.util.function.BooleanSupplier;
-import tessera.engine.step.Lane;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.BooleanSupplier;
+import tessera.engine.step.Lane;
 import tessera.engine.step.Lanes;
 import tessera.engine.step.Step;
 import tessera.engine.table.Parcels;

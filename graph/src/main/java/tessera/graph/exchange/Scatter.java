@@ -1,17 +1,17 @@
 package tessera.graph.exchange;
 
-import java.util.function.BooleanSupplier;
-import tessera.engine.table.primitive.Fold;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.engine.step.Lane;
 import tessera.engine.step.Lanes;
 import tessera.engine.step.Placement;
+import tessera.engine.table.primitive.Fold;
 import tessera.graph.ids.Bits;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.Combiner;

@@ -152,7 +152,9 @@ public final class Vertices implements DenseKeys {
   }
 
   long bytes() {
-    return 8L * (frameIds.length + sources.length) + gaps.length + (outWeights == null ? 2L : 10L) * count;
+    return 8L * (frameIds.length + sources.length)
+        + gaps.length
+        + (outWeights == null ? 2L : 10L) * count;
   }
 
   private @Nullable IdIndex indexAfter(int moreSearches) {

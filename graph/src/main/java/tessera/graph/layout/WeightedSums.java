@@ -8,7 +8,8 @@ final class WeightedSums {
   private WeightedSums() {}
 
   /** Adds each piece's weighted values to the total at {@code base} plus its row. */
-  static void sum(char[] p, int[] ends, double[] w, double scale, long[] values, long[] totals, int base) {
+  static void sum(
+      char[] p, int[] ends, double[] w, double scale, long[] values, long[] totals, int base) {
     int edge = sum1(p, ends[0], ends[1], w, 0, scale, values, totals, base);
     edge = sum2(p, ends[1], ends[2], w, edge, scale, values, totals, base);
     edge = sum3(p, ends[2], ends[3], w, edge, scale, values, totals, base);
@@ -21,7 +22,16 @@ final class WeightedSums {
 
   // Each returns the edge after its last.
 
-  private static int sum1(char[] p, int from, int to, double[] w, int firstEdge, double scale, long[] values, long[] totals, int base) {
+  private static int sum1(
+      char[] p,
+      int from,
+      int to,
+      double[] w,
+      int firstEdge,
+      double scale,
+      long[] values,
+      long[] totals,
+      int base) {
     int edge = firstEdge;
     for (int at = from; at < to; at += 2, edge += 1) {
       totals[base + p[at]] += one(p, at + 1, w, edge, values, scale);
@@ -29,7 +39,16 @@ final class WeightedSums {
     return edge;
   }
 
-  private static int sum2(char[] p, int from, int to, double[] w, int firstEdge, double scale, long[] values, long[] totals, int base) {
+  private static int sum2(
+      char[] p,
+      int from,
+      int to,
+      double[] w,
+      int firstEdge,
+      double scale,
+      long[] values,
+      long[] totals,
+      int base) {
     int edge = firstEdge;
     for (int at = from; at < to; at += 3, edge += 2) {
       totals[base + p[at]] += two(p, at + 1, w, edge, values, scale);
@@ -37,15 +56,34 @@ final class WeightedSums {
     return edge;
   }
 
-  private static int sum3(char[] p, int from, int to, double[] w, int firstEdge, double scale, long[] values, long[] totals, int base) {
+  private static int sum3(
+      char[] p,
+      int from,
+      int to,
+      double[] w,
+      int firstEdge,
+      double scale,
+      long[] values,
+      long[] totals,
+      int base) {
     int edge = firstEdge;
     for (int at = from; at < to; at += 4, edge += 3) {
-      totals[base + p[at]] += two(p, at + 1, w, edge, values, scale) + one(p, at + 3, w, edge + 2, values, scale);
+      totals[base + p[at]] +=
+          two(p, at + 1, w, edge, values, scale) + one(p, at + 3, w, edge + 2, values, scale);
     }
     return edge;
   }
 
-  private static int sum4(char[] p, int from, int to, double[] w, int firstEdge, double scale, long[] values, long[] totals, int base) {
+  private static int sum4(
+      char[] p,
+      int from,
+      int to,
+      double[] w,
+      int firstEdge,
+      double scale,
+      long[] values,
+      long[] totals,
+      int base) {
     int edge = firstEdge;
     for (int at = from; at < to; at += 5, edge += 4) {
       totals[base + p[at]] += four(p, at + 1, w, edge, values, scale);
@@ -53,34 +91,76 @@ final class WeightedSums {
     return edge;
   }
 
-  private static int sum5(char[] p, int from, int to, double[] w, int firstEdge, double scale, long[] values, long[] totals, int base) {
+  private static int sum5(
+      char[] p,
+      int from,
+      int to,
+      double[] w,
+      int firstEdge,
+      double scale,
+      long[] values,
+      long[] totals,
+      int base) {
     int edge = firstEdge;
     for (int at = from; at < to; at += 6, edge += 5) {
-      totals[base + p[at]] += four(p, at + 1, w, edge, values, scale) + one(p, at + 5, w, edge + 4, values, scale);
+      totals[base + p[at]] +=
+          four(p, at + 1, w, edge, values, scale) + one(p, at + 5, w, edge + 4, values, scale);
     }
     return edge;
   }
 
-  private static int sum6(char[] p, int from, int to, double[] w, int firstEdge, double scale, long[] values, long[] totals, int base) {
+  private static int sum6(
+      char[] p,
+      int from,
+      int to,
+      double[] w,
+      int firstEdge,
+      double scale,
+      long[] values,
+      long[] totals,
+      int base) {
     int edge = firstEdge;
     for (int at = from; at < to; at += 7, edge += 6) {
-      totals[base + p[at]] += four(p, at + 1, w, edge, values, scale) + two(p, at + 5, w, edge + 4, values, scale);
+      totals[base + p[at]] +=
+          four(p, at + 1, w, edge, values, scale) + two(p, at + 5, w, edge + 4, values, scale);
     }
     return edge;
   }
 
-  private static int sum7(char[] p, int from, int to, double[] w, int firstEdge, double scale, long[] values, long[] totals, int base) {
+  private static int sum7(
+      char[] p,
+      int from,
+      int to,
+      double[] w,
+      int firstEdge,
+      double scale,
+      long[] values,
+      long[] totals,
+      int base) {
     int edge = firstEdge;
     for (int at = from; at < to; at += 8, edge += 7) {
-      totals[base + p[at]] += four(p, at + 1, w, edge, values, scale) + two(p, at + 5, w, edge + 4, values, scale) + one(p, at + 7, w, edge + 6, values, scale);
+      totals[base + p[at]] +=
+          four(p, at + 1, w, edge, values, scale)
+              + two(p, at + 5, w, edge + 4, values, scale)
+              + one(p, at + 7, w, edge + 6, values, scale);
     }
     return edge;
   }
 
-  private static int sum8(char[] p, int from, int to, double[] w, int firstEdge, double scale, long[] values, long[] totals, int base) {
+  private static int sum8(
+      char[] p,
+      int from,
+      int to,
+      double[] w,
+      int firstEdge,
+      double scale,
+      long[] values,
+      long[] totals,
+      int base) {
     int edge = firstEdge;
     for (int at = from; at < to; at += 9, edge += 8) {
-      totals[base + p[at]] += four(p, at + 1, w, edge, values, scale) + four(p, at + 5, w, edge + 4, values, scale);
+      totals[base + p[at]] +=
+          four(p, at + 1, w, edge, values, scale) + four(p, at + 5, w, edge + 4, values, scale);
     }
     return edge;
   }
@@ -93,7 +173,8 @@ final class WeightedSums {
     return one(slots, at, w, edge, values, scale) + one(slots, at + 1, w, edge + 1, values, scale);
   }
 
-  private static long four(char[] slots, int at, double[] w, int edge, long[] values, double scale) {
+  private static long four(
+      char[] slots, int at, double[] w, int edge, long[] values, double scale) {
     return two(slots, at, w, edge, values, scale) + two(slots, at + 2, w, edge + 2, values, scale);
   }
 }

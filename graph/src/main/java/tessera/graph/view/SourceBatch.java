@@ -5,7 +5,9 @@ import tessera.engine.table.primitive.Fold;
 import tessera.graph.Graph;
 import tessera.graph.layout.Vertices;
 
-/** The doubles that a kernel sends from some consecutive sources, on their way to a table's bits. */
+/**
+ * The doubles that a kernel sends from some consecutive sources, on their way to a table's bits.
+ */
 final class SourceBatch {
   private final Vertices vertices;
   private final double[] sent;
