@@ -20,7 +20,8 @@ final class WeightedSums {
     sum8(p, ends[7], ends[8], w, edge, scale, values, totals, base);
   }
 
-  // Each returns the edge after its last.
+  // Each returns the edge after its last. Both positions derive from one counter, so that the
+  // compiler hoists the range checks of both arrays.
 
   private static int sum1(
       char[] p,
@@ -32,11 +33,13 @@ final class WeightedSums {
       long[] values,
       long[] totals,
       int base) {
-    int edge = firstEdge;
-    for (int at = from; at < to; at += 2, edge += 1) {
+    int pieces = (to - from) / 2;
+    for (int i = 0; i < pieces; i++) {
+      int at = from + 2 * i;
+      int edge = firstEdge + i;
       totals[base + p[at]] += one(p, at + 1, w, edge, values, scale);
     }
-    return edge;
+    return firstEdge + pieces;
   }
 
   private static int sum2(
@@ -49,11 +52,13 @@ final class WeightedSums {
       long[] values,
       long[] totals,
       int base) {
-    int edge = firstEdge;
-    for (int at = from; at < to; at += 3, edge += 2) {
+    int pieces = (to - from) / 3;
+    for (int i = 0; i < pieces; i++) {
+      int at = from + 3 * i;
+      int edge = firstEdge + 2 * i;
       totals[base + p[at]] += two(p, at + 1, w, edge, values, scale);
     }
-    return edge;
+    return firstEdge + 2 * pieces;
   }
 
   private static int sum3(
@@ -66,12 +71,14 @@ final class WeightedSums {
       long[] values,
       long[] totals,
       int base) {
-    int edge = firstEdge;
-    for (int at = from; at < to; at += 4, edge += 3) {
+    int pieces = (to - from) / 4;
+    for (int i = 0; i < pieces; i++) {
+      int at = from + 4 * i;
+      int edge = firstEdge + 3 * i;
       totals[base + p[at]] +=
           two(p, at + 1, w, edge, values, scale) + one(p, at + 3, w, edge + 2, values, scale);
     }
-    return edge;
+    return firstEdge + 3 * pieces;
   }
 
   private static int sum4(
@@ -84,11 +91,13 @@ final class WeightedSums {
       long[] values,
       long[] totals,
       int base) {
-    int edge = firstEdge;
-    for (int at = from; at < to; at += 5, edge += 4) {
+    int pieces = (to - from) / 5;
+    for (int i = 0; i < pieces; i++) {
+      int at = from + 5 * i;
+      int edge = firstEdge + 4 * i;
       totals[base + p[at]] += four(p, at + 1, w, edge, values, scale);
     }
-    return edge;
+    return firstEdge + 4 * pieces;
   }
 
   private static int sum5(
@@ -101,12 +110,14 @@ final class WeightedSums {
       long[] values,
       long[] totals,
       int base) {
-    int edge = firstEdge;
-    for (int at = from; at < to; at += 6, edge += 5) {
+    int pieces = (to - from) / 6;
+    for (int i = 0; i < pieces; i++) {
+      int at = from + 6 * i;
+      int edge = firstEdge + 5 * i;
       totals[base + p[at]] +=
           four(p, at + 1, w, edge, values, scale) + one(p, at + 5, w, edge + 4, values, scale);
     }
-    return edge;
+    return firstEdge + 5 * pieces;
   }
 
   private static int sum6(
@@ -119,12 +130,14 @@ final class WeightedSums {
       long[] values,
       long[] totals,
       int base) {
-    int edge = firstEdge;
-    for (int at = from; at < to; at += 7, edge += 6) {
+    int pieces = (to - from) / 7;
+    for (int i = 0; i < pieces; i++) {
+      int at = from + 7 * i;
+      int edge = firstEdge + 6 * i;
       totals[base + p[at]] +=
           four(p, at + 1, w, edge, values, scale) + two(p, at + 5, w, edge + 4, values, scale);
     }
-    return edge;
+    return firstEdge + 6 * pieces;
   }
 
   private static int sum7(
@@ -137,14 +150,16 @@ final class WeightedSums {
       long[] values,
       long[] totals,
       int base) {
-    int edge = firstEdge;
-    for (int at = from; at < to; at += 8, edge += 7) {
+    int pieces = (to - from) / 8;
+    for (int i = 0; i < pieces; i++) {
+      int at = from + 8 * i;
+      int edge = firstEdge + 7 * i;
       totals[base + p[at]] +=
           four(p, at + 1, w, edge, values, scale)
               + two(p, at + 5, w, edge + 4, values, scale)
               + one(p, at + 7, w, edge + 6, values, scale);
     }
-    return edge;
+    return firstEdge + 7 * pieces;
   }
 
   private static int sum8(
@@ -157,12 +172,14 @@ final class WeightedSums {
       long[] values,
       long[] totals,
       int base) {
-    int edge = firstEdge;
-    for (int at = from; at < to; at += 9, edge += 8) {
+    int pieces = (to - from) / 9;
+    for (int i = 0; i < pieces; i++) {
+      int at = from + 9 * i;
+      int edge = firstEdge + 8 * i;
       totals[base + p[at]] +=
           four(p, at + 1, w, edge, values, scale) + four(p, at + 5, w, edge + 4, values, scale);
     }
-    return edge;
+    return firstEdge + 8 * pieces;
   }
 
   private static long one(char[] slots, int at, double[] w, int edge, long[] values, double scale) {

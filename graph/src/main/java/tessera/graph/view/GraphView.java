@@ -91,7 +91,10 @@ final class GraphView implements Graph.View {
   public void sendAlong(LongTable table, ToLongFunction<Graph.Vertex> value) {
     try (VertexCursor cursor = cursor()) {
       cursor.values(table, table.keys());
-      Consumer<Graph.Vertex> ignoringResult = value::applyAsLong;
+      Consumer<Graph.Vertex> ignoringResult =
+          vertex -> {
+            var _ = value.applyAsLong(vertex);
+          };
       send(
           table,
           (from, to, values, firstSlot) -> {
@@ -107,7 +110,10 @@ final class GraphView implements Graph.View {
     try (VertexCursor cursor = cursor()) {
       VertexColumn target = cursor.expectReads(table);
       SourceBatch batch = new SourceBatch(vertices, Math.min(BATCH, vertices.count()));
-      Consumer<Graph.Vertex> ignoringResult = value::applyAsDouble;
+      Consumer<Graph.Vertex> ignoringResult =
+          vertex -> {
+            var _ = value.applyAsDouble(vertex);
+          };
       send(
           table,
           (from, to, values, firstSlot) -> {
