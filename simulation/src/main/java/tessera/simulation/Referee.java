@@ -26,6 +26,7 @@ final class Referee {
   private final SavedMeansDurable saved;
   private final JobsFinish jobsFinish;
   private final List<Workload> leftFailed = new ArrayList<>();
+  private Runnable whenServiceLeftFailed = () -> {};
   private boolean faultsOver;
 
   Referee(Cluster cluster, List<Workload> workloads, Damage damage) {
@@ -46,6 +47,11 @@ final class Referee {
     }
   }
 
+  /** Runs the action when a job that serves has failed, and stays so until the faults are over. */
+  void onServiceLeftFailed(Runnable action) {
+    whenServiceLeftFailed = action;
+  }
+
   private void judge(Workload workload, Failure failure) {
     Submission job = workload.submission();
     if (workload.failsOnPurpose(failure.message())
@@ -53,6 +59,9 @@ final class Referee {
       if (!faultsOver && world.chance().oneIn(2)) {
         world.reach("a failed job was left until the faults were over");
         leftFailed.add(workload);
+        if (workload.serves()) {
+          whenServiceLeftFailed.run();
+        }
       } else {
         resume(job);
       }

@@ -148,6 +148,10 @@ public final class Simulation {
       world.addObserver(new EnoughWorkersStay(cluster));
     }
     Referee referee = new Referee(cluster, workloads, nemesis.damage());
+    if (!harmless && !oneSlowMachine) {
+      // Random faults seldom take away a holder of saved data while its job is not running.
+      referee.onServiceLeftFailed(nemesis::removeAWorker);
+    }
     for (Workload workload : workloads) {
       if (harmless) {
         workload.submission().onEvent(new NobodyIsGivenUp(world)::check);

@@ -76,6 +76,13 @@ public final class Nemesis implements Observer {
     strike(chance.among(cluster.machines()));
   }
 
+  /** Drains a worker or kills it for good, in addition to the run's other faults. */
+  public void removeAWorker() {
+    apply(
+        chance.oneIn(2) ? ProcessFaults.DRAIN : ProcessFaults.SILENT_DEATH,
+        chance.among(cluster.workers()));
+  }
+
   /** What puts a worker's disk back to some earlier time. */
   Runnable backupOf(Machine worker) {
     return backups.getOrDefault(worker, worker.disk()::erase);
@@ -120,7 +127,11 @@ public final class Nemesis implements Observer {
       return;
     }
     strikesLeft--;
-    Fault fault = chance.among(faults);
+    apply(chance.among(faults), victim);
+    arm();
+  }
+
+  private void apply(Fault fault, Machine victim) {
     long nanos = Strike.anyLength(chance);
     world.log("FAULT " + fault.name() + " (" + victim + ", " + nanos / MILLISECOND + " ms)");
     world.reach("fault: " + fault.name());
@@ -131,7 +142,6 @@ public final class Nemesis implements Observer {
     world.reach("faults while output was published", publishing ? 1 : 0);
     damage.answersDelayed |= NetworkFaults.ALL.contains(fault);
     fault.effect().accept(new Strike(this, cluster, victim, nanos));
-    arm();
   }
 
   @Override

@@ -24,6 +24,8 @@ final class ProcessFaults {
       new Fault("pause of the leader", strike -> pause(strike, List.of(strike.leader())));
   static final Fault PAUSE_OF_ALL =
       new Fault("pause of everyone", strike -> pause(strike, strike.cluster().machines()));
+  static final Fault SILENT_DEATH = new Fault("silent death for good", ProcessFaults::vanish);
+  static final Fault DRAIN = new Fault("drain", ProcessFaults::drain);
 
   static final List<Fault> ALL =
       List.of(
@@ -42,12 +44,12 @@ final class ProcessFaults {
           new Fault("death of a child", strike -> strikeChild(strike, child -> end(strike, child))),
           new Fault("restart at once", ProcessFaults::restartAtOnce),
           new Fault("power loss everywhere", ProcessFaults::blackOut),
-          new Fault("silent death for good", ProcessFaults::vanish),
+          SILENT_DEATH,
           new Fault("session ends", strike -> strike.cluster().ensemble().depose(strike.nanos())),
           new Fault("clock jump", ProcessFaults::jumpClock),
           new Fault("slow machine", ProcessFaults::slowDown),
           new Fault("join", strike -> strike.cluster().addWorker()),
-          new Fault("drain", ProcessFaults::drain));
+          DRAIN);
 
   private ProcessFaults() {}
 
