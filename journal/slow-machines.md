@@ -41,7 +41,8 @@ finished parts. A worker with a slow disk usually stays, since reads, output and
 
 90 one-core VMs that are also DataNodes, 6 billion `web` edges from HDFS to HDFS, TLS, a checkpoint every 5 rounds. **Each
 figure is one run**, and VMs differ by up to a factor of two. The events are in `bench/results/cluster/90-slow-machines/`;
-the letter is the table there. Delay was added from outside the rig, as its kernel had no `netem`.
+the letter is the table there. Some hashes in its summaries are from before a rebase: those runs were on drafts of the commits from ca9b319 to 19994ec.
+Delay was added from outside the rig, as its kernel had no `netem`.
 
 | Seconds | From the start | From round 15 | During output |
 |---|--:|--:|--:|

@@ -3,7 +3,8 @@
  * parcel to its {@link tessera.engine.table.HeldTable}, merges into a partition's pending version,
  * joins the frozen one at the barrier, and leaves in that partition's next snapshot.
  *
- * <p>{@code partition} says what every partition does. {@code dense} holds those of tables on
- * pages, and {@code log} all others. {@code primitive} is the unboxed arithmetic beneath them.
+ * <p>{@code partition} says what every partition does. {@code dense} holds those of tables whose
+ * keys come from an input table, and {@code log} all others. {@code primitive} is the unboxed
+ * arithmetic beneath them.
  */
 package tessera.engine.table;
