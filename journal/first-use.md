@@ -26,3 +26,33 @@ a glance. The test kit named a merge that was not commutative, with an example. 
 - A dead worker vanishes from `status` and from the dashboard's workers. Only the job's timeline and log name it.
 - Progress shows every aggregate in every round, so a round whose kernel does not update one shows its identity.
 - `new labels` still names its job `Hops`.
+
+# A second try: three jobs on records and published tables
+
+Another new user wrote three jobs from the documents alone, and compared each with a plain program on one thread. No answer was wrong.
+Tessera ran on 4 workers of 2 threads, on a busy machine, so the times are rough.
+
+| Job | Tessera | One thread |
+|---|---|---|
+| Sessions from 8M log lines | 3.2 to 6.3 s | 25 to 28 s |
+| Naive Bayes | 2.2 to 3.7 s | 8.1 s |
+| 100 rounds of expectation-maximization | 7.1 to 10.1 s | 14 to 17 s |
+
+## In the way, and fixed
+
+| What | Now |
+|---|---|
+| A job whose only input was a published table printed `Loaded ? vectors of ? dimensions` | It prints the table's version |
+| With `--publish`, every round printed `published_rows 0` | The progress line leaves that internal aggregate out |
+| The test kit could not test a job that reads a published table | `JobTester.published` takes rows, or the job that publishes them. Keeping tables from one `run` to the next was the other option; it would make a test's result depend on the runs before it |
+| The guide to costs recommends a merge that joins lists, which the test kit rejects as not commutative | The error and the guide name `skipMergeCheck`, and the tutorial lists the tester's methods |
+| A parser's `DateTimeParseException` failed the job with only a byte offset, even with `--max-bad-records` | The error shows the record and says how to skip it. It still fails the job: skipping on any exception would turn a parser's bug into missing data |
+| `Codec.ofRecord` refused a `List<Long>` field | It takes boxed longs, ints, doubles and booleans |
+| "There is no published table named X" did not say that a run without `--cluster` starts with none | It does |
+| The documents were wrong or silent on `--output` with named outputs, the column that `table top` ranks by, line breaks in `Lines.add`, and the cost of `getAll` (about 3 microseconds a key) | Corrected |
+
+## Left
+
+- No broadcast join: a small published table cannot be kept whole on each worker.
+- No tab-separated output, so fields with spaces cannot be read back from text. Parquet holds them.
+- The `round` event still has `published_rows`, and the `loaded` event does not name the published table.

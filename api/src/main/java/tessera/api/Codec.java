@@ -72,9 +72,9 @@ public interface Codec<T> {
   /**
    * A codec for a record, or a sealed interface of records, that does not contain itself. Fields
    * may be booleans, ints, longs, doubles, strings, arrays of bytes, ints, longs, floats or
-   * doubles, other such records, and lists or optionals of strings, arrays and records. The bytes
-   * follow the order of a record's fields and the names of an interface's records, so a change to
-   * either makes saved tables unreadable.
+   * doubles, other such records, and lists or optionals of any of these, such as {@code
+   * List<Long>}. Nothing may be null. The bytes follow the order of a record's fields and the names
+   * of an interface's records, so a change to either makes saved tables unreadable.
    *
    * @throws IllegalArgumentException if a field is of any other type
    */

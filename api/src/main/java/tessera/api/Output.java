@@ -121,7 +121,10 @@ public record Output(
     /** Adds a field that reads back as exactly this double. */
     Lines add(double value);
 
-    /** Adds a field as it is: in a text file, a space or a line break in it is not escaped. */
+    /**
+     * Adds a field as it is. In a text file a space in it is not escaped, and a line break in it
+     * fails the job. Parquet output can hold both.
+     */
     Lines add(String text);
 
     /**

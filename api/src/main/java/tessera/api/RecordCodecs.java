@@ -47,7 +47,7 @@ final class RecordCodecs {
 
   @SuppressWarnings("unchecked")
   private <T> Codec<T> codecOf(Type type) {
-    Codec<?> simple = SIMPLE.get(type);
+    Codec<?> simple = SIMPLE.get(unboxed(type));
     if (simple != null) {
       return (Codec<T>) simple;
     }
@@ -61,6 +61,12 @@ final class RecordCodecs {
           case Class<?> sealed when sealed.isSealed() -> choiceOf(sealed);
           default -> throw unsupported("no codec is known for " + type);
         };
+  }
+
+  private static Type unboxed(Type type) {
+    return type instanceof Class<?> plain
+        ? MethodType.methodType(plain).unwrap().returnType()
+        : type;
   }
 
   private static Codec<Optional<Object>> optionalOf(Codec<Object> present) {

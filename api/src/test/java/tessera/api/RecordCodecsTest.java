@@ -23,6 +23,17 @@ class RecordCodecsTest {
 
   private record Cross(Line one, Line other) {}
 
+  private record Boxed(
+      List<Long> ids, List<Integer> counts, Optional<Double> score, List<Boolean> flags) {}
+
+  @Test
+  void listsAndOptionalsHoldBoxedValues() {
+    Boxed boxed =
+        new Boxed(List.of(Long.MIN_VALUE, 7L), List.of(-1), Optional.of(0.5), List.of(true, false));
+    Codec<Boxed> codec = Codec.ofRecord(Boxed.class);
+    assertThat(codec.decode(codec.encode(boxed))).isEqualTo(boxed);
+  }
+
   @Test
   void nestedRecordsReadBackAsWritten() {
     Drawing drawing =

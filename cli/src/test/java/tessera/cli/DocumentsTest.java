@@ -57,7 +57,11 @@ class DocumentsTest {
 
   @Test
   void theJobThatReadsAPublishedTableCompiles(@TempDir Path work) throws Exception {
-    String source = Markdown.at("docs/published-tables.md").blocks("java").getLast();
+    String source =
+        Markdown.at("docs/published-tables.md").blocks("java").stream()
+            .filter(block -> block.contains("class TotalRank"))
+            .findFirst()
+            .orElseThrow();
 
     assertThat(Tools.compile(work, "TotalRank", "import tessera.api.*;" + source)).exists();
   }

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.Job;
+import tessera.api.PublishedInput;
 import tessera.engine.wire.Failure;
 import tessera.simulation.cluster.SoleJob;
 import tessera.simulation.world.World;
@@ -39,6 +41,7 @@ import tessera.simulation.world.World;
 public final class JobTester {
   private final Map<String, byte[]> files = new TreeMap<>();
   private final Set<String> uncheckedMerges = new HashSet<>();
+  private final List<PublishingJob> publishers = new ArrayList<>();
   private int workers = 3;
   private int partitions = 6;
   private int crashRuns = 10;
@@ -75,6 +78,27 @@ public final class JobTester {
     }
   }
 
+  /**
+   * Adds a published table for the job to read. Each row is its key and then its values: strings,
+   * longs, ints or doubles.
+   */
+  public JobTester published(String table, List<? extends List<?>> rows) {
+    Job writer = PublishingJob.writerOf(rows);
+    return published(table, () -> writer);
+  }
+
+  /**
+   * Adds the table that another job publishes. That job runs, without faults, before each run of
+   * the job under test. It can read this tester's files and the tables that were added before.
+   *
+   * @param options as on the command line, but without {@code --output} and {@code --publish}
+   */
+  public JobTester published(String table, Supplier<Job> publisher, String... options) {
+    publishers.add(
+        new PublishingJob(PublishedInput.requireValidName(table), publisher, List.of(options)));
+    return this;
+  }
+
   /** How many workers the cluster has; 3 by default. */
   public JobTester workers(int count) {
     workers = requireAtLeast(1, count, "workers");
@@ -108,7 +132,10 @@ public final class JobTester {
     return this;
   }
 
-  /** Leaves out one table's or aggregate's merge, say because it rounds doubles inside objects. */
+  /**
+   * Leaves out one table's or aggregate's merge: say one that joins lists, which the job sorts
+   * before use, or one that rounds doubles inside objects.
+   */
   public JobTester skipMergeCheck(String name) {
     uncheckedMerges.add(name);
     return this;
@@ -126,7 +153,8 @@ public final class JobTester {
     MergeRecorder merges = new MergeRecorder(uncheckedMerges);
     Crashes none = Crashes.none();
     SoleJob.Ending clean =
-        soleJob(() -> merges.watch(job.get()), options).run(workers, partitions, 0, none::arm);
+        soleJob(() -> merges.watch(job.get()), options)
+            .run(workers, partitions, 0, stage -> prepare(stage, none));
     Failure failure = clean.failure().orElse(null);
     if (failure != null && failure.kind() == Failure.Kind.BAD_INPUT) {
       throw new BadInputException(failure.message());
@@ -144,7 +172,7 @@ public final class JobTester {
   private void runWithCrashes(SoleJob job, long seed, int tasks, JobResult clean) {
     Crashes crashes = Crashes.within(tasks, seed);
     try {
-      SoleJob.Ending ending = job.run(workers, partitions, seed, crashes::arm);
+      SoleJob.Ending ending = job.run(workers, partitions, seed, stage -> prepare(stage, crashes));
       new JobResult(ending.requireDone()).requireSameAs(clean, tolerance);
     } catch (AssertionError e) {
       throw new AssertionError(
@@ -156,6 +184,13 @@ public final class JobTester {
               .formatted(crashes, e.getMessage(), TesseraExtension.SEED, seed),
           e);
     }
+  }
+
+  private void prepare(SoleJob.Stage stage, Crashes crashes) {
+    for (int i = 0; i < publishers.size(); i++) {
+      publishers.get(i).run(stage.cluster(), "publisher-" + i, workers, partitions);
+    }
+    crashes.arm(stage);
   }
 
   private SoleJob soleJob(Supplier<Job> job, String[] options) {

@@ -39,7 +39,17 @@ final class MergeRecorder {
   }
 
   void check(Tolerance tolerance) {
-    samples.values().forEach(sample -> sample.check(tolerance));
+    samples.forEach(
+        (name, sample) -> {
+          try {
+            sample.check(tolerance);
+          } catch (AssertionError e) {
+            throw new AssertionError(
+                "%s\nIf the difference cannot change the output, as when the job sorts a joined list before use, call skipMergeCheck(\"%s\") on the tester."
+                    .formatted(e.getMessage(), name),
+                e);
+          }
+        });
   }
 
   /** In every declaration, the last codec before a merge of objects is that of its values. */

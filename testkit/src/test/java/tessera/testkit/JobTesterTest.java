@@ -95,7 +95,7 @@ class JobTesterTest {
         };
 
     assertThatThrownBy(() -> tester.run(() -> job))
-        .hasMessageContaining("\"names\" is not commutative");
+        .hasMessageContainingAll("\"names\" is not commutative", "skipMergeCheck(\"names\")");
     assertThat(tester.skipMergeCheck("names").run(() -> job).lines()).isEmpty();
   }
 

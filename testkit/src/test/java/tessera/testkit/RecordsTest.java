@@ -3,6 +3,7 @@ package tessera.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -115,5 +116,27 @@ class RecordsTest {
                 .run(Stars::new, "--input=in.csv", "--header", "--columns=who,1", "--mode=scan")
                 .lines())
         .containsExactly("1 6");
+  }
+
+  @Test
+  void otherExceptionOfAParserShowsTheRecordAndHowToSkipIt(JobTester tester) {
+    Job job =
+        (tables, options) -> {
+          Records<LocalDate> days =
+              Records.columns(
+                      FileInput.from(options),
+                      List.of("user", "day"),
+                      row -> LocalDate.parse(row.getString(1)))
+                  .scan(tables, "days");
+          var read = tables.kernel("read", partition -> partition.of(days).forEach(_ -> {}));
+          return controller -> controller.pass(read);
+        };
+    tester.file("in.csv", "1,2020-01-31\n2,yesterday\n");
+
+    assertThatThrownBy(() -> tester.run(() -> job, "--input=in.csv", "--max-bad-records=5"))
+        .hasMessageContainingAll(
+            "DateTimeParseException",
+            "on the record \"2,yesterday\"",
+            "throw BadRecordException to skip it");
   }
 }

@@ -118,7 +118,10 @@ final class PublishedTableCommands {
     }
   }
 
-  @Command(name = "top", description = "Prints a published table's rows with the greatest values.")
+  @Command(
+      name = "top",
+      description =
+          "Prints a published table's rows with the greatest values in the first column after the key.")
   static final class Top implements Action {
     @Parameters(index = "0", paramLabel = "NAME", description = "The table's name.")
     String name;

@@ -2,6 +2,8 @@ package tessera.cli.run;
 
 import java.io.PrintStream;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import tessera.cli.command.Numbers;
@@ -16,8 +18,9 @@ final class Progress {
   private static final String WRAP_OFF = "\033[?7l";
   private static final String WRAP_ON = "\033[?7h";
 
-  /** What every round reports. Any other field is one of the job's aggregates. */
-  private static final Pattern ROUND_FIELDS = Pattern.compile("round|at|bytes_sent|.*seconds");
+  /** What the engine reports for a round. Any other field is one of the job's aggregates. */
+  private static final Pattern ROUND_FIELDS =
+      Pattern.compile("round|at|bytes_sent|published_rows|.*seconds");
 
   private final PrintStream out;
   private final boolean terminal;
@@ -25,7 +28,7 @@ final class Progress {
   private boolean lineOpen;
   private long nextPassingNanos = System.nanoTime();
 
-  private Progress(PrintStream out, boolean terminal) {
+  Progress(PrintStream out, boolean terminal) {
     this.out = out;
     this.terminal = terminal;
   }
@@ -83,16 +86,23 @@ final class Progress {
   }
 
   private static String inputs(Event event) {
-    if (event.get("links").isEmpty()
-        && event.get("vectors").isEmpty()
-        && event.get("files").isPresent()) {
-      return event.get("records").isPresent()
-          ? count(event, "records") + " records"
-          : "the list of " + count(event, "files") + " input files";
+    List<String> loaded = new ArrayList<>();
+    if (event.get("links").isPresent()) {
+      loaded.add(count(event, "pages") + " pages and " + count(event, "links") + " links");
+    } else if (event.get("vectors").isPresent()) {
+      loaded.add(
+          count(event, "vectors") + " vectors of " + count(event, "dimensions") + " dimensions");
+    } else if (event.get("records").isPresent()) {
+      loaded.add(count(event, "records") + " records");
+    } else if (event.get("files").isPresent()) {
+      loaded.add("the list of " + count(event, "files") + " input files");
     }
-    return event.get("links").isPresent()
-        ? count(event, "pages") + " pages and " + count(event, "links") + " links"
-        : count(event, "vectors") + " vectors of " + count(event, "dimensions") + " dimensions";
+    // The version is 0 if an optional table does not exist.
+    event
+        .get("table_version")
+        .filter(version -> !version.equals("0"))
+        .ifPresent(version -> loaded.add("version " + version + " of a published table"));
+    return loaded.isEmpty() ? "the job's inputs" : String.join(" and ", loaded);
   }
 
   private synchronized void passing(String line) {

@@ -54,7 +54,9 @@ final class PublishedInputTable implements KernelInput {
             .openTable(input.table(), followsLatest())
             .map(bytes -> Wire.decode(TableInfo.class, bytes));
     if (table.isEmpty() && input.mode() == PublishedInput.Mode.REQUIRED) {
-      throw new BadInputException(TableRequests.noSuchTable(input.table()));
+      throw new BadInputException(
+          TableRequests.noSuchTable(input.table())
+              + ". A job that is run without --cluster gets a new cluster, which has no tables");
     }
     steps.run(Wire.encode(Opened.class, new Opened(table)), Map.of());
     long version = table.map(TableInfo::version).orElse(0L);

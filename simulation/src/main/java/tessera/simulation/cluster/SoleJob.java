@@ -85,17 +85,25 @@ public record SoleJob(Supplier<Job> job, List<String> options, Map<String, byte[
                   "",
                   partitions));
       prepare.accept(new Stage(cluster, submission));
-      submission.submit();
-      int seen = -1;
-      while (!submission.state().stopped() && submission.events().size() > seen) {
-        seen = submission.events().size();
-        world.timeline().runUntil(() -> submission.state().stopped(), PATIENCE);
-      }
-      return new Ending(
-          submission.state(),
-          submission.failure(),
-          submission.events(),
-          world.shared().filesIn(OUTPUT));
+      return runToEnd(world, submission);
     }
+  }
+
+  /**
+   * Submits a job and runs the world until the job stops or is stuck. The files are those in {@link
+   * #OUTPUT}.
+   */
+  public static Ending runToEnd(World world, Submission submission) {
+    submission.submit();
+    int seen = -1;
+    while (!submission.state().stopped() && submission.events().size() > seen) {
+      seen = submission.events().size();
+      world.timeline().runUntil(() -> submission.state().stopped(), PATIENCE);
+    }
+    return new Ending(
+        submission.state(),
+        submission.failure(),
+        submission.events(),
+        world.shared().filesIn(OUTPUT));
   }
 }

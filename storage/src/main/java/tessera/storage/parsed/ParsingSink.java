@@ -112,7 +112,10 @@ final class ParsingSink<T> implements RecordSink {
       } catch (BadInputException e) {
         throw new BadInputException(batch.placeOf(file, record) + ": " + e.getMessage());
       } catch (RuntimeException e) {
-        throw new IllegalStateException(batch.placeOf(file, record) + ": the parser threw " + e, e);
+        throw new IllegalStateException(
+            "%s: the parser threw %s on the record %s; throw BadRecordException to skip it, within --max-bad-records"
+                .formatted(batch.placeOf(file, record), e, batch.show(record)),
+            e);
       }
       visitor.accept(parsed);
     }

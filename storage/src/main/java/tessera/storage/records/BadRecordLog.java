@@ -59,9 +59,7 @@ public final class BadRecordLog {
       count++;
       return;
     }
-    int last = end > start && text[end - 1] == '\n' ? end - 1 : end;
-    last -= last > start && text[last - 1] == '\r' ? 1 : 0;
-    add(position, "byte", expected, Printable.quoted(text, start, last));
+    add(position, "byte", expected, Printable.quotedLine(text, start, end));
   }
 
   /** Logs a row, numbered from 1. */

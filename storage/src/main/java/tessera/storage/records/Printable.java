@@ -26,6 +26,13 @@ public final class Printable {
         : '"' + escape(text, start, end, RECORD_BYTES) + '"';
   }
 
+  /** As {@link #quoted}, without the line ending. */
+  static String quotedLine(byte[] text, int start, int end) {
+    int last = end > start && text[end - 1] == '\n' ? end - 1 : end;
+    last -= last > start && text[last - 1] == '\r' ? 1 : 0;
+    return quoted(text, start, last);
+  }
+
   /** Text that may quote a file, such as a library's message or the names of columns. */
   public static String of(String text) {
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);

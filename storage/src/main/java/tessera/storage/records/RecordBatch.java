@@ -2,6 +2,7 @@ package tessera.storage.records;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Some records, by column. A format fills the same batch again and again, with no allocation. */
 public final class RecordBatch {
@@ -109,6 +110,15 @@ public final class RecordBatch {
     } else {
       log.addRow(firstRow + record, expected, show(columns[column], record));
     }
+  }
+
+  /** A record as an error message shows it: its text, or in Parquet the columns that were read. */
+  public String show(int record) {
+    return firstRow == 0
+        ? Printable.quotedLine(bytes, recordStarts[record], recordEnds[record])
+        : Arrays.stream(columns)
+            .map(column -> show(column, record))
+            .collect(Collectors.joining(", ", "(", ")"));
   }
 
   private String show(Column column, int record) {

@@ -1,0 +1,68 @@
+package tessera.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import tessera.api.Job;
+import tessera.api.Output;
+import tessera.api.PublishedInput;
+import tessera.jobs.wordcount.WordCount;
+
+/** Testing a job that reads a published table. */
+@ExtendWith(TesseraExtension.class)
+class PublishedInputTest {
+  private static final Job COPY =
+      (tables, _) -> {
+        var counts =
+            PublishedInput.declare(tables, "counts", "counts", PublishedInput.Mode.REQUIRED);
+        Output output = tables.output();
+        var copy =
+            tables.kernel(
+                "copy",
+                partition ->
+                    partition
+                        .of(counts)
+                        .forEach(
+                            row ->
+                                partition
+                                    .of(output)
+                                    .add(row.getText(0))
+                                    .add(row.getLong(1))
+                                    .endLine()));
+        return controller -> controller.pass(copy);
+      };
+
+  @Test
+  void jobReadsGivenRowsThroughCrashes(JobTester tester) {
+    tester.published("counts", List.of(List.of("a", 1), List.of("b", 2L)));
+
+    assertThat(tester.run(() -> COPY).lines()).containsExactly("a 1", "b 2");
+  }
+
+  @Test
+  void jobReadsWhatAnotherJobPublishes(JobTester tester) {
+    tester
+        .crashRuns(2)
+        .file("text", "b a b\n")
+        .published("counts", WordCount::new, "--input", "text");
+
+    assertThat(tester.run(() -> COPY).lines()).containsExactly("a 1", "b 2");
+  }
+
+  @Test
+  void tableThatCannotBePublishedIsNamed(JobTester tester) {
+    tester.published("counts", List.of(List.of("a", 1), List.of("a", 2)));
+
+    assertThatThrownBy(() -> tester.run(() -> COPY))
+        .hasMessageStartingWith("could not publish the table counts");
+  }
+
+  @Test
+  void missingTableSuggestsTheClusterOption(JobTester tester) {
+    assertThatThrownBy(() -> tester.run(() -> COPY))
+        .hasMessageContainingAll("no published table named counts", "--cluster");
+  }
+}
