@@ -45,6 +45,26 @@ class TextLinksTest {
     }
   }
 
+  @Test
+  void sourceThatResemblesThePreviousLinesIsReadExactly() throws IOException {
+    List<String> links = new ArrayList<>();
+    String digits = "12345678901234567890";
+    for (int length = 1; length <= digits.length(); length++) {
+      String id = digits.substring(0, length);
+      List<String> similar = new ArrayList<>();
+      for (int other = 1; other <= digits.length(); other++) {
+        similar.add(digits.substring(0, other));
+        if (other <= length) {
+          similar.add(id.substring(0, other - 1) + "1" + id.substring(other));
+        }
+      }
+      for (String next : similar) {
+        links.addAll(List.of(id + " 7", id + " 78", next + " 7"));
+      }
+    }
+    assertThat(Read.links(write(String.join("\n", links)), 500_000)).isEqualTo(links);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {" |\n", "\t|\n", " |\r\n", "  | \n", " | 0.5\n"})
   void idsOfEveryLengthAreReadExactly(String layout) throws IOException {

@@ -11,6 +11,22 @@ final class NumericLines implements LineParser {
   private static final int BATCH_LINKS = 4096;
   private static final int RUN_LINKS = 64;
 
+  /** With a mask of 0, no text equals this word. */
+  private static final long NO_PREFIX = 1;
+
+  /** By the length of a line's prefix: its bits in the line's first word, and in its second. */
+  private static final long[] FIRST_MASKS = new long[25];
+
+  private static final long[] SECOND_MASKS = new long[FIRST_MASKS.length];
+
+  static {
+    // A prefix that two words cannot hold keeps masks of 0.
+    for (int bytes = 1; bytes <= 2 * Long.BYTES; bytes++) {
+      FIRST_MASKS[bytes] = bytes >= Long.BYTES ? -1 : -1L >>> (Long.SIZE - Byte.SIZE * bytes);
+      SECOND_MASKS[bytes] = bytes <= Long.BYTES ? 0 : FIRST_MASKS[bytes - Long.BYTES];
+    }
+  }
+
   private final Columns columns;
   private final Sink sink;
   private final SeenIds seen;
@@ -65,26 +81,43 @@ final class NumericLines implements LineParser {
 
   /**
    * The hot loop: takes lines of two ids with one blank between them, and stops at any other. It
-   * returns after a few, so that the JIT compiles it soon and as a whole method.
+   * returns after a few, so that the JIT compiles it soon and as a whole method. A source that
+   * repeats the line before's is not parsed again, which spares most where edges are grouped by source.
    */
   private int parsePlainLines(byte[] text, int start, int limit) {
     int position = start;
     int link = count;
     long bits = 0;
+    long sourceId = 0;
+    // The last source that was parsed, as text with its blank: its length, and two masked words.
+    int prefixBytes = 0;
+    long firstMask = 0;
+    long secondMask = 0;
+    long firstWord = NO_PREFIX;
+    long secondWord = 0;
     for (int most = Math.min(sources.length, link + RUN_LINKS); link < most && position < limit; ) {
-      int sourceDigits = Digits.length(text, position);
-      byte gap = text[position + sourceDigits];
-      if ((gap != ' ' && gap != '\t') || !Digits.isPlainId(text, position, sourceDigits)) {
-        break;
+      long first = Digits.load(text, position);
+      long second = Digits.load(text, position + Long.BYTES);
+      if ((((first & firstMask) ^ firstWord) | ((second & secondMask) ^ secondWord)) != 0) {
+        int sourceDigits = Digits.length(text, position);
+        byte gap = text[position + sourceDigits];
+        if ((gap != ' ' && gap != '\t') || !Digits.isPlainId(text, position, sourceDigits)) {
+          break;
+        }
+        sourceId = Digits.plainId(text, position, sourceDigits);
+        prefixBytes = sourceDigits + 1;
+        firstMask = FIRST_MASKS[prefixBytes];
+        secondMask = SECOND_MASKS[prefixBytes];
+        firstWord = prefixBytes > 2 * Long.BYTES ? NO_PREFIX : first & firstMask;
+        secondWord = second & secondMask;
       }
-      int target = position + sourceDigits + 1;
+      int target = position + prefixBytes;
       int targetDigits = Digits.length(text, target);
       int end = target + targetDigits;
       if ((text[end] != '\n' && (text[end] != '\r' || text[++end] != '\n'))
           || !Digits.isPlainId(text, target, targetDigits)) {
         break;
       }
-      long sourceId = Digits.plainId(text, position, sourceDigits);
       long targetId = Digits.plainId(text, target, targetDigits);
       bits |= sourceId | targetId;
       sources[link] = sourceId;
