@@ -111,6 +111,41 @@ the medians slower: starting JVMs and compiling take about 8 of its 21 s, and a 
 threads in four processes each take over twice that, as they did with the old layout. We did not find how that divides among the
 network, waiting, memory bandwidth and shared cores.
 
+## Compiling and parsing in a fresh worker
+
+**This saved about 6% of a one-core job's processor time, so the target of 1.7 times is still missed.** All runs are of 67M `web`
+edges in a fresh worker pinned to one core, up to eight side by side on a busy Intel Xeon. Elapsed times varied by more than the
+gains, so the figures are processor time. All ranks had the same bits.
+
+| Change | Optimising compiler (C2), s | Kept |
+|---|--:|---|
+| None | 2.1 to 2.4 | |
+| No C2 for the code that generates method handles, for file channels, or for the loop over a buffer's batches | 1.7 (one run) | Yes |
+| That, and other thresholds: 100 calls and 100,000 iterations, or 15,000 calls | 1.6, 1.6, 1.6 | Yes |
+| That, and on-stack replacement after 2M iterations instead of 40,000 | 1.2 to 1.3 | No: see below |
+| That, and waiting for each compilation | 1.2 (one run) | No |
+| Alone: fewer loop optimisations | 1.9, 2.1 | No |
+| Alone: no replay of the training run's compilations | 1.9 (one run) | No |
+| Alone: less inlining and unrolling, and no escape analysis | 1.4 (one run) | No: it would apply to users' kernels too |
+
+With what was kept, and the parser below, the worker and its executor took 15.0, 15.4 and 14.9 s, against 15.9, 16.4 and 15.9.
+The first round took 0.60 to 0.77 s, against 0.89 to 1.04.
+
+*Wrong guess: that later on-stack replacement is free.* Most loops over batches are compiled twice, first for on-stack replacement
+and then as methods, and a high threshold spares the first. But two workers of four threads then loaded in 2.2, 2.7 and 2.6 s, against
+1.6, 2.1 and 1.6 with the default. Threads stay longer in profiled code, where they probably contend for its counters.
+
+**A repeated source is not parsed again.** The parser compares a line's first 16 bytes, masked, with the last source and its blank.
+Parsing fell from 0.98 s to 0.60 (one profile each). On shuffled lines, where the comparison fails, it took 0.20 s before and 0.19
+after, for 25M edges. Sources of 16 digits or more are always parsed.
+
+Two changes gained too little to tell from a profile's noise, and were dropped: unpacking both of an edge's differences from one
+word (0.44 s to 0.38), and a lighter selection of internal edges while counting (0.28 to 0.24).
+
+What remains of a load has no single large part: building 2.0 s, reading 1.4, the quick compiler 0.8, and copying the finished
+layout in the first collection 0.3. Not tried: a larger training job, keeping a bucket unpacked between its two passes (6 MB for
+each thread), and faster zstd decoding.
+
 ## Left undone
 
 - Values for other workers leave after a worker's kernels have all run, so its internal edges are not summed while they travel.

@@ -82,7 +82,8 @@ final class NumericLines implements LineParser {
   /**
    * The hot loop: takes lines of two ids with one blank between them, and stops at any other. It
    * returns after a few, so that the JIT compiles it soon and as a whole method. A source that
-   * repeats the line before's is not parsed again, which spares most where edges are grouped by source.
+   * repeats the line before's is not parsed again, which spares most where edges are grouped by
+   * source.
    */
   private int parsePlainLines(byte[] text, int start, int limit) {
     int position = start;
