@@ -21,6 +21,7 @@ WORKLOADS = (*WEB, "rmat", "hubs", "kmeans", "ledger", "empty")
 # What is done to the victim, and at which point of the job.
 FAULTS = {
     "death": ("die", "in-round-15"),
+    "two-deaths": ("two", "in-round-15"),
     "death-output": ("die", "in-output"),
     "death-loading": ("die", "in-loading"),
     "controller": ("die", "in-round-15"),
@@ -95,4 +96,4 @@ class Case:
             return []
         action, point = FAULTS[self.fault]
         return [Strike(order[(self.number + i * len(order) // 3) % len(order)], each, point)
-                for i, each in enumerate(THREE if action == "three" else [action])]
+                for i, each in enumerate({"three": THREE, "two": ("die", "die")}.get(action, [action]))]
