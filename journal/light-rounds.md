@@ -12,7 +12,7 @@ kilobytes. Much of its time was a chain of about 20 thread wake-ups and 5 networ
 | **Write to the pipe directly** | Frames acknowledge what has been read, so a sender knows when one is sure to fit in the pipe's 4 KiB, and writes it without the writer thread. A paused child still cannot block its node. This removes two of the pipe's six wake-ups |
 | A Unix socket on the two event loops | It would remove four. But it needs a path, permissions, and an order between its messages and the exit report on the pipe. Not built |
 | Take the leader off a round's path | Checkpoints and moves are decided between steps, and the driver would need a port and credentials. Not built |
-| **Busy polling** | Event loops and a waiting task poll instead of sleeping, while steps begin under 10 ms apart, the machine has 8 cores or more, and `/proc/loadavg` shows no more runnable threads than cores. It costs up to four cores for each executor meanwhile. Time spent polling is left out of what the slow-machine detector is told, which it would otherwise take for a fast processor |
+| Busy polling (b568742, since removed) | Event loops and a waiting task poll instead of sleeping, while steps begin under 10 ms apart, the machine has 8 cores or more, and `/proc/loadavg` shows no more runnable threads than cores. It costs up to four cores for each executor meanwhile. Time spent polling is left out of what the slow-machine detector is told, which it would otherwise take for a fast processor |
 | Idle task threads poll too; no separate network threads; no customised method handles in the wire codec | Each tried once, with polling: 3.35, 3.59 and 3.61 ms against 3.64, which is within the noise. Not kept |
 
 ## Measurements
@@ -30,3 +30,12 @@ TLS and checkpoints on, run in turn. All outputs were identical. `bench/jobs/run
 We took the round to be nearly empty, but its slowest worker computes for about 1.2 ms. That alone is about all that the aim
 allows, so removing wake-ups cannot reach it. In a profile of the executors, kernels and commits were 44% of the samples, the
 reflective wire codec 7%, and TLS 12%.
+
+**Wrong guess: that polling helps.** On a quiet 32-core machine, pinned to 16 cores and run in turn, it lost every time, and used
+more processor time. So it was removed. The round is as fast as at ce631d0: what was gained went to the driver's pipe.
+
+| Median round, ms | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| ce631d0 | 6.19 | 6.39 | 5.46 |
+| With polling | 6.97 | 6.36 | 5.68 |
+| **Without** | 6.54 | 6.08 | 5.21 |

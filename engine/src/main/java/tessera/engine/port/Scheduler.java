@@ -34,9 +34,6 @@ public interface Scheduler {
   /** Renames the calling task. If its process ends, the name says where it was. */
   default void renameTask(String name) {}
 
-  /** On the loop: a job's step begins. While they come quickly, waiting threads may poll. */
-  default void stepBegan() {}
-
   /** Says that much memory has just become garbage. Returns at once. */
   default void releaseMemory() {}
 

@@ -95,7 +95,6 @@ public final class LeaderProxy implements Script.Progress, Script.StepRunner {
         report -> {
           step = report;
           leader.accept(request);
-          scope.stepBegan();
         });
   }
 

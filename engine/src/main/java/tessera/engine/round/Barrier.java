@@ -143,7 +143,6 @@ public final class Barrier {
     open = done;
     startedNanos = scope.nowNanos();
     streams.send(Tree.ROOT, orderOfStep.apply(step));
-    scope.stepBegan();
   }
 
   private void receive(EpochMessage message) {

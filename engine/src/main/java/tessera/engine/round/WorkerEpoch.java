@@ -109,7 +109,6 @@ public final class WorkerEpoch {
           saver.warm();
         }
         orders.add(_ -> carryOut(order));
-        seat.scope().stepBegan();
       }
       case EpochMessage.Save save -> {
         subtree.passDown(save);

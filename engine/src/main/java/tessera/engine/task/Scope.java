@@ -49,11 +49,6 @@ public final class Scope {
     scheduler.renameTask(name);
   }
 
-  /** On the loop: see {@link Scheduler#stepBegan}. */
-  public void stepBegan() {
-    scheduler.stepBegan();
-  }
-
   /** Starts a task, unless the scope has been aborted. */
   public void start(String name, Body body) {
     Running started = new Running();

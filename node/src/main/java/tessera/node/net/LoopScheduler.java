@@ -6,7 +6,6 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,7 +13,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,16 +27,11 @@ import tessera.engine.port.Scheduler;
 public final class LoopScheduler implements Scheduler, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LoopScheduler.class);
 
-  private final BusyPolling polling;
-  private final EventLoop loop;
+  private final EventLoop loop = Transport.threads("loop", 1).next();
   private final ExecutorService tasks = Executors.newCachedThreadPool(TaskThread::new);
 
   private final Consumer<Throwable> broken;
   private final Set<Thread> taskThreads = ConcurrentHashMap.newKeySet();
-
-  /** Set while a thread that has finished its task polls for another. */
-  private final AtomicReference<@Nullable CompletableFuture<Optional<PooledTask>>> idleThread =
-      new AtomicReference<>();
 
   // Made on the loop when first needed: most kinds of process never ask, and should start quickly.
   private @Nullable ProcessorDemand processor;
@@ -51,13 +44,8 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
    *     cannot be trusted
    */
   public LoopScheduler(Consumer<Throwable> broken) {
-    this(broken, BusyPolling.ofThisMachine());
-  }
-
-  LoopScheduler(Consumer<Throwable> broken, BusyPolling polling) {
     this.broken = broken;
-    this.polling = polling;
-    loop = Transport.threads("loop", 1, polling).next();
+
     watch(loop);
   }
 
@@ -81,15 +69,6 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
 
   EventLoop loop() {
     return loop;
-  }
-
-  BusyPolling polling() {
-    return polling;
-  }
-
-  @Override
-  public void stepBegan() {
-    polling.stepBegan();
   }
 
   @Override
@@ -127,50 +106,18 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   @Override
   public Task start(String name, Runnable work) {
     PooledTask task = new PooledTask(name, work);
-    CompletableFuture<Optional<PooledTask>> idle = idleThread.getAndSet(null);
-    if (idle != null && !tasks.isShutdown() && idle.complete(Optional.of(task))) {
-      return task;
-    }
     try {
-      tasks.execute(() -> runFrom(task));
+      tasks.execute(task);
     } catch (RejectedExecutionException e) {
       LOG.debug("dropped the task {}, started after closing", name);
     }
     return task;
   }
 
-  private void runFrom(PooledTask first) {
-    for (var task = Optional.of(first); task.isPresent(); task = pollForTask()) {
-      task.get().run();
-      // An interrupt was meant for the task that has ended.
-      var _ = Thread.interrupted();
-    }
-  }
-
-  /** One thread polls, once no task is computing, and so takes the next step's task. */
-  private Optional<PooledTask> pollForTask() {
-    CompletableFuture<Optional<PooledTask>> next = new CompletableFuture<>();
-    if (!polling.isOn() || !taskThreads.isEmpty() || !idleThread.compareAndSet(null, next)) {
-      return Optional.empty();
-    }
-    polling.poll(next);
-    idleThread.compareAndSet(next, null);
-    next.complete(Optional.empty());
-    return next.join();
-  }
-
   @Override
   public <T> T await(CompletableFuture<T> future) {
     if (loop.inEventLoop()) {
       throw new IllegalStateException("the loop must never wait");
-    }
-    if (polling.isOn()) {
-      // Polling is not demand for the processor.
-      boolean isTask = taskThreads.remove(Thread.currentThread());
-      polling.poll(future);
-      if (isTask) {
-        taskThreads.add(Thread.currentThread());
-      }
     }
     return future.join();
   }
@@ -188,7 +135,7 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   @Override
   public MachineCounters counters(int mostTasks) {
     if (processor == null || disks == null) {
-      processor = new ProcessorDemand(this, taskThreads, polling);
+      processor = new ProcessorDemand(this, taskThreads);
       disks = new DiskStatistics(Path.of("/"));
     }
     DiskStatistics.Totals disk = disks.read();

@@ -42,10 +42,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   public NettyNetwork(LoopScheduler scheduler, Tls tls, int threads) {
     this.scheduler = scheduler;
     this.tls = tls;
-    loops =
-        threads == 0
-            ? scheduler.loop()
-            : Transport.threads("network", threads, scheduler.polling());
+    loops = threads == 0 ? scheduler.loop() : Transport.threads("network", threads);
     loops.forEach(scheduler::watch);
     connections = new OpenConnections(scheduler, tls.credentials());
   }

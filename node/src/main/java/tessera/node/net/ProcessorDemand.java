@@ -24,7 +24,6 @@ final class ProcessorDemand {
 
   private final Scheduler scheduler;
   private final Set<Thread> taskThreads;
-  private final BusyPolling polling;
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final OperatingSystemMXBean system =
       (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -33,10 +32,8 @@ final class ProcessorDemand {
   private int samplesLeft;
   private long sampledNanos;
   private long runnableNanos;
-  private long processorNanos;
 
-  ProcessorDemand(Scheduler scheduler, Set<Thread> taskThreads, BusyPolling polling) {
-    this.polling = polling;
+  ProcessorDemand(Scheduler scheduler, Set<Thread> taskThreads) {
     this.scheduler = scheduler;
     this.taskThreads = taskThreads;
   }
@@ -55,8 +52,7 @@ final class ProcessorDemand {
   }
 
   long processorNanos() {
-    processorNanos = Math.max(processorNanos, system.getProcessCpuTime() - polling.spentNanos());
-    return processorNanos;
+    return system.getProcessCpuTime();
   }
 
   private void sampleRegularly() {

@@ -49,13 +49,11 @@ public final class Transport {
   public static void load() {}
 
   /** Daemon threads, each of which starts when it is first given work. */
-  static EventLoopGroup threads(String name, int count, BusyPolling polling) {
+  public static EventLoopGroup threads(String name, int count) {
     return new MultiThreadIoEventLoopGroup(
         count,
         new DefaultThreadFactory(name, true),
-        EPOLL
-            ? EpollIoHandler.newFactory(0, polling::newSelectStrategy)
-            : NioIoHandler.newFactory());
+        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   static Bootstrap dialler(EventLoop loop) {
