@@ -49,10 +49,11 @@ Tessera ran on 4 workers of 2 threads, on a busy machine, so the times are rough
 | A parser's `DateTimeParseException` failed the job with only a byte offset, even with `--max-bad-records` | The error shows the record and says how to skip it. It still fails the job: skipping on any exception would turn a parser's bug into missing data |
 | `Codec.ofRecord` refused a `List<Long>` field | It takes boxed longs, ints, doubles and booleans |
 | "There is no published table named X" did not say that a run without `--cluster` starts with none | It does |
-| The documents were wrong or silent on `--output` with named outputs, the column that `table top` ranks by, line breaks in `Lines.add`, and the cost of `getAll` (about 3 microseconds a key) | Corrected |
+| The Javadoc of `Lines.add(String)` said that a line break is written as it is. That held for a plain job, where it split a row in two, but with `--publish` the job failed | A line break in any field of text output fails the job |
+| Fields with spaces could not be read back from text output | `--output-format tsv`. It refuses a tab in a field, since the reader knows no escapes |
+| The documents were wrong or silent on `--output` with named outputs, the column that `table top` ranks by, and the cost of `getAll` (about 3 microseconds a key) | Corrected |
 
 ## Left
 
 - No broadcast join: a small published table cannot be kept whole on each worker.
-- No tab-separated output, so fields with spaces cannot be read back from text. Parquet holds them.
 - The `round` event still has `published_rows`, and the `loaded` event does not name the published table.

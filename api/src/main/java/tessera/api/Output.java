@@ -41,10 +41,12 @@ public record Output(
     return name.isEmpty() ? "part-" : name + "-part-";
   }
 
-  /** What the part files hold, from {@code --output-format}. A job writes both the same way. */
+  /** What the part files hold, from {@code --output-format}. A job writes all the same way. */
   public enum Format {
     /** A line's fields with a space between them. */
     TEXT,
+    /** The same with a tab between them, so that a field may hold spaces, but no tab. */
+    TSV,
     /**
      * A row for each line, in the declared columns, or else in columns named {@code id}, {@code
      * value}, {@code value2} and so on. Every line must then have fields of the same types.
@@ -56,16 +58,21 @@ public record Output(
       String name = options.optionalText("--output-format").orElse("text");
       return switch (name) {
         case "text" -> TEXT;
+        case "tsv" -> TSV;
         case "parquet" -> PARQUET;
         default ->
             throw new BadInputException(
-                "--output-format: expected text or parquet, found \"" + name + "\"");
+                "--output-format: expected text, tsv or parquet, found \"" + name + "\"");
       };
     }
 
     /** How the names of part files end. */
     public String extension() {
-      return this == PARQUET ? ".parquet" : "";
+      return switch (this) {
+        case TEXT -> "";
+        case TSV -> ".tsv";
+        case PARQUET -> ".parquet";
+      };
     }
   }
 
@@ -122,8 +129,8 @@ public record Output(
     Lines add(double value);
 
     /**
-     * Adds a field as it is. In a text file a space in it is not escaped, and a line break in it
-     * fails the job. Parquet output can hold both.
+     * Adds a field as it is, with no escaping. A line break in it fails a job whose output is text
+     * or TSV, and so does a tab in TSV. Parquet can hold both.
      */
     Lines add(String text);
 

@@ -37,9 +37,12 @@ public final class JobResult {
 
   /** The rest of each line by its first field: for a graph job, each page's value by its id. */
   public Map<String, String> byKey() {
+    boolean tsv =
+        files.keySet().stream().anyMatch(name -> name.startsWith("part-") && name.contains(".tsv"));
+    String separator = tsv ? "\t" : " ";
     Map<String, String> values = new LinkedHashMap<>();
     for (String line : lines()) {
-      String[] halves = line.split(" ", 2);
+      String[] halves = line.split(separator, 2);
       if (values.put(halves[0], halves.length > 1 ? halves[1] : "") != null) {
         throw new IllegalStateException("more than one line starts with " + halves[0]);
       }

@@ -160,7 +160,10 @@ final class PublishedTableCommands {
     @Option(names = "--overwrite", description = "Replaces what the directory holds.")
     boolean overwrite;
 
-    @Option(names = "--output-format", paramLabel = "text|parquet", description = "Default: text.")
+    @Option(
+        names = "--output-format",
+        paramLabel = "text|tsv|parquet",
+        description = "Default: text.")
     String format = "text";
 
     @Option(names = "--output-compression", paramLabel = "gzip|zstd", description = "For text.")

@@ -98,17 +98,13 @@ public final class ComparedPart implements Output.Lines, Closeable {
   @Override
   public Output.Lines add(String text) {
     byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
-    return addText(utf8, 0, utf8.length);
+    return add(utf8, 0, utf8.length);
   }
 
   @Override
   public Output.Lines add(byte[] text, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, text.length);
     file.checkField(text, offset, length);
-    return addText(text, offset, length);
-  }
-
-  private Output.Lines addText(byte[] text, int offset, int length) {
     ByteBuffer room = begin(TEXT, hash(text, offset, length), Integer.BYTES + length);
     if (room == null) {
       file.add(text, offset, length);

@@ -59,7 +59,8 @@ abstract sealed class PartFile implements Closeable permits PartLines, PartRows 
       List<String> columnNames,
       OutputServices services) {
     return switch (format) {
-      case TEXT -> new PartLines(files, location, compression, services);
+      case TEXT -> new PartLines(files, location, (byte) ' ', compression, services);
+      case TSV -> new PartLines(files, location, (byte) '\t', compression, services);
       case PARQUET -> new PartRows(files, location, services.parquet(), columnNames);
     };
   }

@@ -15,6 +15,7 @@ import tessera.engine.text.Decimal;
 final class PartLines extends PartFile {
   private static final int BUFFER_BYTES = 128 << 10;
 
+  private final byte separator;
   private final Output.Compression compression;
   private final OutputServices services;
 
@@ -26,8 +27,13 @@ final class PartLines extends PartFile {
   private @Nullable OutputStream compressor;
 
   PartLines(
-      FileStore files, String location, Output.Compression compression, OutputServices services) {
+      FileStore files,
+      String location,
+      byte separator,
+      Output.Compression compression,
+      OutputServices services) {
     super(files, location);
+    this.separator = separator;
     this.compression = compression;
     this.services = services;
   }
@@ -69,6 +75,10 @@ final class PartLines extends PartFile {
         throw new BadInputException(
             "an id or other field holds a line break, which a text file cannot show; add --output-format parquet");
       }
+      if (text[i] == '\t' && separator == '\t') {
+        throw new BadInputException(
+            "an id or other field holds a tab, which a TSV file cannot show; use --output-format parquet");
+      }
     }
   }
 
@@ -77,7 +87,7 @@ final class PartLines extends PartFile {
     makeRoom(1 + Decimal.ROOM_BYTES);
     int at = length;
     if (inLine) {
-      buffer[at++] = ' ';
+      buffer[at++] = separator;
     }
     inLine = true;
     return at;
