@@ -2,8 +2,6 @@ package tessera.engine.kernel;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.function.BooleanSupplier;
-import tessera.engine.step.Lane;
 import tessera.engine.step.Lanes;
 import tessera.engine.step.Step;
 import tessera.engine.table.Parcels;
@@ -14,12 +12,6 @@ import tessera.engine.table.Parcels;
  * handed over from just after that header. The methods are called as those of a {@link Step} are.
  */
 public interface PreparedExchange {
-  /**
-   * Offers a lane that has no kernel left to run, for work that {@link #send} would otherwise do.
-   * Other lanes' kernels may be running. Returns soon after the last of them does, or earlier.
-   */
-  void useIdleLane(Lane lane, BooleanSupplier kernelsAreRunning);
-
   /** Sends what is still to be sent, once all of this worker's kernels have returned. */
   void send(Lanes lanes) throws IOException;
 

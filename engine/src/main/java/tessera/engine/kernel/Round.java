@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import tessera.api.Kernel;
@@ -75,7 +74,7 @@ final class Round implements Step {
           serving
               ? "serving"
               : "in kernel " + workshop.job().allKernels().get(order.kernel()).name();
-      runKernels(body, partitions, lanes);
+      lanes.forEach(partitions.length, (lane, item) -> runKernel(body, partitions[item], lane));
       phase = "sending updates";
       List<Integer> used = List.copyOf(tallyByLane.keySet());
       lanes.forEach(used.size(), (lane, item) -> workshop.bench(used.get(item)).endRound(lane));
@@ -91,23 +90,6 @@ final class Round implements Step {
   private <A> Consumer<Partition> bodyOf(Kernel<A> kernel) {
     A argument = kernel.argument().decode(order.argument());
     return partition -> kernel.body().run(partition, argument);
-  }
-
-  private void runKernels(Consumer<Partition> body, int[] partitions, Lanes lanes)
-      throws IOException {
-    AtomicInteger unstarted = new AtomicInteger(partitions.length);
-    AtomicInteger unfinished = new AtomicInteger(partitions.length);
-    lanes.forEach(
-        partitions.length,
-        (lane, item) -> {
-          unstarted.decrementAndGet();
-          runKernel(body, partitions[item], lane);
-          if (unfinished.decrementAndGet() > 0 && unstarted.get() == 0) {
-            for (PreparedExchange exchange : workshop.exchanges()) {
-              exchange.useIdleLane(lane, () -> unfinished.get() > 0);
-            }
-          }
-        });
   }
 
   private void runKernel(Consumer<Partition> body, int index, Lane lane) {

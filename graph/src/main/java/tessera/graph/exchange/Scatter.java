@@ -5,13 +5,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.engine.step.Lane;
 import tessera.engine.step.Lanes;
 import tessera.engine.step.Placement;
-import tessera.engine.table.primitive.Fold;
 import tessera.graph.ids.Bits;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.Combiner;
@@ -35,10 +33,6 @@ import tessera.graph.layout.TargetBlock;
  *       totals to their owners.
  * </ol>
  *
- * <p>On a worker with several threads, the internal edges of some blocks are {@linkplain
- * PostponedBlocks postponed} until a thread would be idle, and at the latest to the end of {@link
- * #send}.
- *
  * <p>Bins take 8 bytes an edge. Where that is too much, as in a graph without locality, the target
  * blocks take turns at a smaller set of bins, in several <em>passes</em>, and the sources' values
  * are kept for the passes after the first.
@@ -52,9 +46,6 @@ public final class Scatter {
 
   /** Bins are cut from arrays of just under a whole number of the collector's regions. */
   private static final int MAX_ARRAY_ENTRIES = (4 << 20) - 8;
-
-  /** 8 MB of values, whose edges take about as long as a round's last totals take to arrive. */
-  private static final int POSTPONED_BLOCKS_PER_THREAD = 16;
 
   /**
    * What all of a table's messages share on one worker in one epoch.
@@ -78,7 +69,6 @@ public final class Scatter {
   private final long[][] hubValues;
   private final long[] popularTotals = new long[ExternalEdges.MAX_POPULAR + 1];
   private final long[] mirrorValues;
-  private final PostponedBlocks postponed;
 
   // By tile.
   private final boolean[] scattered;
@@ -108,10 +98,6 @@ public final class Scatter {
     int mostKeys = edges.targetBlocks().stream().mapToInt(TargetBlock::keyCount).max().orElse(0);
     values = Stream.generate(() -> neutralSlots(mostSources)).limit(threads).toArray(long[][]::new);
     totals = Stream.generate(() -> neutralSlots(mostKeys)).limit(threads).toArray(long[][]::new);
-    postponed =
-        new PostponedBlocks(
-            Stream.generate(() -> neutralSlots(mostSources)).limit(maxPostponed()).toList(),
-            threads);
   }
 
   /** About how many values a group with so many binned edges and sources holds in a round. */
@@ -125,25 +111,15 @@ public final class Scatter {
     return Math.max(sizes.leastBinEntries(), onePass ? entries : PASS_ENTRIES_PER_SOURCE * sources);
   }
 
-  /** Where a thread puts the values of its next block's sources, from slot 1. */
+  /** Where a thread puts the values of a block's sources, from slot 1. */
   public long[] values(Lane lane) {
     return values[lane.index()];
   }
 
   /** Takes the values of all sources of one of a partition's blocks. */
   public void scatter(int partition, EdgePartition.Block block, Lane lane) {
+    destination.local().mergeInternal(partition, block.internal(), values(lane), combiner);
     scatterExternal(block.sources(), values(lane));
-    var internal = new PostponedBlocks.Block(partition, block.internal(), values(lane));
-    postponed
-        .offer(internal)
-        .ifPresentOrElse(spare -> values[lane.index()] = spare, () -> mergeInternal(internal));
-  }
-
-  /** Merges postponed blocks while the condition holds and any is left for this thread. */
-  public void mergePostponed(Lane lane, BooleanSupplier condition) {
-    while (condition.getAsBoolean() && postponed.mergeNext(this::mergeInternal)) {
-      lane.checkAborted();
-    }
   }
 
   /** Sends what was scattered since the last call, if anything was. */
@@ -168,9 +144,6 @@ public final class Scatter {
       }
       lanes.forEach(pass.size(), (lane, item) -> sendTotals(pass.get(item), lane));
     }
-    if (!postponed.isEmpty()) {
-      lanes.forEach(lanes.count(), (lane, _) -> mergePostponed(lane, () -> true));
-    }
     Arrays.fill(scattered, false);
     Arrays.fill(popularTotals, combiner.fold().identity());
   }
@@ -180,28 +153,10 @@ public final class Scatter {
     long kept = keptValues.length == 0 ? 0 : sources();
     return Long.BYTES
         * (kept
-            + (long) maxPostponed() * values[0].length
             + Stream.of(binArrays, hubValues, values, totals)
                 .flatMap(Arrays::stream)
                 .mapToLong(array -> array.length)
                 .sum());
-  }
-
-  /**
-   * None if the merge's result could depend on the order, which would then depend on timing; nor
-   * for a single thread, which never waits for another.
-   */
-  private int maxPostponed() {
-    int threads = values.length;
-    Fold.Kind kind = combiner.fold().kind();
-    if (threads == 1 || kind == Fold.Kind.ADD_DOUBLES || kind == Fold.Kind.CUSTOM) {
-      return 0;
-    }
-    return Math.min(POSTPONED_BLOCKS_PER_THREAD * threads, edges.sourceBlocks().size() / 2);
-  }
-
-  private void mergeInternal(PostponedBlocks.Block block) {
-    destination.local().mergeInternal(block.partition(), block.edges(), block.values(), combiner);
   }
 
   private void scatterExternal(SourceBlock block, long[] bySlot) {

@@ -4,20 +4,17 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import tessera.api.DoubleTable;
 import tessera.api.Table;
 import tessera.engine.kernel.KernelInput;
 import tessera.engine.kernel.PreparedExchange;
 import tessera.engine.kernel.view.KernelRun;
-import tessera.engine.step.Lane;
 import tessera.engine.step.Lanes;
 import tessera.engine.step.Placement;
 import tessera.engine.table.HeldTables;
@@ -114,17 +111,6 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
           bytesInScatters.addAndGet(scatter.bytes());
           return scatter;
         });
-  }
-
-  @Override
-  public void useIdleLane(Lane lane, BooleanSupplier kernelsAreRunning) {
-    for (Scatter scatter : scattersSoFar()) {
-      scatter.mergePostponed(lane, kernelsAreRunning);
-    }
-  }
-
-  private synchronized List<Scatter> scattersSoFar() {
-    return List.copyOf(scatters.values());
   }
 
   @Override

@@ -209,7 +209,6 @@ final class Probe {
         view.sendAlong(sums, vertex -> Bits.fold(number, vertex.id()));
         view.sendAlong(exact, vertex -> fraction(vertex.id(), number));
         view.sendAlong(least, vertex -> fraction(vertex.id(), number));
-        exchange.useIdleLane(lane, () -> partition % 2 == 0);
       }
     }
 
