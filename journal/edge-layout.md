@@ -14,7 +14,7 @@ vertex. A round made five passes over the vertices, and sent even a worker's own
 | The same, to a target with 1/128 of them or more | Rows, for each source block | 2.3 | Summed where they start, so three hubs fill no bins |
 | From a source with 256K edges or more | Its targets, at their owners | 4 | One value for each partition, as before |
 
-A vertex takes 2 bytes for its degree and 0 to 1 for a dense id, beside its tables. No array holds every source's value,
+A vertex takes 2 bytes for its degree, a bit for whether that is 0, and 0 to 1 bytes for a dense id, beside its tables. No array holds every source's value,
 unless the bins would take more than 28 bytes a source. Then target blocks take turns at smaller bins, and values are kept
 for the later passes.
 
@@ -146,11 +146,64 @@ What remains of a load has no single large part: building 2.0 s, reading 1.4, th
 layout in the first collection 0.3. Not tried: a larger training job, keeping a bucket unpacked between its two passes (6 MB for
 each thread), and faster zstd decoding.
 
+## A second attempt at the round
+
+**It did not reach the targets.** Processor time fell by about 5%, and no change in the median round could be shown. All of this ran on
+16 cores of a 32-core Intel Xeon VM that other work kept at a load of 30 to 70. One build's median varied from 118 to 171 ms there, so
+whole runs could not resolve a few percent, and shares of one profile or alternate rounds of one run were compared instead.
+
+Where a round of 500M `web` edges went, on 4 x 4, before these changes:
+
+| Phase | Wall time on the four workers, ms | Of which the average thread is busy |
+|---|--:|--:|
+| Kernels, internal edges and binning | 65 to 89 | 53 to 66 |
+| Summing bins and sending totals | 13 to 17 | 13 to 16 |
+| Waiting for the slowest worker's totals | 0 to 30 | |
+| Commit, mostly clearing the old version | 4 to 5 | 3 to 4 |
+
+Of the processor time, internal edges took 25%, visiting vertices 15%, and the JIT compiler 8% even after round 25. The 11% of edges
+that are external took 20% for binning, summing, packing and merging, and the network, checkpoints included, another 13%. No
+monitor or shared counter showed in it. The median is also not a typical round: five rounds of 30 overlap a checkpoint, the five after
+them are slowed by it, and the first four are slowed by compiling.
+
+| Tried | Result | Kept |
+|---|---|---|
+| Visit sources, then other vertices, from a bitmap; check the bound once a batch; look up the table outside the loop | Visiting vertices fell from 0.60 of the time of the internal edges to 0.39. One bit a vertex | Yes |
+| Keep up to 16 blocks' values a thread, and sum their internal edges on idle threads and while totals travel (c2cbeff, removed a few commits later) | Threads were busy for 97% of the first phase, from 77%. But in alternate rounds of one run, `web` took 124 ms against 126, and `rmat` 132 against 132. 8 MB a thread | No |
+| Read a group of rows' totals in order before summing | 1% of processor time | No |
+| Keep dense totals packed too, and merge them block by block | Merging fell from 7% of processor time to 3%, not counting the prefetch; but it moves to the commit, and holds all of a round's messages | No |
+
+*Wrong guess: that idle threads were lost time.* With the gaps filled, the other phases grew by about as much: summing bins took 20 to 25 ms.
+That suggests a shared limit, memory bandwidth or two threads on one physical core, and we did not separate those. A quiet machine may
+judge this option differently.
+
+Median rounds in ms, in turn, with seed 7301. The last column still kept blocks for idle threads. Ranks were bit-identical where compared.
+
+| 500M edges, 4 x 4 | ce631d0 | Before | After |
+|---|---|---|---|
+| `web` | 208, 176, 178 | 148, 128 | 152, 148 |
+| `web`, three more pairs | | 148, 171, 139 | 130, 163, 158 |
+| `rmat` | 183, 157, 145 | 179, 164, 161 | 178, 129, 134 |
+
+Weighted rows of 8 edges on average, in ns an edge on one core, the best of 12 passes:
+
+| Loop | In the cache | From memory | Kept |
+|---|--:|--:|---|
+| One loop for all lengths | 1.79 | 2.15 | |
+| Unrolled for each length | 1.70 | 2.04 | |
+| The same, with both positions derived from one counter | 1.54 | 1.92 | Yes |
+| The same, rounding by adding 1.5 x 2^52 | 1.47 | 1.95 | No |
+| Gather, multiply and add in three loops, so that the second vectorises: AVX-512 | 1.01 | 1.76 | No |
+| The same with AVX2 | 1.88 | 2.59 | |
+
+The personalised example on 100M weighted edges and 2 x 2 took 113 and 125 ms a round before, and in turn with those 103 and 117 with
+early forms of these changes; one run of ce631d0 took 122. Its ranks were bit-identical in all. So it has gained less than PageRank.
+
 ## Left undone
 
 - Values for other workers leave after a worker's kernels have all run, so its internal edges are not summed while they travel.
   That order would need an array of all values, 8 bytes a source, and a relay could send on its totals no sooner.
-- Unless all weights are 1, each takes 8 bytes, and weighted edges have no unrolled loops.
+- Unless all weights are 1, each takes 8 bytes, and a weighted edge takes nearly three times as long as a plain one.
 - On a few workers, totals that arrive are merged at once, so each sender sweeps the table once.
 - Hashed ids take 16 bytes an edge from parsing until their sources are numbered, which is the peak.
 - An input that is not grouped by source is read whole again after a death. A slow reader's splits are not taken by others.

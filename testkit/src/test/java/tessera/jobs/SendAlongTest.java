@@ -60,8 +60,9 @@ class SendAlongTest {
         .isEqualTo(looped);
   }
 
-  @Test
-  void everyLinkCountsTowardsTheBoundOfAnExactSum(JobTester tester) {
+  @ParameterizedTest
+  @ValueSource(doubles = {-0.5, Double.NaN, Double.POSITIVE_INFINITY})
+  void everyLinkCountsTowardsTheBoundOfAnExactSum(double value, JobTester tester) {
     tester.file("links", "1 2\n".repeat(5)).crashRuns(0);
     Job job =
         (tables, options) -> {
@@ -69,7 +70,7 @@ class SendAlongTest {
               Graph.declare(tables, "links", GraphInput.from(options, GraphInput.Use.SEND_ALONG));
           DoubleTable sums = tables.doubles("sums", links.vertices(), Merge.exactSum(1));
           Kernel<Codec.Nothing> send =
-              tables.kernel("send", partition -> partition.of(links).sendAlong(sums, _ -> -0.5));
+              tables.kernel("send", partition -> partition.of(links).sendAlong(sums, _ -> value));
           tables.output();
           return controller -> controller.round(send);
         };
