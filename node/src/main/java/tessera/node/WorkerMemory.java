@@ -17,7 +17,7 @@ public record WorkerMemory(long totalBytes, long heapBytes) {
   public static final double DEFAULT_PERCENT = 80;
 
   /** The rest is for what the executor holds off the heap, and for a small job beside it. */
-  private static final double HEAP_SHARE = 0.84;
+  private static final double HEAP_SHARE = 0.9;
 
   private static final long LEAST_HEAP_BYTES = 32 << 20;
 

@@ -33,7 +33,7 @@ class WorkerMemoryTest {
   @Test
   void theDefaultHeapLeavesRoomForASmallJobAndAGivenOneAlwaysFits() {
     assertThat(WorkerMemory.of(Map.of("TESSERA_MEMORY", "1000m")))
-        .isEqualTo(new WorkerMemory(1000L << 20, 840L << 20));
+        .isEqualTo(new WorkerMemory(1000L << 20, 900L << 20));
     assertThat(WorkerMemory.of(Map.of("TESSERA_MEMORY", "1g", "TESSERA_HEAP", "2g")))
         .isEqualTo(new WorkerMemory(2L << 30, 2L << 30));
   }
