@@ -25,6 +25,8 @@ are those of the day it was written, often from a busy machine.
 - [output-format](output-format.md): formatting and compressing ranks, where bytes cost more than digits.
 - [start-up](start-up.md): what starting six JVMs costs, and the caches that shorten it.
 - [scale](scale.md): what broke first on 8, 64, 600 and 1,000 machines.
+- [performance-first-results](performance-first-results.md): the first figures on one machine, beside Spark and under faults.
+- [hundred-machines](hundred-machines.md): the main job on 100 machines, the aims that it missed, and where its time goes.
 - [scale-first-results](scale-first-results.md): the first figures on 8 to 600 machines, against the aims of the time.
 - [cluster-rig](cluster-rig.md): unattended tables of faults on many machines, and the run beside Spark on eight.
 

@@ -4,7 +4,14 @@
 throw-away loop in one process took 1.0 s. 100M updates to 10M string keys took 17.9 s, against 1.4 to 2.1 s. A list that grew was
 decoded and encoded again for every update that reached its owner.
 
-**Results.** The targets are set at full size on a quiet machine, and that run has not been made. These runs are a fifth of that size
+**Results at full size**, at 92625e9, in turn with ce631d0 on 16 cores of a quiet machine. The figures are the seconds of three rounds. Both targets are missed.
+
+| | ce631d0 | Now | Ratio of medians | Target |
+|---|---|---|--:|--:|
+| 500M updates to 40M long keys | 37.5, 27.9, 29.6 | 16.4, 16.5, 16.1 | **1.8** | 3 |
+| 100M updates to 10M string keys | 55.8, 42.9, 42.2 | 12.7, 12.3, 11.8 | **3.5** | 4 |
+
+**Smaller runs.** The two graph jobs were measured only so. These runs are a fifth of that size
 or less, with `bench/updates/run` on 16 cores of a 32-core machine whose load stood between 27 and 100. Old and new ran in turn on the
 same seeds, three times each. The figures are the seconds of all rounds, cold ones included.
 

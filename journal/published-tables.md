@@ -51,6 +51,9 @@ round trip. Publishing the 4M rows took 3.1 and 3.7 s on a cluster that had just
 **The target is missed as measured:** 99% within 10 ms holds only for snapshots, and the table was a tenth of the 40M keys that it asks for. The rest of the delay is
 presumably the record's write on a disk shared with other work; that was not measured apart, nor was a quiet machine.
 
+Later, one run on a quiet 32-core machine with 40M keys met it: 99% within 7.0 ms for the latest version (12.3 while warming up) and 3.2 ms in a snapshot,
+and 3.2M keys a second in batches. Publishing took 6.5 s.
+
 ## What the simulator found
 
 Four planted bugs are caught within 76 seeds. Random seeds and the directed tests found these real ones:

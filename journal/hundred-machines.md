@@ -1,0 +1,52 @@
+# The main job on 100 machines
+
+**The aim was missed.** 40B links with a silent death were to take 200 s, or 4.4 times what ce631d0 takes for a sixth of them. That took 71.7 s
+on the same 100 one-core VMs, so the limit was 315 s, and the job took 340. A worker's processes held 3.35 GB, against a limit of 3.2.
+All runs are single, on seed 4177; their events are in `bench/results/cluster/100`. Every finished 40B run has the same hash. No independent
+program has checked that hash; at 6.7B links the new code gives the hash that ce631d0 gives.
+
+| Build | Case | Whole job, s | Load | Round | Output | Resident, GB |
+|---|---|--:|--:|--:|--:|--:|
+| 40a3f28: two hops | Clean; two workers were being profiled | 321 | 99 | 4.8 | 50 | |
+| | One death; one worker was being profiled | 358 | 95 | 4.8 | 49 | 3.38 |
+| 92625e9: direct, totals merged by block, a heap of 2,677 MiB | Two deaths | **failed** | 123 | 4.1 | | 3.17 |
+| 7a2bbbd, with a heap of 2,868 MiB again (36f3f53) | Two deaths, zstd output | 344 | 115 | 4.1 | 30 | 3.36 |
+| | One death | 340 | 110 | 3.9 | 42 | 3.35 |
+
+## Where the time goes
+
+- **The slowest VM.** In one round, workers computed for 1.8 s at least, 3.1 s at the median and 5.4 s at most. The same few were slowest again
+  and again. A fast one was idle for 31% of the load. ce631d0 gave slower machines fewer links; that went with its speed gauge, and at this size memory
+  leaves little room for it. Letting fast readers take the splits of slow ones is the next thing to try.
+- **Bytes.** On a fast worker a round cost 2.1 s in the executor and 1.4 s in the tunnel and the kernel.
+- **Loading**, on that worker: 43 core-seconds, of which zstd 12.5, parsing digits 8, packing and unpacking 4.4, and building 7.
+- **The death** costs about 50 s: 3 to notice, 22 to 27 to reload, and four rounds again. Eight survivors reload an eighth each; more partitions would spread that.
+
+## One hop or two
+
+With relays a worker sent 82 MB a round and received 149: a crawl's targets are too sparse for a relay to combine them. So up to 128 workers now
+exchange heavy rounds directly, where the limit was 80. Rounds went from 4.8 to 4.1 s, but sparse totals began to be merged by block in the same build,
+so the gain is not split between the two. **Loading became slower**, 110 to 123 s against 95 to 99, and we did not find out whether direct exchange is why.
+It should be measured alone before it is trusted.
+
+## Wrong guesses
+
+- **That a smaller heap would meet the memory limit for free.** The collector fills whatever it is given, so we lowered the default from 2,868 to 2,677 MiB, and
+  the resident size fell to 3.17 GB. But a worker that had taken over a partition held 2.8 GB with a checkpoint in flight, and the job failed. The larger heap is back.
+- **That `plan` had the margin in hand.** It foresaw 1.75 GB of tables a worker and a heap of 2.1 GB. The one worker that we looked at reported 2.04 GB of tables, with relays. `plan` leaves out
+  what a checkpoint and the network's buffers hold, and its "at least 74 workers" is too few.
+- **That a faster layout would show on these machines.** At 67M links a machine a round went from 1.02 to 0.91 s, since the network and the slowest VM set it.
+  With hashed ids, both versions send 190 MB a worker a round, and the job went from 302 to 260 s; a 2D partition was not tried.
+
+## On one machine
+
+At 36f3f53, in turn with ce631d0 on a quiet 32-core machine, seed 60613, with `bench/graph/measure`. Ranks were bit-identical in all 24 runs.
+
+| Case | ce631d0, whole process, s | Now | Ratio | Its median round, ms | Now | Ratio |
+|---|---|---|--:|---|---|--:|
+| `web` 500M | 17.9, 14.4, 13.9 | 12.3, 12.1, 12.1 | 1.19 | 217, 222, 219 | 168, 165, 159 | 1.32 |
+| `rmat` 500M | 20.1, 14.0, 15.3 | 14.1, 14.8, 14.5 | 1.06 | 270, 221, 228 | 195, 189, 197 | 1.17 |
+| Three hubs | 17.4, 13.0, 13.5 | 12.4, 12.1, 12.5 | 1.09 | 199, 186, 198 | 145, 130, 132 | 1.51 |
+| `web` 67M on one core | 17.6, 18.1, 17.9 | 16.3, 19.1, 17.3 | 1.04 | 197, 205, 187 | 148, 184, 151 | 1.30 |
+
+The aims were 1.7 for `web` and for one core, 2 for the round on `web`, and 1.3 for `rmat` and the hubs. Only the round with hubs meets its aim.
