@@ -36,7 +36,7 @@ final class SlowMachineFaults {
 
   /** Some frames take twenty times the lag, which must be too short for the worker to seem dead. */
   private static void link(Strike strike) {
-    victim(strike, "link").setLag(strike.chance().span(70 * MILLISECOND, 100 * MILLISECOND));
+    victim(strike, "link").setLag(strike.chance().span(40 * MILLISECOND, 100 * MILLISECOND));
   }
 
   /** Neither end has a slow link, since each reaches all other machines quickly. */
