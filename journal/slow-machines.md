@@ -96,3 +96,10 @@ On 16 VMs, with T near 39 s, a slow processor from the start took 37.5 s. Hashed
 - A verdict late in the first load repeats all of it.
 - A new leader starts without verdicts.
 - A silent death is still noticed after about 3 s. Shortening that was not tried.
+
+## An open failure
+
+At 36f3f53, `faults/check PACKAGE DIR --seed 10601 --only steadily_slow_worker` fails, also on its own. The worker runs for 3 ms of every 21,
+is never named, and the job takes 21.5 s against 7.0. The cause is not known. One guess: `ProcessorDemand` samples every 17 ms, so it sees only 4 ms
+of each stop as lateness, and in short rounds the tasks are often not runnable when it looks. A shorter interval has not been tried, and would have
+to be checked on loaded VMs, where a few machines with no injected fault are already named slow.
