@@ -100,6 +100,9 @@ On 16 VMs, with T near 39 s, a slow processor from the start took 37.5 s. Hashed
 ## An open failure
 
 At 36f3f53, `faults/check PACKAGE DIR --seed 10601 --only steadily_slow_worker` fails, also on its own. The worker runs for 3 ms of every 21,
-is never named, and the job takes 21.5 s against 7.0. The cause is not known. One guess: `ProcessorDemand` samples every 17 ms, so it sees only 4 ms
-of each stop as lateness, and in short rounds the tasks are often not runnable when it looks. A shorter interval has not been tried, and would have
-to be checked on loaded VMs, where a few machines with no injected fault are already named slow.
+is never named, and the job takes 21.5 s against 7.0. We first guessed that sampling every 17 ms misses the stops, but every 5 ms failed too.
+
+Logging the samples showed the cause. The slow worker's one task thread is runnable for 85% of the time, as it should be. But `ProcessorDemand` sets that against
+the processor time of the whole process, 43%, which on a machine with spare cores includes its other threads. So the cost is 2.0, under the threshold of 2.8, and
+a healthy worker's 0.55 is rounded up to 1. Counting only the task threads' time on such machines should cure it, and make `MULTI_CORE_DISCOUNT` needless. But
+a long garbage collection would then look like a slow processor, so it has to be checked under load, and has not been tried.
