@@ -24,6 +24,9 @@ gRPC has no public way to ask what a connection has buffered, nor for a server t
 Counting messages would have missed partial and unrequested ones. Each connection therefore has an allocator of its own, whose meter counts everything, and eviction closes the socket.
 That gives up pooled buffers and epoll. Filling a frontier ran at 268,000 and 304,000 URLs a second afterwards, and at 206,000 to 296,000 before; the noise is larger than any cost. This was not timed with TLS.
 
+A periodic check alone did not bound the memory. In one test run on a busy machine, a client that read nothing was queued 1,725 MiB of answers against a limit of 256, because the check and
+the closing both waited for a network thread. Now the thread that queues an answer enforces the limit after every 32 MiB, and an evicted connection drops its queue and its requests at once.
+
 ## The gateway (`bench/frontier/run ... hostile`)
 
 Ten unread calls a second, with 1.2 GB of heap for each process. Before, the controller's direct memory reached its limit within the minute and it threw `OutOfMemoryError`.

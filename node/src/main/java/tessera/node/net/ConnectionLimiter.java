@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
 import org.slf4j.Logger;
@@ -56,6 +57,7 @@ public final class ConnectionLimiter {
   private final long maxBytes;
   private final LongSupplier nanoTime;
   private final Map<Connection, Usage> open = new LinkedHashMap<>();
+  private final AtomicLong uncheckedBytes = new AtomicLong();
   private long sampledNanos;
   private long nextReportNanos;
 
@@ -82,8 +84,19 @@ public final class ConnectionLimiter {
     open.remove(connection);
   }
 
+  /**
+   * Reports memory that a connection has just taken. After an eighth of the limit, the caller's own
+   * thread enforces it, so that the excess is bounded even when the periodic check is late.
+   */
+  public void allocated(long bytes) {
+    if (uncheckedBytes.addAndGet(bytes) > maxBytes / 8) {
+      enforce();
+    }
+  }
+
   /** Closes connections until the rest hold no more than the limit. */
   public synchronized void enforce() {
+    uncheckedBytes.set(0);
     long now = nanoTime.getAsLong();
     double weight = 1 - Math.exp(-Math.max(1, now - sampledNanos) / AVERAGING_NANOS);
     sampledNanos = now;

@@ -61,6 +61,7 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
   private volatile String client = "";
   private volatile long lastUsedNanos = System.nanoTime();
   private volatile boolean paused;
+  private volatile boolean evicted;
   private boolean open;
   private boolean closed;
 
@@ -93,6 +94,9 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
       throw new IllegalArgumentException("a frame for " + address + " is too long");
     }
     enqueue(0, head, body);
+    if (waiting != null) {
+      all.clients.allocated(head.remaining() + body.remaining());
+    }
   }
 
   /** Tells the peer of revoked certificates, if this is a node and there are any. */
@@ -158,6 +162,9 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
   /** Closes the socket from below TLS, which would first wait for the peer to read. */
   @Override
   public void disconnect() {
+    // At once, because the event loop may be far behind the thread that fills the queue.
+    evicted = true;
+    outgoing.close();
     onLoop(
         () -> {
           Channel socket = channel;
@@ -313,6 +320,9 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
   }
 
   private void deliverFromClient(byte[] frame) {
+    if (evicted) {
+      return;
+    }
     receiver.received(this, ByteBuffer.wrap(frame));
     if (paused) {
       onLoop(this::pauseOrResume);

@@ -130,7 +130,7 @@ final class OpenConnections {
         LOG.warn(refusal.orElse("the credentials in use expire at " + own.expiry()));
       }
     } catch (OutOfMemoryError _) {
-      // A job has filled the heap. That must not end the process, and the next check tries again.
+      // In an executor, the job may have filled the heap. The next check tries again.
     } finally {
       reloading.set(false);
     }

@@ -32,6 +32,18 @@ class ConnectionLimiterTest {
   }
 
   @Test
+  void fastGrowthIsStoppedWithoutThePeriodicCheck() {
+    Fake other = open("other", 5);
+    Fake hostile = open("hostile", 0);
+    while (hostile.open && hostile.bytes < 1000) {
+      hostile.bytes++;
+      limiter.allocated(1);
+    }
+    assertThat(hostile.bytes).isLessThan(125);
+    assertThat(other.open).isTrue();
+  }
+
+  @Test
   void clientWithMostConnectionsLosesItsLeastRecentlyUsed() {
     Fake other = open("other", 0);
     List<Fake> many = Stream.generate(() -> open("hostile", 0)).limit(12).toList();
