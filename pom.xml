@@ -8,13 +8,14 @@
 
   <modules>
     <module>api</module>
-    <module>engine</module>
-    <module>storage</module>
+    <module>core</module>
+    <module>formats</module>
     <module>graph</module>
-    <module>node</module>
+    <module>net</module>
+    <module>server</module>
     <module>client</module>
     <module>jobs</module>
-    <module>gateway</module>
+    <module>frontier</module>
     <module>simulation</module>
     <module>testkit</module>
     <module>cli</module>
@@ -56,12 +57,12 @@
       </dependency>
       <dependency>
         <groupId>dev.tessera</groupId>
-        <artifactId>tessera-engine</artifactId>
+        <artifactId>tessera-core</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>dev.tessera</groupId>
-        <artifactId>tessera-storage</artifactId>
+        <artifactId>tessera-formats</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -71,7 +72,12 @@
       </dependency>
       <dependency>
         <groupId>dev.tessera</groupId>
-        <artifactId>tessera-node</artifactId>
+        <artifactId>tessera-net</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tessera</groupId>
+        <artifactId>tessera-server</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -86,7 +92,7 @@
       </dependency>
       <dependency>
         <groupId>dev.tessera</groupId>
-        <artifactId>tessera-gateway</artifactId>
+        <artifactId>tessera-frontier</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

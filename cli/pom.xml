@@ -14,6 +14,10 @@
     </dependency>
     <dependency>
       <groupId>dev.tessera</groupId>
+      <artifactId>tessera-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tessera</groupId>
       <artifactId>tessera-jobs</artifactId>
     </dependency>
     <dependency>
@@ -24,7 +28,7 @@
     <!-- Last, so that no search of the class path opens the jars of gRPC on its way. -->
     <dependency>
       <groupId>dev.tessera</groupId>
-      <artifactId>tessera-gateway</artifactId>
+      <artifactId>tessera-frontier</artifactId>
     </dependency>
     <!-- Shipped for "tessera new", but on no node's class path. -->
     <dependency>
@@ -111,13 +115,13 @@
                 <resource>
                   <directory>src/dist</directory>
                 </resource>
-                <!-- Hadoop, S3 and Parquet, which storage loads only when they are used. -->
+                <!-- Hadoop, S3 and Parquet, which are loaded only when they are used. -->
                 <resource>
-                  <directory>../storage/${build.folder}/optional</directory>
+                  <directory>../formats/${build.folder}/optional</directory>
                   <targetPath>lib/optional</targetPath>
                 </resource>
                 <resource>
-                  <directory>../node/${build.folder}/x509</directory>
+                  <directory>../net/${build.folder}/x509</directory>
                   <targetPath>lib/x509</targetPath>
                 </resource>
                 <resource>

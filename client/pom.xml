@@ -10,7 +10,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tessera</groupId>
-      <artifactId>tessera-node</artifactId>
+      <artifactId>tessera-net</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -10,7 +10,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tessera</groupId>
-      <artifactId>tessera-storage</artifactId>
+      <artifactId>tessera-formats</artifactId>
     </dependency>
     <dependency>
       <groupId>org.jspecify</groupId>

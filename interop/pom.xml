@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tessera</groupId>
-      <artifactId>tessera-storage</artifactId>
+      <artifactId>tessera-formats</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -42,7 +42,7 @@ are those of the day it was written, often from a busy machine.
 - [re-replication](re-replication.md): repairing and moving saved data with no job running; a controller with a full disk.
 - [slow-machines](slow-machines.md): one detector for slow processors, disks and links, and what a job does about them.
 - [membership](membership.md): who is dead, slow or out of reach, and one remedy for all three.
-- [go-betweens](go-betweens.md): how controllers hear 1,000 workers on 66 connections, and how an empty round ends.
+- [go-betweens](heartbeat-relays.md): how controllers hear 1,000 workers on 66 connections, and how an empty round ends.
 - [record-on-zookeeper](record-on-zookeeper.md): who leads, and how a former leader is fenced.
 - [old-disks](old-disks.md): keeping a controller with an old or empty disk from voting.
 - [silent-datanode](silent-datanode.md): getting past a dead DataNode in seconds, where Hadoop takes a minute.

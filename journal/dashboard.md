@@ -18,7 +18,7 @@ goes into a ring of 2,048, which is counted every two seconds. Links never pass 
 sample of targets that loading takes anyway. Three sightings proved too few: the list ended in a row of equal counts,
 all at the threshold. It now takes five. The README's picture is from before that change.
 
-**Starting ranks** are read by a kernel (`Values`) into a table on `links.ranges()`, which takes ids that are no
+**Starting ranks** are read by a kernel (`KeyIndex`) into a table on `links.ranges()`, which takes ids that are no
 longer pages; a second pass copies those that are. On 50M `web` links with a hundredth of them removed, a tolerance of
 1e-6 took 17 rounds in place of 38, with equal bits on 3 and 4 workers. But at that size the run was slower, 4.0 s
 against 2.8: the two passes take 1.6 s in cold JVMs and 0.4 s in warm ones, more than the saved rounds. It pays

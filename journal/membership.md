@@ -52,7 +52,7 @@ slow machines, a machine's Tessera processes had connections to at most 39 other
 
 **Heartbeats go to every controller, and not up the tree**, where a dead inner worker would silence all
 beneath it. So a standby already knows every worker when it takes over. On a large cluster they go through
-[go-betweens](go-betweens.md).
+[go-betweens](heartbeat-relays.md).
 
 **Stragglers** have [an entry of their own](slow-machines.md).
 

@@ -12,7 +12,7 @@ know that its disk is old, so every start has to be treated as if it were.
 | Rejoin only an ensemble that is already serving | Never recovers from a loss of power on all three |
 | Ask the others, then start ZooKeeper | The member with the latest history can die between the answer and the election. This is `NO_FLOOR` in the model |
 | Workers remember the highest record | Kept, in the engine, as a second line. Alone it misses writes that no worker has seen, such as an accepted job |
-| **Ask the others, and check the winner of each election against their answers** | Chosen: `node.ensemble.Guard` |
+| **Ask the others, and check the winner of each election against their answers** | Chosen: `server.ensemble.VoteGuard` |
 
 Until it has served once, a member acts on an election only if it has heard from all the others since
 it started, and the winner's history reaches as far as any of theirs. It also renews the highest

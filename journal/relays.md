@@ -56,7 +56,7 @@ row now borrows from a different row, and none relays for more than 26.
 ## Direct or two hops
 
 Two hops save messages, and cost bytes and one more wait. The controller chooses for each round from the most bytes
-sent in the last four (`Hops`). The two constants come from the bare exchange on such VMs. On 16 they tie when empty,
+sent in the last four (`HopPolicy`). The two constants come from the bare exchange on such VMs. On 16 they tie when empty,
 so the wait is worth the 9 messages saved. On 100 they tie somewhere between 1 and 8 MiB a machine; we took the low
 side, 32 KiB for each further message saved. So 64 workers take two hops below 1.3 MB each, and 16 never do.
 

@@ -65,7 +65,7 @@ worker could not reach HDFS and was left out, and each time all wrote again.
 
 ## The second time
 
-Between the two, we built [detours over existing paths](membership.md), [go-betweens](go-betweens.md),
+Between the two, we built [detours over existing paths](membership.md), [go-betweens](heartbeat-relays.md),
 [steered pipelines and kept parts](hdfs-output.md), [shares by speed](uneven-machines.md), [stripes](stripes.md) and
 [combining at relays](relays.md). One cluster of VMs then grew from 204 to 264, 608 and 1,000 machines, at 217e1e0.
 

@@ -70,7 +70,7 @@ vectors of up to 56 KB. The test also requires 20 rare situations, and every kin
 - **14 planted bugs** are each caught by the invariant that they name, the slowest at seed 110.
 - **1,000 workers**, the ledger, one silent death: exact, with one recovery. No worker had more than 112
   connections, and a round with its checkpoint cost the controller 5 messages. But the controller had
-  1,001 connections, until heartbeats were given [go-betweens](go-betweens.md).
+  1,001 connections, until heartbeats were given [go-betweens](heartbeat-relays.md).
 - **Fuzzing**, a minute each, found nothing: 2.5M frames, 0.8M recorded values, 0.8M segments.
 
 ## Later seeds

@@ -14,7 +14,12 @@
   <dependencies>
     <dependency>
       <groupId>dev.tessera</groupId>
-      <artifactId>tessera-storage</artifactId>
+      <artifactId>tessera-formats</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-frontier</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>dev.tessera</groupId>

@@ -19,10 +19,10 @@ import tessera.api.Partitioner;
 import tessera.api.Program;
 import tessera.api.Shared;
 import tessera.api.Tables;
-import tessera.engine.port.FileStore;
+import tessera.core.spi.FileStore;
+import tessera.formats.Storage;
+import tessera.formats.compression.Compression;
 import tessera.jobs.ledger.LedgerReference;
-import tessera.storage.Storage;
-import tessera.storage.compression.Compression;
 
 /**
  * Sums up an output: its lines, the sum of its second column, and a hash that does not depend on

@@ -2,12 +2,12 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import tessera.client.Client;
-import tessera.engine.wire.Frames;
-import tessera.engine.wire.Message;
-import tessera.engine.wire.Request;
-import tessera.node.cluster.ClusterDirectory;
-import tessera.node.net.ClusterKey;
-import tessera.node.net.ClusterTrust;
+import tessera.core.wire.Frames;
+import tessera.core.wire.Message;
+import tessera.core.wire.Request;
+import tessera.net.ClusterKey;
+import tessera.net.ClusterTrust;
+import tessera.net.cluster.ClusterDirectory;
 
 /**
  * Times one client's updates to the job "counters" on a cluster with one controller: alone, and
@@ -53,7 +53,7 @@ String update(Client client, long key, Duration time) {
 }
 
 void flood(ClusterDirectory cluster, Request request) {
-  ByteBuffer head = Frames.head(new Message.Ask(1, request));
+  ByteBuffer head = Frames.head(new Message.ClientRequest(1, request));
   byte[] frame =
       ByteBuffer.allocate(4 + head.remaining()).putInt(head.remaining()).put(head).array();
   var address = cluster.portsOf(0).engine();

@@ -1,10 +1,10 @@
 import java.util.concurrent.Semaphore;
-import tessera.engine.port.Network;
-import tessera.node.cluster.Address;
-import tessera.node.cluster.ClusterDirectory;
-import tessera.node.net.LoopScheduler;
-import tessera.node.net.NettyNetwork;
-import tessera.node.net.Tls;
+import tessera.core.spi.Network;
+import tessera.net.LoopScheduler;
+import tessera.net.NettyNetwork;
+import tessera.net.Tls;
+import tessera.net.cluster.Address;
+import tessera.net.cluster.ClusterDirectory;
 
 /**
  * Both ends of the network in one process, over loopback: NetworkBench CLUSTER THREADS. Pin it to

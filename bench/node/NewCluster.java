@@ -1,4 +1,4 @@
-import tessera.node.cluster.ClusterDirectory;
+import tessera.net.cluster.ClusterDirectory;
 
 /** Makes a local cluster directory: NewCluster DIRECTORY CONTROLLERS. */
 void main(String[] arguments) throws IOException {

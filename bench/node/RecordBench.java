@@ -1,10 +1,10 @@
 import java.util.concurrent.CompletableFuture;
-import tessera.engine.port.Records;
-import tessera.node.Warmup;
-import tessera.node.cluster.ClusterDirectory;
-import tessera.node.ensemble.EmbeddedEnsemble;
-import tessera.node.net.LoopScheduler;
-import tessera.node.record.Leadership;
+import tessera.core.spi.MetadataStore;
+import tessera.net.LoopScheduler;
+import tessera.net.cluster.ClusterDirectory;
+import tessera.server.Warmup;
+import tessera.server.ensemble.EmbeddedEnsemble;
+import tessera.server.metadata.Leadership;
 
 /**
  * One controller's record without the engine: RecordBench CLUSTER ID WRITES. Prints the wall-clock
@@ -22,10 +22,10 @@ void main(String[] arguments) throws Exception {
   Leadership.Candidate candidate =
       new Leadership.Candidate() {
         @Override
-        public void lead(Records records) {
+        public void lead(MetadataStore metadata) {
           IO.println("lead " + System.currentTimeMillis() + " " + id);
           if (writes > 0) {
-            scheduler.start("writes", () -> time(records, writes));
+            scheduler.start("writes", () -> time(metadata, writes));
           }
         }
 
@@ -35,21 +35,21 @@ void main(String[] arguments) throws Exception {
   new Leadership(ensemble, scheduler, candidate).start(Throwable::printStackTrace).join();
 }
 
-void time(Records records, int writes) {
+void time(MetadataStore metadata, int writes) {
   double[] millis = new double[writes];
   for (int i = 0; i < writes; i++) {
-    millis[i] = write(records, 1_000);
+    millis[i] = write(metadata, 1_000);
   }
   Arrays.sort(millis);
   System.out.printf(
       "writes of 1 KB: median %.2f ms, 99th percentile %.2f, worst %.1f; one of 32 MB: %.0f ms%n",
-      millis[writes / 2], millis[writes * 99 / 100], millis[writes - 1], write(records, 32 << 20));
+      millis[writes / 2], millis[writes * 99 / 100], millis[writes - 1], write(metadata, 32 << 20));
 }
 
-double write(Records records, int bytes) {
+double write(MetadataStore metadata, int bytes) {
   CompletableFuture<Void> done = new CompletableFuture<>();
   long start = System.nanoTime();
-  records.write(Map.of("key", new byte[bytes]), Set.of(), () -> done.complete(null));
+  metadata.write(Map.of("key", new byte[bytes]), Set.of(), () -> done.complete(null));
   done.join();
   return (System.nanoTime() - start) / 1e6;
 }

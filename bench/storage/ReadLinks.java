@@ -2,9 +2,9 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.List;
-import tessera.storage.Storage;
-import tessera.storage.links.LinkSource;
-import tessera.storage.records.Split;
+import tessera.formats.Storage;
+import tessera.formats.edges.EdgeReader;
+import tessera.formats.records.Split;
 
 /**
  * Reads inputs on one thread, three times each, and prints the speed. The first pass includes the
@@ -15,7 +15,7 @@ public final class ReadLinks {
   private ReadLinks() {}
 
   public static void main(String[] inputs) throws IOException {
-    LinkSource source = Storage.links(Storage.files());
+    EdgeReader source = Storage.links(Storage.files());
     for (String input : inputs) {
       List<Split> splits = source.split(input, 32 << 20);
       for (int pass = 1; pass <= 3; pass++) {
@@ -24,7 +24,7 @@ public final class ReadLinks {
     }
   }
 
-  private static String measure(LinkSource source, List<Split> splits) throws IOException {
+  private static String measure(EdgeReader source, List<Split> splits) throws IOException {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long[] linksAndChecksum = new long[2];
     long startNanos = System.nanoTime();
@@ -33,7 +33,7 @@ public final class ReadLinks {
       if ("text".equals(System.getProperty("ids"))) {
         source.readText(
             split,
-            LinkSource.Columns.LINKS,
+            EdgeReader.Columns.LINKS,
             edges -> {
               linksAndChecksum[0] += edges.count();
               for (int i = 0; i < edges.count(); i++) {
@@ -44,7 +44,7 @@ public final class ReadLinks {
       }
       source.read(
           split,
-          LinkSource.Columns.LINKS,
+          EdgeReader.Columns.LINKS,
           (sources, targets, _, count) -> {
             long checksum = 0;
             for (int i = 0; i < count; i++) {

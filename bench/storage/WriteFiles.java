@@ -1,8 +1,8 @@
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import tessera.engine.port.FileStore;
-import tessera.storage.Storage;
+import tessera.core.spi.FileStore;
+import tessera.formats.Storage;
 
 /**
  * Writes files on one thread, moves them all, removes them, and prints the times. Run: {@code java

@@ -1,5 +1,5 @@
 /*
- * Backup writes of one piece (engine.checkpoint.PieceWriter and Copies).
+ * Backup writes of one piece (core.checkpoint.CheckpointWriter and Copies).
  *
  * The piece has two slots, whose bytes differ, and there are three holders. A slot is sent as two
  * appends. The writer may at any time give an upload up, plan a backup, or start again with another

@@ -1,5 +1,5 @@
 /*
- * Three ZooKeeper members and the guard (node.ensemble.Guard). Member 0 may come back from any
+ * Three ZooKeeper members and the guard (server.ensemble.VoteGuard). Member 0 may come back from any
  * number of crashes with an empty disk or any earlier one.
  *
  * ZooKeeper's broadcast is modelled step by step: promise an epoch, synchronise, acknowledge. Any

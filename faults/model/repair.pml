@@ -1,5 +1,5 @@
 /*
- * Re-replication of one piece, and a drain (engine.checkpoint.Rereplication).
+ * Re-replication of one piece, and a drain (core.coordinator.checkpoint.Rereplication).
  *
  * Two controllers each lead for a term, and neither learns that its term is over. Each may copy the
  * piece to new holders, and may confirm the drain of worker 0. Tasks and directives reach the workers

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
-import tessera.node.cluster.FreePorts;
+import tessera.net.cluster.FreePorts;
 
 /**
  * Crawls and PageRank jobs share a cluster whose processes are killed and paused. See {@code run}.

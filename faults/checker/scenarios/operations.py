@@ -221,7 +221,7 @@ def _bytes_of_pieces(cluster):
     total = 0
     for worker in cluster.workers:
         with contextlib.suppress(FileNotFoundError):
-            paths = (worker.disk.state / "pieces").rglob("*")
+            paths = (worker.disk.state / "checkpoint-files").rglob("*")
             total += sum(path.stat().st_size for path in paths if path.is_file())
     return total
 

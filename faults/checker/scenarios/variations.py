@@ -87,7 +87,7 @@ def many_workers(setting):
                 time.sleep(1)
                 cluster.recorder.expect_progress(SECONDS_TO_ROUTE_AROUND, "with two workers lost")
 
-        def lost_go_between(fault):
+        def lost_heartbeat_relay(fault):
             # Lets the last episode's recoveries be reported first.
             time.sleep(2)
             start, lost = now(), draw.choice(_workers_near_the_leader(cluster))
@@ -114,7 +114,7 @@ def many_workers(setting):
         ]
         steps += [episodes.storm, episodes.lost_worker_disks, episodes.harmless_pause] * 2
         steps += [episodes.leaders_in_turn, episodes.lost_controller_disk]
-        steps += [partial(lost_go_between, each) for each in (kill, faults.pause)]
+        steps += [partial(lost_heartbeat_relay, each) for each in (kill, faults.pause)]
         steps = draw.sample(steps, len(steps))
         local.play(cluster, setting.seed, steps, ("--partitions", 2 * MANY_WORKERS), others=True)
 

@@ -38,14 +38,15 @@ class ArchitectureTest {
   @CsvSource({
     "api, api",
     "jobs, api graph",
-    "graph, api engine storage",
-    "engine, api",
-    "storage, api engine",
-    "node, api engine storage",
-    "client, api engine node",
-    "simulation, api engine storage graph jobs",
-    "testkit, api engine simulation",
-    "gateway, api engine node client jobs",
+    "graph, api core formats",
+    "core, api",
+    "formats, api core",
+    "net, api core",
+    "server, api core formats net",
+    "client, api core net",
+    "simulation, api core formats graph jobs",
+    "testkit, api core simulation",
+    "frontier, api core net server client",
   })
   void importsPointDownwards(String layer, String below) {
     String[] allowed =
@@ -78,6 +79,28 @@ class ArchitectureTest {
   }
 
   @Test
+  void theFrontierJobUsesOnlyTheApi() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("tessera.frontier", "tessera.frontier.protocol")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("tessera.core..", "tessera.client..", "tessera.frontier.grpc..")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void workersAndDriversDoNotUseTheCoordinatorsCode() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("tessera.core.worker..", "tessera.core.driver..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("tessera.core.coordinator..")
+        .check(PRODUCT);
+  }
+
+  @Test
   void theApiNeedsNoLibrary() {
     classes()
         .that()
@@ -89,15 +112,15 @@ class ArchitectureTest {
   }
 
   @Test
-  void theEnginesPackagesHaveNoCycle() {
-    slices().matching("tessera.engine.(*)..").should().beFreeOfCycles().check(PRODUCT);
+  void theCoresPackagesHaveNoCycle() {
+    slices().matching("tessera.core.(*)..").should().beFreeOfCycles().check(PRODUCT);
   }
 
   @Test
-  void theEngineHasNoThreadsSocketsOrDisksOfItsOwn() {
+  void theCoreHasNoThreadsSocketsOrDisksOfItsOwn() {
     noClasses()
         .that()
-        .resideInAnyPackage("tessera.engine..", "tessera.graph..")
+        .resideInAnyPackage("tessera.core..", "tessera.graph..")
         .should()
         .dependOnClassesThat()
         .haveNameMatching(
@@ -110,10 +133,10 @@ class ArchitectureTest {
 
   /** That is how it refuses a job's calls from other threads. */
   @Test
-  void theEngineDoesNothingWithAThreadButIdentifyIt() {
+  void theCoreDoesNothingWithAThreadButIdentifyIt() {
     noClasses()
         .that()
-        .resideInAnyPackage("tessera.engine..", "tessera.graph..")
+        .resideInAnyPackage("tessera.core..", "tessera.graph..")
         .should()
         .accessTargetWhere(
             describe(
@@ -126,10 +149,10 @@ class ArchitectureTest {
   }
 
   @Test
-  void theEngineHasNoClockOrChanceOfItsOwn() {
+  void theCoreHasNoClockOrChanceOfItsOwn() {
     noClasses()
         .that()
-        .resideInAnyPackage("tessera.engine..", "tessera.graph..")
+        .resideInAnyPackage("tessera.core..", "tessera.graph..")
         .should()
         .accessTargetWhere(
             describe(

@@ -3,7 +3,7 @@ package tessera.cli;
 import java.io.IOException;
 import java.util.List;
 import tessera.cli.bundled.BundledJobs;
-import tessera.node.ChildProcess;
+import tessera.server.ChildProcess;
 
 /** The entry point of the drivers, executors and sidecars that controllers and workers start. */
 public final class ChildMain {

@@ -14,8 +14,8 @@ import tessera.api.BadInputException;
 import tessera.cli.command.CommandFailure;
 import tessera.cli.command.Exit;
 import tessera.client.RequestException;
-import tessera.node.Warmup;
-import tessera.node.cluster.Credentials;
+import tessera.net.cluster.Credentials;
+import tessera.server.Warmup;
 
 /** The entry point of every command. It turns each failure into one message and an exit status. */
 public final class Main {

@@ -34,8 +34,8 @@ final class NewCommand implements Action {
           "tessera-graph",
           "tessera-testkit",
           "tessera-simulation",
-          "tessera-storage",
-          "tessera-engine",
+          "tessera-formats",
+          "tessera-core",
           "slf4j-api");
 
   @Parameters(paramLabel = "DIR", description = "A new or empty directory. It names the project.")

@@ -20,8 +20,8 @@ import tessera.cli.run.DemoCommand;
 import tessera.cli.run.ResumeCommand;
 import tessera.cli.run.RunCommand;
 import tessera.cli.run.TrainCommand;
-import tessera.engine.record.Term;
-import tessera.engine.wire.Frames;
+import tessera.core.metadata.Term;
+import tessera.core.wire.Frames;
 
 /** The root command, and the list of those beneath it. */
 @Command(

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
-import tessera.node.cluster.FreePorts;
+import tessera.net.cluster.FreePorts;
 
 /**
  * Headless Chromium, driven by the WebDriver protocol. A test that opens one is skipped without it.

@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.client.Client;
 import tessera.client.TableClient;
-import tessera.engine.wire.Status;
-import tessera.node.cluster.FreePorts;
+import tessera.core.wire.Status;
+import tessera.net.cluster.FreePorts;
 
 /**
  * A cluster put together as on many machines: {@code cluster init}, and a command for each node.

@@ -22,7 +22,7 @@ import tessera.client.Client;
 import tessera.client.PublishedTable;
 import tessera.client.RequestException;
 import tessera.client.TableSnapshot;
-import tessera.engine.wire.Status;
+import tessera.core.wire.Status;
 
 /**
  * Published tables, through the command line and the Java client, on one cluster of real processes.
@@ -58,7 +58,7 @@ class PublishedTablesIT {
     cluster.killEverything();
     eventually().until(() -> Results.processesUsing(work).isEmpty());
     for (Status.Worker worker : workers.subList(0, 2)) {
-      try (Stream<Path> files = Files.walk(Path.of(worker.stateDirectory(), "pieces"))) {
+      try (Stream<Path> files = Files.walk(Path.of(worker.stateDirectory(), "checkpoint files"))) {
         for (Path file : files.filter(Files::isRegularFile).toList()) {
           Files.delete(file);
         }

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import tessera.engine.wire.Status;
+import tessera.core.wire.Status;
 
 /** Real processes die at known points, and the results are those of an undisturbed run. */
 class RecoveryIT {
@@ -138,23 +138,23 @@ class RecoveryIT {
             .filter(pid -> pid != victim)
             .findFirst()
             .orElseThrow();
-    Path pieces = blockPiecesOf(victim);
-    Path otherPieces = blockPiecesOf(bystander);
+    Path checkpointFiles = blockCheckpointFilesOf(victim);
+    Path otherCheckpointFiles = blockCheckpointFilesOf(bystander);
     Files.writeString(bait, "");
     eventually().until(() -> !cluster.job(name).orElseThrow().detail().isEmpty());
     TestCluster.kill(victim);
-    Files.delete(otherPieces);
+    Files.delete(otherCheckpointFiles);
     Files.delete(bait);
     finishesUndisturbed(job, run);
-    Files.delete(pieces);
+    Files.delete(checkpointFiles);
     assertThat(recoveredFrom()).containsExactly(5L);
   }
 
-  /** Takes a worker's pieces away, and puts a file in the place of their directory. */
-  private Path blockPiecesOf(long worker) throws Exception {
-    Path pieces = cluster.stateOf(worker).resolve("pieces");
-    Files.move(pieces, pieces.resolveSibling(name + "-pieces"));
-    return Files.createFile(pieces);
+  /** Takes a worker's checkpoint files away, and puts a file in the place of their directory. */
+  private Path blockCheckpointFilesOf(long worker) throws Exception {
+    Path checkpointFiles = cluster.stateOf(worker).resolve("checkpoint files");
+    Files.move(checkpointFiles, checkpointFiles.resolveSibling(name + "-checkpoint files"));
+    return Files.createFile(checkpointFiles);
   }
 
   @ParameterizedTest

@@ -20,8 +20,8 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tessera.engine.wire.JobState;
-import tessera.engine.wire.Status;
+import tessera.core.wire.JobState;
+import tessera.core.wire.Status;
 import tessera.jobs.pagerank.PageRank;
 
 /** Many jobs, some of them broken, on one cluster that outlasts them all. */

@@ -14,15 +14,15 @@ import tessera.api.Codec;
 import tessera.api.ServedTable;
 import tessera.api.TableReply;
 import tessera.api.TableRequest;
-import tessera.engine.port.Network;
-import tessera.engine.port.Scheduler;
-import tessera.engine.wire.JobSpec;
-import tessera.engine.wire.Reply;
-import tessera.engine.wire.Request;
-import tessera.engine.wire.Status;
-import tessera.engine.wire.TableInfo;
-import tessera.node.ClientProcess;
-import tessera.node.cluster.ClusterDirectory;
+import tessera.core.spi.Network;
+import tessera.core.spi.Scheduler;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+import tessera.core.wire.Status;
+import tessera.core.wire.TableInfo;
+import tessera.net.ClientProcess;
+import tessera.net.cluster.ClusterDirectory;
 
 /**
  * A connection to a cluster. Safe for any number of threads.
@@ -35,12 +35,12 @@ import tessera.node.cluster.ClusterDirectory;
 public final class Client implements AutoCloseable {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
 
-  private final LeaderLine leader;
+  private final LeaderConnection leader;
   private final Executor callbacks;
   private final Runnable release;
   private final Duration timeout;
 
-  private Client(LeaderLine leader, Executor callbacks, Runnable release, Duration timeout) {
+  private Client(LeaderConnection leader, Executor callbacks, Runnable release, Duration timeout) {
     this.leader = leader;
     this.callbacks = callbacks;
     this.release = release;
@@ -77,7 +77,7 @@ public final class Client implements AutoCloseable {
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name("tessera-client").daemon().factory());
-    LeaderLine leader = new LeaderLine(cluster.controllers(), scheduler, network);
+    LeaderConnection leader = new LeaderConnection(cluster.controllers(), scheduler, network);
     return new Client(leader, callbacks, release, DEFAULT_TIMEOUT);
   }
 

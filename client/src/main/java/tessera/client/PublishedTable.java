@@ -6,8 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Row;
-import tessera.engine.wire.Reply;
-import tessera.engine.wire.Request;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
 
 /**
  * A published table by its name. Each call reads a version that was the latest at some moment

@@ -8,8 +8,8 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Codec;
-import tessera.engine.wire.Reply;
-import tessera.engine.wire.Request;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
 
 /**
  * Calls one {@link tessera.api.Service} of a running job. Safe for any number of threads.

@@ -75,7 +75,8 @@ public final class TableClient {
             failure ->
                 CompletableFuture.failedFuture(
                     failure instanceof TimeoutException
-                        ? new RequestException(Reason.OUTCOME_UNKNOWN, Question.silence(timeout))
+                        ? new RequestException(
+                            Reason.OUTCOME_UNKNOWN, PendingRequest.silence(timeout))
                         : failure),
             callbacks);
   }

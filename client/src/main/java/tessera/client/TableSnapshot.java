@@ -11,12 +11,12 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tessera.api.Row;
-import tessera.engine.published.EncodedRow;
-import tessera.engine.published.KeyList;
-import tessera.engine.published.TopRows;
-import tessera.engine.wire.Reply;
-import tessera.engine.wire.Request;
-import tessera.engine.wire.TableInfo;
+import tessera.core.published.EncodedRow;
+import tessera.core.published.KeyList;
+import tessera.core.published.TopRows;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+import tessera.core.wire.TableInfo;
 
 /**
  * One version of a published table. Once it is replaced or dropped, it stays readable for as long

@@ -11,13 +11,13 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import tessera.engine.port.Network;
-import tessera.engine.port.Scheduler;
-import tessera.engine.wire.Frames;
-import tessera.engine.wire.Identity;
-import tessera.engine.wire.Message;
-import tessera.engine.wire.Reply;
-import tessera.engine.wire.Request;
+import tessera.core.spi.Network;
+import tessera.core.spi.Scheduler;
+import tessera.core.wire.Frames;
+import tessera.core.wire.Identity;
+import tessera.core.wire.Message;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
 
 /** Scripted controllers on a clock that moves only when told to. One with no script is down. */
 final class FakeControllers implements Scheduler, Network {
@@ -76,14 +76,14 @@ final class FakeControllers implements Scheduler, Network {
           throw new IllegalArgumentException("a frame is too long");
         } else if (!scripts.containsKey(address)) {
           close();
-        } else if (Frames.decode(head).message() instanceof Message.Ask ask) {
+        } else if (Frames.decode(head).message() instanceof Message.ClientRequest ask) {
           if (!(ask.request() instanceof Request.Specify)) {
             deliveries.add(address);
           }
           scripts
               .get(address)
               .apply(ask.request())
-              .map(reply -> Frames.head(new Message.Answer(ask.id(), reply)))
+              .map(reply -> Frames.head(new Message.ClientReply(ask.id(), reply)))
               .ifPresent(frame -> receiver.received(this, frame));
         }
       }

@@ -21,10 +21,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import tessera.engine.output.Claims;
-import tessera.engine.output.OutputDirectory;
-import tessera.engine.output.Publication;
-import tessera.engine.port.FileStore;
+import tessera.core.output.Claims;
+import tessera.core.output.OutputDirectory;
+import tessera.core.output.Publication;
+import tessera.core.spi.FileStore;
 
 /**
  * A leader is paused before each step of publishing in turn, and for each, woken before each later

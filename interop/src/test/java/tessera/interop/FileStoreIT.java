@@ -13,10 +13,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
-import tessera.engine.port.FileStore;
-import tessera.engine.port.FileStore.Entry;
-import tessera.storage.generate.GraphFiles;
-import tessera.storage.generate.GraphRecipe;
+import tessera.core.spi.FileStore;
+import tessera.core.spi.FileStore.Entry;
+import tessera.formats.generate.GraphFiles;
+import tessera.formats.generate.GraphRecipe;
 
 /** What the port promises, on every store. */
 @ParameterizedClass

@@ -17,12 +17,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
-import tessera.storage.Storage;
-import tessera.storage.links.IdType;
-import tessera.storage.links.LinkSource;
-import tessera.storage.links.ReadSummary;
-import tessera.storage.links.TextEdges;
-import tessera.storage.records.Split;
+import tessera.formats.Storage;
+import tessera.formats.edges.EdgeReader;
+import tessera.formats.edges.IdType;
+import tessera.formats.edges.ReadSummary;
+import tessera.formats.edges.TextEdges;
+import tessera.formats.records.Split;
 
 class ParquetIT {
   private static final String LINKS =
@@ -50,7 +50,7 @@ class ParquetIT {
       assertThat(Arrays.mismatch(Store.links(parquet.toString(), splitBytes), expected))
           .isEqualTo(-1);
     }
-    LinkSource source = Storage.links(Store.FILES);
+    EdgeReader source = Storage.links(Store.FILES);
     assertThat(source.estimateLinks(source.split(parquet.toString(), 25_000))).isEqualTo(30_000);
   }
 
@@ -81,10 +81,10 @@ class ParquetIT {
       String sourceType, String targetType, String idInText, IdType expected) throws Exception {
     write("SELECT 1::%s AS src, 2::%s AS dst".formatted(sourceType, targetType));
     Files.writeString(directory.resolve("text"), "1 " + idInText);
-    LinkSource source = Storage.links(Store.FILES);
+    EdgeReader source = Storage.links(Store.FILES);
     ReadSummary summary = ReadSummary.EMPTY;
     for (Split split : source.split(directory.toString(), 1 << 20)) {
-      summary = summary.with(source.read(split, LinkSource.Columns.LINKS, (_, _, _, _) -> {}));
+      summary = summary.with(source.read(split, EdgeReader.Columns.LINKS, (_, _, _, _) -> {}));
     }
     assertThat(IdType.recordedIn(summary.counts())).isEqualTo(expected);
   }
@@ -96,14 +96,14 @@ class ParquetIT {
             "SELECT [1] AS other, -i AS \"to\", nullif('é ' || i, 'é 7') AS \"from\""
                 + " FROM range(5000) t(i)");
     assertThatThrownBy(() -> Store.links(file, 1 << 20)).hasMessageContaining("--ids text");
-    LinkSource source = Storage.links(Store.FILES);
+    EdgeReader source = Storage.links(Store.FILES);
     FileInput input =
         new FileInput(List.of(file), List.of("2", "to"), FileInput.Header.ABSENT, false, 1);
     List<String> edges = new ArrayList<>();
     ReadSummary summary =
         source.readText(
             source.split(input, 1 << 30).getFirst(),
-            LinkSource.Columns.LINKS,
+            EdgeReader.Columns.LINKS,
             batch -> {
               for (int i = 0; i < batch.count(); i++) {
                 edges.add(
@@ -122,12 +122,12 @@ class ParquetIT {
 
   @Test
   void aValueOfMinusZeroKeepsItsSign() throws Exception {
-    LinkSource source = Storage.links(Store.FILES);
+    EdgeReader source = Storage.links(Store.FILES);
     String file = write("SELECT 1 AS id, '-0.0'::DOUBLE AS value");
     long[] bits = {1};
     source.read(
         source.split(file, 1 << 20).getFirst(),
-        LinkSource.Columns.VALUES,
+        EdgeReader.Columns.VALUES,
         (_, _, values, _) -> bits[0] = Double.doubleToLongBits(values[0]));
     assertThat(bits[0]).isEqualTo(Double.doubleToLongBits(-0.0));
   }

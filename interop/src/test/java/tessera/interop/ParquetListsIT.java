@@ -31,7 +31,7 @@ class ParquetListsIT {
   private static final int ROWS = 7000;
 
   /** Held here, since a logger that is collected forgets its level. */
-  private static final Logger ENGINE_LOG = Logger.getLogger("tessera.engine");
+  private static final Logger ENGINE_LOG = Logger.getLogger("tessera.core");
 
   @TempDir Path directory;
 

@@ -18,9 +18,9 @@ import java.util.concurrent.Semaphore;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.api.BadInputException;
-import tessera.engine.output.Claims;
-import tessera.engine.output.OutputDirectory;
-import tessera.engine.port.FileStore;
+import tessera.core.output.Claims;
+import tessera.core.output.OutputDirectory;
+import tessera.core.spi.FileStore;
 
 /**
  * Jobs that know nothing of each other write to one output, with their calls to the store

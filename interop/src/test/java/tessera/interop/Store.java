@@ -5,10 +5,10 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.LongStream;
-import tessera.engine.port.FileStore;
-import tessera.storage.Storage;
-import tessera.storage.links.LinkSource;
-import tessera.storage.records.Split;
+import tessera.core.spi.FileStore;
+import tessera.formats.Storage;
+import tessera.formats.edges.EdgeReader;
+import tessera.formats.records.Split;
 
 /** The kinds of store, and short ways to use them. */
 enum Store {
@@ -58,12 +58,12 @@ enum Store {
 
   /** Each link's source, target and weight as raw bits, in input order. */
   static long[] links(String location, long splitBytes) throws IOException {
-    LinkSource source = Storage.links(FILES);
+    EdgeReader source = Storage.links(FILES);
     LongStream.Builder links = LongStream.builder();
     for (Split split : source.split(location, splitBytes)) {
       source.read(
           split,
-          LinkSource.Columns.WEIGHTED_LINKS,
+          EdgeReader.Columns.WEIGHTED_LINKS,
           (sources, targets, weights, count) -> {
             for (int i = 0; i < count; i++) {
               links.add(sources[i]).add(targets[i]).add(Double.doubleToLongBits(weights[i]));

@@ -20,9 +20,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.engine.port.FileStore.Entry;
-import tessera.storage.generate.GraphFiles;
-import tessera.storage.generate.GraphRecipe;
+import tessera.core.spi.FileStore.Entry;
+import tessera.formats.generate.GraphFiles;
+import tessera.formats.generate.GraphRecipe;
 
 /** Jobs run by the packaged command, on one cluster that loses a worker to each store. */
 class WholeJobIT {

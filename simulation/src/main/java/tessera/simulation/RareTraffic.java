@@ -1,9 +1,9 @@
 package tessera.simulation;
 
 import java.nio.ByteBuffer;
-import tessera.engine.wire.EpochMessage;
-import tessera.engine.wire.Frames;
-import tessera.engine.wire.Message;
+import tessera.core.wire.EpochMessage;
+import tessera.core.wire.Frames;
+import tessera.core.wire.Message;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
@@ -20,16 +20,16 @@ record RareTraffic(Cluster cluster) implements Observer {
     }
     switch (Frames.decode(frame).message()) {
       case Message.Heartbeats bundle when !bundle.refusing().isEmpty() ->
-          cluster.world().reach("a go-between reported a refusal");
+          cluster.world().reach("a heartbeat relay reported a refusal");
       case Message.Directives(var all) when all.stream().anyMatch(one -> !one.route().direct()) ->
-          cluster.world().reach("a worker relied on go-betweens alone");
-      case Message.Summons _ -> cluster.world().reach("a worker was summoned");
+          cluster.world().reach("a worker relied on heartbeat relays alone");
+      case Message.HeartbeatProbe _ -> cluster.world().reach("a worker was summoned");
       case Message.Envelope envelope
           when envelope.body().orElse(null) instanceof EpochMessage.Verdict(boolean sent) ->
           cluster
               .world()
               .reach(
-                  sent ? "a quiet round had parcels after all" : "a quiet round ended by a poll");
+                  sent ? "a quiet round had messages after all" : "a quiet round ended by a poll");
       default -> {}
     }
   }

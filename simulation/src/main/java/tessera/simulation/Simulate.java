@@ -48,7 +48,7 @@ public final class Simulate {
     if (workers < 2 || workers > MOST_WORKERS) {
       return refuse("a rehearsal takes 2 to " + MOST_WORKERS + " workers, not " + workers);
     }
-    Rehearsal rehearsal = Rehearsal.run((int) workers);
+    LargeClusterRun rehearsal = LargeClusterRun.run((int) workers);
     System.out.println(rehearsal);
     return rehearsal.exact() ? 0 : 1;
   }
@@ -60,7 +60,7 @@ public final class Simulate {
             world -> {
               world.logTo(System.out::println);
               if (messages) {
-                world.addObserver(new Wiretap(world));
+                world.addObserver(new Tracer(world));
               }
             });
     result.failure().ifPresent(thrown -> thrown.printStackTrace(System.out));

@@ -1,17 +1,17 @@
 package tessera.simulation;
 
-import static tessera.simulation.world.Timeline.SECOND;
+import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import tessera.engine.wire.JobState;
-import tessera.engine.wire.Request;
-import tessera.simulation.cluster.Client;
+import tessera.core.wire.JobState;
+import tessera.core.wire.Request;
 import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.Shape;
+import tessera.simulation.cluster.ClusterShape;
+import tessera.simulation.cluster.SimulatedClient;
 import tessera.simulation.fault.Fault;
 import tessera.simulation.fault.Nemesis;
 import tessera.simulation.invariant.DrainedMeansUnneeded;
@@ -23,20 +23,20 @@ import tessera.simulation.invariant.OnlySlowMachinesAreBlamed;
 import tessera.simulation.invariant.SlowWorkerIsLeftOut;
 import tessera.simulation.workload.ComparedWorkload;
 import tessera.simulation.workload.CountersWorkload;
+import tessera.simulation.workload.InstrumentedWorkload;
 import tessera.simulation.workload.LedgerWorkload;
 import tessera.simulation.workload.PublishingWorkload;
-import tessera.simulation.workload.WitnessWorkload;
 import tessera.simulation.workload.Workload;
-import tessera.simulation.world.Chance;
-import tessera.simulation.world.Pace;
-import tessera.simulation.world.Timeline;
+import tessera.simulation.world.EventQueue;
+import tessera.simulation.world.Latencies;
+import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.World;
 
 /**
  * One seed's run.
  *
  * <pre>
- * jobs run while faults strike --> faults end --> jobs must finish --> pieces must go
+ * jobs run while faults strike --> faults end --> jobs must finish --> checkpoint files must go
  * </pre>
  */
 public final class Simulation {
@@ -50,7 +50,7 @@ public final class Simulation {
   private static final long STORM = 2000 * SECOND;
 
   private final World world;
-  private final Chance chance;
+  private final SeededRandom random;
   private final Cluster cluster;
   private final boolean textIds;
   private final boolean publishing;
@@ -96,13 +96,14 @@ public final class Simulation {
     this.world = world;
     textIds = seed / 1_000_000_000 == FIRST_TEXT_ID_SEED / 1_000_000_000;
     publishing = seed / 1_000_000_000 == FIRST_PUBLISHING_SEED / 1_000_000_000;
-    chance = world.chance();
-    int kind = chance.below(13);
+    random = world.random();
+    int kind = random.below(13);
     oneSlowMachine = kind == 12;
     harmless = kind < 2;
     steady = kind == 0;
-    Shape shape = steady ? Shape.random(chance).withEqualWorkers() : Shape.random(chance);
-    world.log(shape + " " + world.pace());
+    ClusterShape shape =
+        steady ? ClusterShape.random(random).withEqualWorkers() : ClusterShape.random(random);
+    world.log(shape + " " + world.latencies());
     cluster = new Cluster(world, shape);
   }
 
@@ -112,8 +113,8 @@ public final class Simulation {
 
   /** Runs a seed in a world that is first handed to {@code watch}, which must only observe it. */
   public static Result run(long seed, Consumer<World> watch) {
-    Chance chance = new Chance(seed);
-    try (World world = new World(chance, Pace.random(chance))) {
+    SeededRandom random = new SeededRandom(seed);
+    try (World world = new World(random, Latencies.random(random))) {
       watch.accept(world);
       Optional<Throwable> failure = Optional.empty();
       try {
@@ -121,22 +122,23 @@ public final class Simulation {
       } catch (RuntimeException | AssertionError thrown) {
         failure = Optional.of(thrown);
       }
-      return new Result(seed, failure, Map.copyOf(world.reached()), world.timeline().fingerprint());
+      return new Result(
+          seed, failure, Map.copyOf(world.reached()), world.eventQueue().fingerprint());
     }
   }
 
   private void play() {
-    Timeline timeline = world.timeline();
+    EventQueue eventQueue = world.eventQueue();
     world.addObserver(new RareTraffic(cluster));
     world.addObserver(new DrainedMeansUnneeded(cluster));
     if (steady) {
       world.keepKernelsSteady();
       world.addObserver(new NobodyIsEvicted(cluster));
     }
-    for (int jobs = chance.oneIn(3) ? chance.between(2, 3) : 1; jobs > 0; jobs--) {
+    for (int jobs = random.oneIn(3) ? random.between(2, 3) : 1; jobs > 0; jobs--) {
       workloads.add(anyWorkload("job" + jobs));
     }
-    int strikes = chance.oneIn(5) ? chance.between(9, 30) : chance.between(1, 8);
+    int strikes = random.oneIn(5) ? random.between(9, 30) : random.between(1, 8);
     Nemesis nemesis =
         oneSlowMachine
             ? new Nemesis(cluster, Fault.slowForLong(), 1)
@@ -147,10 +149,10 @@ public final class Simulation {
           .watch();
       world.addObserver(new EnoughWorkersStay(cluster));
     }
-    Referee referee = new Referee(cluster, workloads, nemesis.damage());
+    StopJudge stopJudge = new StopJudge(cluster, workloads, nemesis.damage());
     if (!harmless && !oneSlowMachine) {
       // Random faults seldom take away a holder of saved data while its job is not running.
-      referee.onServiceLeftFailed(nemesis::removeAWorker);
+      stopJudge.onServiceLeftFailed(nemesis::removeAWorker);
     }
     for (Workload workload : workloads) {
       if (harmless) {
@@ -162,33 +164,33 @@ public final class Simulation {
             .onEvent(new OnlySlowMachinesAreBlamed(cluster, nemesis.damage())::check);
       }
       world.log(workload.getClass().getSimpleName() + " " + workload.submission().spec());
-      timeline.after(chance.span(SECOND / 10, 2 * SECOND), workload.submission()::submit);
+      eventQueue.after(random.span(SECOND / 10, 2 * SECOND), workload.submission()::submit);
     }
 
     // Most jobs would otherwise end before a slow machine could be noticed.
-    if (oneSlowMachine && chance.oneIn(2)) {
+    if (oneSlowMachine && random.oneIn(2)) {
       nemesis.strikeNow();
     }
-    if (chance.oneIn(4)) {
-      askForStatus(new Client(cluster, "dashboard", SECOND));
+    if (random.oneIn(4)) {
+      askForStatus(new SimulatedClient(cluster, "dashboard", SECOND));
     }
 
-    timeline.runUntil(() -> nemesis.calm() || allIdle(), STORM);
+    eventQueue.runUntil(() -> nemesis.calm() || allIdle(), STORM);
     nemesis.relent(1);
-    timeline.runUntil(nemesis::calm, STORM);
+    eventQueue.runUntil(nemesis::calm, STORM);
     world.log("the faults are over");
-    referee.awaitEnd();
+    stopJudge.awaitEnd();
     checkResults();
-    referee.awaitCleanDisks();
+    stopJudge.awaitCleanDisks();
     checkResults();
-    world.reach("simulated seconds", timeline.now() / SECOND);
+    world.reach("simulated seconds", eventQueue.now() / SECOND);
   }
 
   /** Nothing checks the answers: a leader must merely be able to give one in any state. */
-  private void askForStatus(Client client) {
+  private void askForStatus(SimulatedClient client) {
     client.ask(
         new Request.Describe(),
-        _ -> world.timeline().after(chance.around(SECOND / 4), () -> askForStatus(client)));
+        _ -> world.eventQueue().after(random.around(SECOND / 4), () -> askForStatus(client)));
   }
 
   private boolean allIdle() {
@@ -206,7 +208,7 @@ public final class Simulation {
         workload.checkResult();
       }
     }
-    world.timeline().runFor(0);
+    world.eventQueue().runFor(0);
   }
 
   private Workload anyWorkload(String name) {
@@ -216,23 +218,23 @@ public final class Simulation {
     if (textIds) {
       return ComparedWorkload.withTextIds(cluster, name);
     }
-    return switch (chance.below(8)) {
+    return switch (random.below(8)) {
       case 0 -> new LedgerWorkload(cluster, name);
       case 1, 2 -> ComparedWorkload.random(cluster, name);
       case 3, 4 -> new CountersWorkload(cluster, name);
-      default -> WitnessWorkload.random(cluster, name, chance.oneIn(8));
+      default -> InstrumentedWorkload.random(cluster, name, random.oneIn(8));
     };
   }
 
   /** Most runs have few kinds, which then come often enough to overlap with themselves. */
   private List<Fault> someFaults() {
     List<Fault> all = Fault.all();
-    if (chance.oneIn(3)) {
+    if (random.oneIn(3)) {
       return all;
     }
     List<Fault> some = new ArrayList<>();
-    for (int kinds = chance.between(1, 5); kinds > 0; kinds--) {
-      some.add(chance.among(all));
+    for (int kinds = random.between(1, 5); kinds > 0; kinds--) {
+      some.add(random.among(all));
     }
     return some;
   }

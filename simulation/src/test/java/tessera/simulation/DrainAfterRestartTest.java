@@ -1,18 +1,18 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.simulation.world.Timeline.SECOND;
+import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.engine.wire.Reply;
-import tessera.engine.wire.Request;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
 import tessera.jobs.ledger.Ledger;
-import tessera.simulation.cluster.Client;
 import tessera.simulation.cluster.Cluster;
+import tessera.simulation.cluster.SimulatedClient;
 import tessera.simulation.cluster.SoleJob;
 import tessera.simulation.invariant.DrainedMeansUnneeded;
 import tessera.simulation.workload.LedgerWorkload;
@@ -37,9 +37,9 @@ public class DrainAfterRestartTest {
   private static void drainTwice(Cluster cluster, List<Reply> replies) {
     cluster.world().addObserver(new DrainedMeansUnneeded(cluster));
     cluster.addWorker();
-    cluster.world().timeline().runFor(20 * SECOND);
+    cluster.world().eventQueue().runFor(20 * SECOND);
     Machine worker = cluster.workers().getFirst();
-    Client operator = new Client(cluster, "operator", 2 * SECOND);
+    SimulatedClient operator = new SimulatedClient(cluster, "operator", 2 * SECOND);
     Request drain = new Request.Drain(cluster.nameOf(worker));
     operator.ask(
         drain,
@@ -50,6 +50,6 @@ public class DrainAfterRestartTest {
           cluster.start(worker);
           operator.ask(drain, replies::add);
         });
-    cluster.world().timeline().runFor(20 * SECOND);
+    cluster.world().eventQueue().runFor(20 * SECOND);
   }
 }

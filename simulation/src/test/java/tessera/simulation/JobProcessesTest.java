@@ -1,7 +1,7 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.simulation.world.Timeline.SECOND;
+import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -17,19 +17,19 @@ import tessera.api.Options;
 import tessera.api.Partitioner;
 import tessera.api.Program;
 import tessera.api.Tables;
-import tessera.engine.port.Launcher.Role;
-import tessera.engine.wire.Event;
-import tessera.engine.wire.Failure;
-import tessera.engine.wire.JobSpec;
-import tessera.engine.wire.JobState;
-import tessera.engine.wire.ProcessExit;
-import tessera.engine.wire.ProcessExit.Cause;
+import tessera.core.spi.Launcher.Role;
+import tessera.core.wire.Event;
+import tessera.core.wire.Failure;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.JobState;
+import tessera.core.wire.ProcessExit;
+import tessera.core.wire.ProcessExit.Cause;
 import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.Shape;
+import tessera.simulation.cluster.ClusterShape;
 import tessera.simulation.cluster.Submission;
-import tessera.simulation.world.Chance;
+import tessera.simulation.world.Latencies;
 import tessera.simulation.world.Machine;
-import tessera.simulation.world.Pace;
+import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.SimulatedLauncher.SimulatedChild;
 import tessera.simulation.world.World;
 
@@ -37,9 +37,9 @@ import tessera.simulation.world.World;
 class JobProcessesTest {
   private static final long GIB = 1L << 30;
 
-  @AutoClose private final World world = new World(new Chance(1), Pace.USUAL);
+  @AutoClose private final World world = new World(new SeededRandom(1), Latencies.USUAL);
 
-  private final Cluster cluster = new Cluster(world, Shape.plain(3));
+  private final Cluster cluster = new Cluster(world, ClusterShape.plain(3));
   private int submissions;
 
   @ParameterizedTest
@@ -48,12 +48,12 @@ class JobProcessesTest {
     Submission victim = running("victim", JobSpec.DEFAULT_MEMORY);
     Submission neighbour = running("neighbour", JobSpec.DEFAULT_MEMORY);
 
-    child(role, "victim").life().pauseAlone();
+    child(role, "victim").process().pauseAlone();
 
     await(() -> kinds(victim).contains("recovery"));
     assertThat(last(victim, "recovery").get("cause").orElseThrow()).endsWith("stopped answering");
     assertThat(last(victim, "recovery").get("workers")).contains("3");
-    world.timeline().runFor(10 * SECOND);
+    world.eventQueue().runFor(10 * SECOND);
     assertThat(kinds(neighbour)).doesNotContain("fault", "recovery", "moved");
   }
 
@@ -91,7 +91,7 @@ class JobProcessesTest {
     for (int crash = 0; crash < 8; crash++) {
       child(crash % 2 == 0 ? Role.EXECUTOR : Role.DRIVER, "lucky")
           .end(new ProcessExit(Cause.CRASHED, "crashed"));
-      world.timeline().runFor(2 * SECOND);
+      world.eventQueue().runFor(2 * SECOND);
     }
     assertThat(job.state()).isEqualTo(JobState.RUNNING);
     assertThat(kinds(job)).filteredOn("recovery"::equals).hasSize(8);
@@ -116,7 +116,7 @@ class JobProcessesTest {
   void whenJobsWithoutBudgetsTakeTooMuchTheOneThatIsGrowingFails() {
     Submission steady = running("steady", JobSpec.DEFAULT_MEMORY);
     child(Role.EXECUTOR, "steady").setResidentBytes(4 * GIB);
-    world.timeline().runFor(30 * SECOND);
+    world.eventQueue().runFor(30 * SECOND);
     Submission growing = running("growing", JobSpec.DEFAULT_MEMORY);
 
     child(Role.EXECUTOR, "growing").setResidentBytes(2 * GIB);
@@ -137,14 +137,14 @@ class JobProcessesTest {
     assertThat(used).extracting(SimulatedChild::job).containsOnly("next");
 
     next.cancel();
-    await(() -> used.stream().noneMatch(child -> child.life().running()));
+    await(() -> used.stream().noneMatch(child -> child.process().running()));
   }
 
   @Test
   void aJobNeverLearnsOfAnIdleProcessThatWasPaused() {
-    world.timeline().runFor(2 * SECOND);
-    child(Role.DRIVER, "").life().pauseAlone();
-    child(Role.EXECUTOR, "").life().pauseAlone();
+    world.eventQueue().runFor(2 * SECOND);
+    child(Role.DRIVER, "").process().pauseAlone();
+    child(Role.EXECUTOR, "").process().pauseAlone();
 
     assertThat(kinds(running("job", JobSpec.DEFAULT_MEMORY))).doesNotContain("fault");
   }
@@ -168,14 +168,14 @@ class JobProcessesTest {
   /** The job's driver, or its executor on the first worker. */
   private SimulatedChild child(Role role, String job) {
     Machine machine = (role == Role.DRIVER ? cluster.controllers() : cluster.workers()).getFirst();
-    return machine.life().orElseThrow().children().stream()
+    return machine.process().orElseThrow().children().stream()
         .filter(child -> child.job().equals(job))
         .findFirst()
         .orElseThrow();
   }
 
   private void await(BooleanSupplier condition) {
-    assertThat(world.timeline().runUntil(condition, 30 * SECOND)).isTrue();
+    assertThat(world.eventQueue().runUntil(condition, 30 * SECOND)).isTrue();
   }
 
   private static List<String> kinds(Submission job) {

@@ -1,8 +1,8 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.simulation.world.Timeline.MILLISECOND;
-import static tessera.simulation.world.Timeline.SECOND;
+import static tessera.simulation.world.EventQueue.MILLISECOND;
+import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -13,30 +13,30 @@ import tessera.api.Kernel;
 import tessera.api.LongTable;
 import tessera.api.Merge;
 import tessera.api.Partitioner;
-import tessera.engine.wire.Event;
-import tessera.engine.wire.JobSpec;
+import tessera.core.wire.Event;
+import tessera.core.wire.JobSpec;
 import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.Shape;
+import tessera.simulation.cluster.ClusterShape;
 import tessera.simulation.cluster.Submission;
-import tessera.simulation.world.Chance;
-import tessera.simulation.world.Pace;
+import tessera.simulation.world.Latencies;
+import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.World;
 
 /** A job's events end with how it stopped, even if a checkpoint was being recorded just then. */
 class LastEventTest {
   /** Recording the first checkpoint takes longer than all the rounds. */
-  private static final Pace SLOW_RECORD =
-      new Pace(
-          Pace.USUAL.loop(),
-          Pace.USUAL.task(),
-          Pace.USUAL.kernel(),
-          Pace.USUAL.network(),
-          Pace.USUAL.disk(),
+  private static final Latencies SLOW_RECORD =
+      new Latencies(
+          Latencies.USUAL.loop(),
+          Latencies.USUAL.task(),
+          Latencies.USUAL.kernel(),
+          Latencies.USUAL.network(),
+          Latencies.USUAL.disk(),
           800 * MILLISECOND);
 
-  @AutoClose private final World world = new World(new Chance(1), SLOW_RECORD);
+  @AutoClose private final World world = new World(new SeededRandom(1), SLOW_RECORD);
 
-  private final Cluster cluster = new Cluster(world, Shape.plain(3));
+  private final Cluster cluster = new Cluster(world, ClusterShape.plain(3));
 
   @Test
   void nothingFollowsDone() {
@@ -79,7 +79,7 @@ class LastEventTest {
   }
 
   private List<String> kindsOnceStopped(Submission job) {
-    assertThat(world.timeline().runUntil(() -> job.state().stopped(), 60 * SECOND))
+    assertThat(world.eventQueue().runUntil(() -> job.state().stopped(), 60 * SECOND))
         .as("the job stops")
         .isTrue();
     return job.events().stream().map(Event::kind).toList();

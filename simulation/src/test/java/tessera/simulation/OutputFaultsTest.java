@@ -130,7 +130,7 @@ class OutputFaultsTest {
         cluster,
         machine -> {
           if (machine.equals(doomed)) {
-            cluster.world().timeline().after(1, doomed::cutPower);
+            cluster.world().eventQueue().after(1, doomed::cutPower);
           }
         });
   }

@@ -2,7 +2,7 @@ package tessera.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.simulation.world.Timeline.SECOND;
+import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,16 +14,16 @@ import tessera.api.Options;
 import tessera.api.Output;
 import tessera.api.Program;
 import tessera.api.Tables;
-import tessera.engine.wire.JobSpec;
-import tessera.engine.wire.JobState;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.JobState;
 import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.Shape;
+import tessera.simulation.cluster.ClusterShape;
 import tessera.simulation.cluster.Submission;
-import tessera.simulation.world.Chance;
 import tessera.simulation.world.Disk;
+import tessera.simulation.world.Latencies;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
-import tessera.simulation.world.Pace;
+import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.World;
 
 /** Who may write to an output, and what {@code resume} makes of the one that is there. */
@@ -31,9 +31,9 @@ class OutputOwnershipTest {
   private static final String OUTPUT = World.SHARED + "/output";
   private static final String FOREIGN_CLAIM = OUTPUT + "/_staging-1000000000abc";
 
-  @AutoClose private final World world = new World(new Chance(1), Pace.USUAL);
+  @AutoClose private final World world = new World(new SeededRandom(1), Latencies.USUAL);
 
-  private final Cluster cluster = new Cluster(world, Shape.plain(3));
+  private final Cluster cluster = new Cluster(world, ClusterShape.plain(3));
 
   @Test
   void theClaimOfAJobThatDiedWithItsClusterIsTakenOverAndRemoved() {
@@ -49,7 +49,7 @@ class OutputOwnershipTest {
   void aJobIsRefusedWhileAnotherClusterRenewsItsLease() {
     world.shared().makeDirectory(FOREIGN_CLAIM + "/_owner-theirs");
     world
-        .timeline()
+        .eventQueue()
         .after(8 * SECOND, () -> world.shared().put(FOREIGN_CLAIM + "/_lease-1-1", new byte[0]));
 
     Submission refused = submit("ours", 3);
@@ -62,7 +62,7 @@ class OutputOwnershipTest {
   void ofTwoJobsSubmittedAtOnceExactlyOneIsAdmitted() {
     List<Submission> both = List.of(submit("red", 4), submit("blue", 4));
 
-    world.timeline().runFor(30 * SECOND);
+    world.eventQueue().runFor(30 * SECOND);
 
     assertThat(both).filteredOn(Submission::accepted).hasSize(1);
   }
@@ -70,7 +70,7 @@ class OutputOwnershipTest {
   @Test
   void aJobWhoseClaimWasRevokedFailsWithoutRunningToItsEnd() {
     Submission waiting = submit("waiting", 4);
-    world.timeline().runFor(5 * SECOND);
+    world.eventQueue().runFor(5 * SECOND);
 
     world.shared().erase();
 
@@ -108,12 +108,12 @@ class OutputOwnershipTest {
           @Override
           public void created(Machine machine, Disk disk, String location) {
             if (location.equals(OUTPUT + "/_SUCCESS") && marker().contains("first")) {
-              world.timeline().after(40 * SECOND, disk.health().takeDown());
+              world.eventQueue().after(40 * SECOND, disk.health().takeDown());
             }
           }
         });
     assertThat(awaitStop(job)).isEqualTo(JobState.FAILED);
-    world.timeline().runFor(40 * SECOND);
+    world.eventQueue().runFor(40 * SECOND);
     return job;
   }
 
@@ -144,7 +144,7 @@ class OutputOwnershipTest {
   }
 
   private JobState awaitStop(Submission submission) {
-    world.timeline().runUntil(() -> submission.state().stopped(), 60 * SECOND);
+    world.eventQueue().runUntil(() -> submission.state().stopped(), 60 * SECOND);
     return submission.state();
   }
 

@@ -14,20 +14,20 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.engine.wire.JobSpec;
-import tessera.engine.wire.JobState;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.JobState;
 import tessera.jobs.ledger.Ledger;
 import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.Shape;
+import tessera.simulation.cluster.ClusterShape;
 import tessera.simulation.cluster.SoleJob;
 import tessera.simulation.cluster.Submission;
 import tessera.simulation.invariant.Lines;
 import tessera.simulation.workload.LedgerWorkload;
-import tessera.simulation.world.Chance;
+import tessera.simulation.world.EventQueue;
+import tessera.simulation.world.Latencies;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
-import tessera.simulation.world.Pace;
-import tessera.simulation.world.Timeline;
+import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.World;
 
 /** What large networks do: they forget idle paths, and some machines can open no new ones. */
@@ -70,7 +70,7 @@ class PathsTest {
               stage
                   .cluster()
                   .workers()
-                  .forEach(worker -> worker.setHandshakeDelay(1500 * Timeline.MILLISECOND));
+                  .forEach(worker -> worker.setHandshakeDelay(1500 * EventQueue.MILLISECOND));
             })
         .requireDone();
 
@@ -88,8 +88,8 @@ class PathsTest {
 
   @Test
   void pathsStayInUseBetweenJobs() {
-    try (World world = new World(new Chance(1), Pace.USUAL)) {
-      Cluster cluster = new Cluster(world, Shape.plain(4));
+    try (World world = new World(new SeededRandom(1), Latencies.USUAL)) {
+      Cluster cluster = new Cluster(world, ClusterShape.plain(4));
       UsedPaths paths = new UsedPaths(cluster);
       cluster.offer("job", Ledger::new);
       List<String> options = new ArrayList<>(size.options());
@@ -99,13 +99,13 @@ class PathsTest {
               cluster,
               new JobSpec("job", 1, "job", new byte[0], options, World.SHARED, 4, 1, "", WORKERS));
       submission.submit();
-      world.timeline().runUntil(() -> submission.state().stopped(), 600 * Timeline.SECOND);
-      world.timeline().runFor(100 * Timeline.SECOND);
+      world.eventQueue().runUntil(() -> submission.state().stopped(), 600 * EventQueue.SECOND);
+      world.eventQueue().runFor(100 * EventQueue.SECOND);
 
       assertThat(submission.state()).isEqualTo(JobState.DONE);
       assertThat(paths.lastUsed.values())
           .hasSize(6)
-          .allMatch(used -> world.timeline().now() - used < 15 * Timeline.SECOND);
+          .allMatch(used -> world.eventQueue().now() - used < 15 * EventQueue.SECOND);
     }
   }
 
@@ -118,7 +118,7 @@ class PathsTest {
         .onRound(
             4,
             () -> {
-              if (machine.life().isPresent()) {
+              if (machine.process().isPresent()) {
                 paths.forbidAllOthers();
                 machine.cutPower();
               }
@@ -147,7 +147,7 @@ class PathsTest {
     @Override
     public void sent(Machine from, Machine to, ByteBuffer frame) {
       if (counts(from, to)) {
-        lastUsed.put(Set.of(from, to), cluster.world().timeline().now());
+        lastUsed.put(Set.of(from, to), cluster.world().eventQueue().now());
       }
     }
   }

@@ -2,7 +2,7 @@ package tessera.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.simulation.world.Timeline.SECOND;
+import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -27,29 +27,29 @@ import tessera.api.Program;
 import tessera.api.PublishedInput;
 import tessera.api.Row;
 import tessera.api.Tables;
-import tessera.engine.exchange.Tuning;
-import tessera.engine.published.KeyList;
-import tessera.engine.wire.Failure;
-import tessera.engine.wire.JobSpec;
-import tessera.engine.wire.JobState;
-import tessera.engine.wire.Reply;
-import tessera.engine.wire.Request;
-import tessera.engine.wire.TableInfo;
-import tessera.jobs.frontier.Frontier;
-import tessera.jobs.frontier.protocol.Answer;
-import tessera.jobs.frontier.protocol.Command;
-import tessera.jobs.frontier.protocol.Envelope;
-import tessera.jobs.frontier.protocol.QueueName;
-import tessera.jobs.frontier.protocol.Url;
+import tessera.core.published.KeyList;
+import tessera.core.shuffle.ShuffleSettings;
+import tessera.core.wire.Failure;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.JobState;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+import tessera.core.wire.TableInfo;
+import tessera.frontier.Frontier;
+import tessera.frontier.protocol.Answer;
+import tessera.frontier.protocol.Command;
+import tessera.frontier.protocol.Envelope;
+import tessera.frontier.protocol.QueueName;
+import tessera.frontier.protocol.Url;
 import tessera.jobs.pagerank.PageRank;
-import tessera.simulation.cluster.Client;
 import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.Shape;
+import tessera.simulation.cluster.ClusterShape;
+import tessera.simulation.cluster.SimulatedClient;
 import tessera.simulation.cluster.Submission;
 import tessera.simulation.invariant.Lines;
-import tessera.simulation.world.Chance;
+import tessera.simulation.world.Latencies;
 import tessera.simulation.world.Machine;
-import tessera.simulation.world.Pace;
+import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.World;
 
 /** Published tables in situations that random faults seldom reach. */
@@ -60,10 +60,10 @@ class PublishedTablesTest {
       LongStream.range(0, 50).mapToObj(key -> "k" + key).toList();
   private static final QueueName HOST = new QueueName("crawl", "host");
 
-  private final World world = new World(new Chance(1), Pace.USUAL);
+  private final World world = new World(new SeededRandom(1), Latencies.USUAL);
   private final Cluster cluster =
-      new Cluster(world, new Shape(3, 5, 1, 0, 2 * SECOND, Tuning.DEFAULT));
-  private final Client client = new Client(cluster, "client", 2 * SECOND);
+      new Cluster(world, new ClusterShape(3, 5, 1, 0, 2 * SECOND, ShuffleSettings.DEFAULT));
+  private final SimulatedClient client = new SimulatedClient(cluster, "client", 2 * SECOND);
   private int jobs;
 
   /** Writes {@code --lines}, such as "a 1;b 2". A field is a number if it looks like one. */
@@ -111,7 +111,7 @@ class PublishedTablesTest {
       }
       worker.kill();
       if (fate.equals("corrupt")) {
-        piecesOn(worker).forEach(worker.disk()::corrupt);
+        checkpointFilesOn(worker).forEach(worker.disk()::corrupt);
       } else {
         worker.disk().erase();
       }
@@ -119,7 +119,7 @@ class PublishedTablesTest {
         cluster.rename(worker);
       }
       cluster.start(worker);
-      world.timeline().runFor(fate.equals("drained") ? SECOND : 30 * SECOND);
+      world.eventQueue().runFor(fate.equals("drained") ? SECOND : 30 * SECOND);
     }
 
     assertThat(lookUp(describe(), KEYS)).isEqualTo(linesWith(7));
@@ -129,13 +129,13 @@ class PublishedTablesTest {
   @Test
   void copiesThatVanishUnderARunningWorkerAreRepaired() {
     publish(linesWith(7));
-    world.timeline().runFor(30 * SECOND);
+    world.eventQueue().runFor(30 * SECOND);
 
     for (Machine worker : cluster.workers()) {
       worker.disk().erase();
       worker.disk().makeDirectory(Cluster.STATE);
       assertThat(lookUp(describe(), KEYS)).isEqualTo(linesWith(7));
-      world.timeline().runFor(10 * SECOND);
+      world.eventQueue().runFor(10 * SECOND);
     }
 
     assertThat(lookUp(describe(), KEYS)).isEqualTo(linesWith(7));
@@ -163,17 +163,18 @@ class PublishedTablesTest {
     publish(linesWith(2));
 
     for (int reads = 0; reads < 5; reads++) {
-      world.timeline().runFor(20 * SECOND);
+      world.eventQueue().runFor(20 * SECOND);
       assertThat(lookUp(first, KEYS)).isEqualTo(linesWith(1));
     }
     ask(new Request.DropTable("table", first.version()));
     assertThat(lookUp(describe(), KEYS)).isEqualTo(linesWith(2));
     ask(new Request.DropTable("table", describe().version()));
-    world.timeline().runFor(40 * SECOND);
+    world.eventQueue().runFor(40 * SECOND);
 
     assertThat(ask(KeyList.split(first, KEYS).getFirst().request(false)))
         .isEqualTo(new Reply.VersionGone());
-    assertThat(cluster.workers().stream().flatMap(worker -> piecesOn(worker).stream())).isEmpty();
+    assertThat(cluster.workers().stream().flatMap(worker -> checkpointFilesOn(worker).stream()))
+        .isEmpty();
   }
 
   @ParameterizedTest
@@ -243,7 +244,7 @@ class PublishedTablesTest {
     Submission job = run(() -> summing);
     ask(new Request.DropTable("table", describe().version()));
     cluster.ensemble().leader().kill();
-    world.timeline().runFor(PATIENCE);
+    world.eventQueue().runFor(PATIENCE);
 
     broken[0] = false;
     job.resume();
@@ -312,7 +313,9 @@ class PublishedTablesTest {
     publish(List.of("b 2", "c 3"));
     cluster
         .workers()
-        .forEach(worker -> piecesOn(worker).forEach(each -> worker.disk().put(each, new byte[0])));
+        .forEach(
+            worker ->
+                checkpointFilesOn(worker).forEach(each -> worker.disk().put(each, new byte[0])));
     submit("frontier", Frontier::new, "--port=1", "--order-by=table");
     put("a", "b", "c");
 
@@ -344,11 +347,11 @@ class PublishedTablesTest {
 
   /** Waits out any recovery, and the politeness delay that starts with it. */
   private List<Url> leaseAndHold(int count) {
-    world.timeline().runFor(30 * SECOND);
+    world.eventQueue().runFor(30 * SECOND);
     call(new Command.IsActive());
     Command.Wanted wanted = new Command.Wanted(Optional.empty(), Optional.empty(), count, 1 << 30);
-    world.timeline().runFor(30 * SECOND);
-    Answer answer = call(new Command.Lease(world.chance().bits(), wanted, 1, 0, 1));
+    world.eventQueue().runFor(30 * SECOND);
+    Answer answer = call(new Command.Lease(world.random().bits(), wanted, 1, 0, 1));
     return ((Answer.Leased) answer).urls();
   }
 
@@ -405,8 +408,8 @@ class PublishedTablesTest {
         .toList();
   }
 
-  private static List<String> piecesOn(Machine worker) {
-    return worker.disk().filesUnder(Cluster.STATE + "/pieces");
+  private static List<String> checkpointFilesOn(Machine worker) {
+    return worker.disk().filesUnder(Cluster.STATE + "/checkpoint-files");
   }
 
   private Reply ask(Request request) {
@@ -417,6 +420,6 @@ class PublishedTablesTest {
   }
 
   private void await(BooleanSupplier condition) {
-    assertThat(world.timeline().runUntil(condition, PATIENCE)).as("in time").isTrue();
+    assertThat(world.eventQueue().runUntil(condition, PATIENCE)).as("in time").isTrue();
   }
 }

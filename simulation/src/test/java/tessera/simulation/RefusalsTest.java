@@ -11,9 +11,9 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tessera.engine.checkpoint.Manifest;
-import tessera.engine.wire.Failure;
-import tessera.engine.wire.Wire;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.wire.Failure;
+import tessera.core.wire.Wire;
 import tessera.jobs.pagerank.PageRank;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.SoleJob;
@@ -49,7 +49,7 @@ class RefusalsTest {
   }
 
   @Test
-  void aRecordThatWentBackInTimeIsRefusedAndNoPieceIsRemoved() {
+  void aRecordThatWentBackInTimeIsRefusedAndNoCheckpointFileIsRemoved() {
     Map<String, byte[]> backup = new HashMap<>();
     Map<String, byte[]> latest = new HashMap<>();
     List<Machine> workers = new ArrayList<>();
@@ -80,12 +80,12 @@ class RefusalsTest {
         workers.stream()
             .flatMap(worker -> worker.disk().filesUnder(Cluster.STATE).stream())
             .toList();
-    assertThat(saved.pieces())
+    assertThat(saved.checkpointFiles())
         .isNotEmpty()
         .allSatisfy(
-            piece ->
+            checkpointFile ->
                 assertThat(files)
-                    .filteredOn(file -> file.endsWith(piece.name().fileName()))
+                    .filteredOn(file -> file.endsWith(checkpointFile.name().fileName()))
                     .hasSize(3));
   }
 

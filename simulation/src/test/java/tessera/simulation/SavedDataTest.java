@@ -1,7 +1,7 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.simulation.world.Timeline.SECOND;
+import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -13,21 +13,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.ServedTable;
 import tessera.api.TableReply;
 import tessera.api.TableRequest;
-import tessera.engine.exchange.Tuning;
-import tessera.engine.wire.JobSpec;
-import tessera.engine.wire.JobState;
-import tessera.engine.wire.Reply;
-import tessera.engine.wire.Request;
-import tessera.engine.wire.Status;
+import tessera.core.shuffle.ShuffleSettings;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.JobState;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+import tessera.core.wire.Status;
 import tessera.jobs.counters.Counters;
-import tessera.simulation.cluster.Client;
 import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.Shape;
+import tessera.simulation.cluster.ClusterShape;
+import tessera.simulation.cluster.SimulatedClient;
 import tessera.simulation.cluster.Submission;
 import tessera.simulation.workload.BreakableService;
-import tessera.simulation.world.Chance;
+import tessera.simulation.world.Latencies;
 import tessera.simulation.world.Machine;
-import tessera.simulation.world.Pace;
+import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.World;
 
 /**
@@ -37,10 +37,10 @@ class SavedDataTest {
   private static final int KEYS = 40;
   private static final long PATIENCE = 120 * SECOND;
 
-  private final World world = new World(new Chance(1), Pace.USUAL);
+  private final World world = new World(new SeededRandom(1), Latencies.USUAL);
   private final BreakableService counters = new BreakableService(Counters::new);
   private Cluster cluster;
-  private Client client;
+  private SimulatedClient client;
   private Submission job;
   private int updatesOfEachKey;
 
@@ -58,7 +58,7 @@ class SavedDataTest {
       worker.kill();
       worker.disk().erase();
       cluster.start(worker);
-      world.timeline().runFor(SECOND);
+      world.eventQueue().runFor(SECOND);
     }
     resumeAndCheck();
   }
@@ -71,7 +71,10 @@ class SavedDataTest {
     for (Machine worker : cluster.workers()) {
       worker.kill();
       if (fate.equals("corrupt")) {
-        worker.disk().filesUnder(Cluster.STATE + "/pieces").forEach(worker.disk()::corrupt);
+        worker
+            .disk()
+            .filesUnder(Cluster.STATE + "/checkpoint-files")
+            .forEach(worker.disk()::corrupt);
       } else {
         worker.disk().erase();
       }
@@ -79,13 +82,13 @@ class SavedDataTest {
         cluster.rename(worker);
       }
       cluster.start(worker);
-      world.timeline().runFor(30 * SECOND);
+      world.eventQueue().runFor(30 * SECOND);
     }
     resumeAndCheck();
   }
 
   @Test
-  void jobThatWaitsForSomeHoldersHasItsOtherPiecesMoved() {
+  void jobThatWaitsForSomeHoldersHasItsOtherCheckpointFilesMoved() {
     start(6);
     // Copies stay within groups: the even workers, and the odd ones.
     List<Machine> even = List.of(worker(0), worker(2), worker(4));
@@ -107,7 +110,7 @@ class SavedDataTest {
     assertThat(ask(drain(worker(0)))).isInstanceOf(Reply.Accepted.class);
     List<Reply> replies = new ArrayList<>();
     client.ask(drain(worker(1)), replies::add);
-    world.timeline().runFor(PATIENCE);
+    world.eventQueue().runFor(PATIENCE);
     assertThat(replies).isEmpty();
     assertThat(statusOf(worker(1)).excluded()).contains("counters still needs it");
 
@@ -124,13 +127,13 @@ class SavedDataTest {
     assertThat(ask(drain(worker(3)))).isInstanceOf(Reply.Accepted.class);
     cluster.ensemble().leader().kill();
     updateEveryKey(PATIENCE);
-    world.timeline().runFor(60 * SECOND);
+    world.eventQueue().runFor(60 * SECOND);
     assertThat(statusOf(worker(3)).partitions()).isZero();
     assertThat(statusOf(worker(3)).excluded()).contains("drained");
 
     worker(3).kill();
     cluster.start(worker(3));
-    world.timeline().runFor(60 * SECOND);
+    world.eventQueue().runFor(60 * SECOND);
     assertThat(statusOf(worker(3)).partitions()).isPositive();
   }
 
@@ -154,7 +157,7 @@ class SavedDataTest {
     var _ = worker(1).disk().health().fill();
     List<Reply> replies = new ArrayList<>();
     client.ask(updates(), replies::add);
-    world.timeline().runFor(30 * SECOND);
+    world.eventQueue().runFor(30 * SECOND);
     assertThat(replies).isEmpty();
     assertThat(status().jobs().getFirst().detail()).contains("worker-1", "No space left");
 
@@ -183,7 +186,7 @@ class SavedDataTest {
     worker(0).kill();
     List<Reply> replies = new ArrayList<>();
     client.ask(updates(), replies::add);
-    world.timeline().runFor(30 * SECOND);
+    world.eventQueue().runFor(30 * SECOND);
     assertThat(replies).isEmpty();
     assertThat(status().jobs().getFirst().detail()).contains("worker-1", "slow");
 
@@ -207,8 +210,9 @@ class SavedDataTest {
   }
 
   private void start(int workers) {
-    cluster = new Cluster(world, new Shape(3, workers, 1, 0, 2 * SECOND, Tuning.DEFAULT));
-    client = new Client(cluster, "client", 2 * SECOND);
+    cluster =
+        new Cluster(world, new ClusterShape(3, workers, 1, 0, 2 * SECOND, ShuffleSettings.DEFAULT));
+    client = new SimulatedClient(cluster, "client", 2 * SECOND);
     cluster.offer("counters", counters);
     job =
         new Submission(
@@ -256,7 +260,7 @@ class SavedDataTest {
 
   private void updateEveryKey(long withinNanos) {
     assertThat(ask(updates(), withinNanos)).isInstanceOf(Reply.Served.class);
-    world.timeline().runFor(SECOND);
+    world.eventQueue().runFor(SECOND);
   }
 
   private Request updates() {
@@ -307,7 +311,7 @@ class SavedDataTest {
   }
 
   private void await(BooleanSupplier condition, long withinNanos) {
-    world.timeline().runUntil(condition, withinNanos);
+    world.eventQueue().runUntil(condition, withinNanos);
     assertThat(condition.getAsBoolean()).as("in time; the job is %s", job.state()).isTrue();
   }
 }

@@ -21,14 +21,14 @@ class SimulationTest {
           "a drained worker was taken away",
           "a failed job was left until the faults were over",
           "a failed job was resumed",
-          "a go-between reported a refusal",
-          "a piece was saved as stripes",
+          "a heartbeat relay reported a refusal",
+          "a checkpoint file was saved as stripes",
           "a quiet round ended by a poll",
-          "a quiet round had parcels after all",
+          "a quiet round had messages after all",
           "a serving job stopped for want of its checkpoint",
           "a serving job waited for disks that were gone",
           "a task was interrupted in I/O",
-          "a worker relied on go-betweens alone",
+          "a worker relied on heartbeat relays alone",
           "a worker was summoned",
           "a write landed without its leader knowing",
           "a write met a full disk",
@@ -43,7 +43,7 @@ class SimulationTest {
           "output parts were kept",
           "outside reads answered",
           "outside updates acknowledged",
-          "pieces were re-replicated",
+          "checkpoint files were re-replicated",
           "two controllers believed that they led");
 
   @Test
@@ -93,7 +93,7 @@ class SimulationTest {
 
   @Test
   void onALargeClusterNoWorkerTalksToAllAndARoundCostsTheControllerAFewMessages() {
-    Rehearsal rehearsal = Rehearsal.run(150);
+    LargeClusterRun rehearsal = LargeClusterRun.run(150);
 
     assertThat(rehearsal.exact()).isTrue();
     assertThat(rehearsal.recoveries()).isEqualTo(1);

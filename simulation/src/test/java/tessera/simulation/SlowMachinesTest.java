@@ -1,7 +1,7 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.simulation.world.Timeline.MILLISECOND;
+import static tessera.simulation.world.EventQueue.MILLISECOND;
 
 import java.util.List;
 import java.util.Map;
@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tessera.api.Job;
 import tessera.api.Kernel;
 import tessera.api.Partition;
-import tessera.engine.wire.Event;
+import tessera.core.wire.Event;
 import tessera.jobs.ledger.Ledger;
 import tessera.simulation.cluster.Interception;
 import tessera.simulation.cluster.SoleJob;

@@ -1,7 +1,7 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.simulation.world.Timeline.MILLISECOND;
+import static tessera.simulation.world.EventQueue.MILLISECOND;
 
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -9,9 +9,9 @@ import tessera.jobs.ledger.Ledger;
 import tessera.simulation.cluster.SoleJob;
 import tessera.simulation.invariant.Lines;
 import tessera.simulation.workload.LedgerWorkload;
-import tessera.simulation.world.Life;
+import tessera.simulation.world.EventQueue;
 import tessera.simulation.world.Machine;
-import tessera.simulation.world.Timeline;
+import tessera.simulation.world.SimulatedProcess;
 
 class StallingWorkerTest {
   private final LedgerWorkload.Size size = new LedgerWorkload.Size(600, 4, 5, 40);
@@ -33,14 +33,14 @@ class StallingWorkerTest {
   }
 
   private static void stallFromRoundThree(SoleJob.Stage stage) {
-    Timeline timeline = stage.cluster().world().timeline();
+    EventQueue eventQueue = stage.cluster().world().eventQueue();
     Machine worker = stage.cluster().workers().get(2);
-    stage.submission().onRound(3, () -> stall(timeline, worker.life().orElseThrow()));
+    stage.submission().onRound(3, () -> stall(eventQueue, worker.process().orElseThrow()));
   }
 
-  private static void stall(Timeline timeline, Life life) {
-    life.pause();
-    timeline.after(300 * MILLISECOND, life::resume);
-    timeline.after(350 * MILLISECOND, () -> stall(timeline, life));
+  private static void stall(EventQueue eventQueue, SimulatedProcess process) {
+    process.pause();
+    eventQueue.after(300 * MILLISECOND, process::resume);
+    eventQueue.after(350 * MILLISECOND, () -> stall(eventQueue, process));
   }
 }

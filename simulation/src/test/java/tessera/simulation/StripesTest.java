@@ -21,28 +21,28 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Job;
 import tessera.api.Kernel;
-import tessera.engine.checkpoint.Manifest;
-import tessera.engine.exchange.Tuning;
-import tessera.engine.wire.Event;
-import tessera.engine.wire.JobSpec;
-import tessera.engine.wire.JobState;
-import tessera.engine.wire.Wire;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.shuffle.ShuffleSettings;
+import tessera.core.wire.Event;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.JobState;
+import tessera.core.wire.Wire;
 import tessera.jobs.pagerank.PageRank;
 import tessera.simulation.cluster.Cluster;
+import tessera.simulation.cluster.ClusterShape;
 import tessera.simulation.cluster.Interception;
-import tessera.simulation.cluster.Shape;
 import tessera.simulation.cluster.SoleJob;
 import tessera.simulation.cluster.Submission;
 import tessera.simulation.invariant.Lines;
-import tessera.simulation.world.Chance;
 import tessera.simulation.world.Disk;
+import tessera.simulation.world.EventQueue;
+import tessera.simulation.world.Latencies;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
-import tessera.simulation.world.Pace;
-import tessera.simulation.world.Timeline;
+import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.World;
 
-/** Every way of losing two disks, under a checkpoint all of whose pieces are striped. */
+/** Every way of losing two disks, under a checkpoint all of whose checkpoint files are striped. */
 @Execution(ExecutionMode.CONCURRENT)
 class StripesTest {
   private static final String LINKS = "/shared/links";
@@ -52,8 +52,8 @@ class StripesTest {
   /** A narrow window makes the cells small, so that each segment spans several rows. */
   private static final int IN_FLIGHT_BYTES = 300;
 
-  private static final Shape DIRECT = shape(6, 80);
-  private static final Shape GRID = shape(36, 1);
+  private static final ClusterShape DIRECT = shape(6, 80);
+  private static final ClusterShape GRID = shape(36, 1);
 
   private static final SoleJob JOB =
       new SoleJob(
@@ -62,7 +62,7 @@ class StripesTest {
           Map.of(LINKS, randomLinks()));
   private static final List<String> CLEAN = ranks(JOB.run(1, PARTITIONS, 1, _ -> {}));
 
-  /** What can happen to a worker's pieces. */
+  /** What can happen to a worker's checkpoint files. */
   private enum Harm {
     GONE,
     EMPTY,
@@ -72,7 +72,7 @@ class StripesTest {
       worker.kill();
       Disk disk = worker.disk();
       if (this == CORRUPT) {
-        disk.filesUnder(Cluster.STATE + "/pieces").forEach(disk::corrupt);
+        disk.filesUnder(Cluster.STATE + "/checkpoint-files").forEach(disk::corrupt);
       } else {
         disk.erase();
       }
@@ -104,16 +104,20 @@ class StripesTest {
   }
 
   @Test
-  void onAGridAPieceIsRebuiltWithoutItsWriterAndAnyOtherHolder() {
+  void onAGridACheckpointFileIsRebuiltWithoutItsWriterAndAnyOtherHolder() {
     for (int other = 1; other < 6; other++) {
       List<Integer> victims = List.of(0, other);
-      survive(GRID, other, (cluster, piece) -> lose(cluster, piece, victims));
+      survive(GRID, other, (cluster, checkpointFile) -> lose(cluster, checkpointFile, victims));
     }
   }
 
   @Test
   void aThirdLostDiskCostsTheCheckpointButNotTheAnswer() {
-    List<Event> events = run(DIRECT, 1, (cluster, piece) -> lose(cluster, piece, List.of(0, 1, 2)));
+    List<Event> events =
+        run(
+            DIRECT,
+            1,
+            (cluster, checkpointFile) -> lose(cluster, checkpointFile, List.of(0, 1, 2)));
 
     assertThat(events).anyMatch(event -> event.kind().equals("checkpoint_lost"));
   }
@@ -121,7 +125,8 @@ class StripesTest {
   /** Four and six workers have no spare holder, and write fewer stripes or none. */
   @ParameterizedTest
   @CsvSource({"4, hung", "4, full", "6, hung", "6, full", "9, hung", "9, full"})
-  void piecesGoRoundADiskThatTakesNoWritesAndStillSurviveTwoLosses(int workers, String trouble) {
+  void checkpointFilesGoRoundADiskThatTakesNoWritesAndStillSurviveTwoLosses(
+      int workers, String trouble) {
     List<Manifest> recorded = new ArrayList<>();
     SoleJob.Ending ending =
         JOB.run(
@@ -132,9 +137,9 @@ class StripesTest {
               Cluster cluster = stage.cluster();
               Machine sick = cluster.workers().get(1);
               // Any sooner, and the worker could not read its disk to start.
-              cluster.world().timeline().runFor(Timeline.SECOND);
+              cluster.world().eventQueue().runFor(EventQueue.SECOND);
               if (trouble.equals("hung")) {
-                sick.disk().health().stall(10_000 * Timeline.SECOND);
+                sick.disk().health().stall(10_000 * EventQueue.SECOND);
               } else {
                 var _ = sick.disk().health().fill();
               }
@@ -146,16 +151,16 @@ class StripesTest {
     assertThat(ending.events().stream().map(Event::kind))
         .contains("recovery")
         .doesNotContain("checkpoint_lost");
-    assertThat(recorded.getFirst().pieces())
+    assertThat(recorded.getFirst().checkpointFiles())
         .hasSize(workers)
-        .noneMatch(piece -> piece.holders().contains("worker-1"));
+        .noneMatch(checkpointFile -> checkpointFile.holders().contains("worker-1"));
   }
 
   /** Its segments are longer than a worker may hold at once, so they are copied in parts. */
   @ParameterizedTest
   @EnumSource(names = {"GONE", "EMPTY"})
   void stripesOfAFailedJobAreRepairedBeforeTwoMoreDisksAreLost(Harm harm) {
-    try (World world = new World(new Chance(1), Pace.USUAL)) {
+    try (World world = new World(new SeededRandom(1), Latencies.USUAL)) {
       Cluster cluster = new Cluster(world, DIRECT);
       JOB.inputs().forEach(world.shared()::put);
       AtomicBoolean broken = new AtomicBoolean();
@@ -168,16 +173,16 @@ class StripesTest {
               new JobSpec("job", 1, "job", new byte[0], options, World.SHARED, 6, 1, "", 6));
       job.onRound(4, () -> broken.set(job.events().stream().noneMatch(StripesTest::isFailure)));
       job.submit();
-      world.timeline().runUntil(() -> job.state().stopped(), 60 * Timeline.SECOND);
+      world.eventQueue().runUntil(() -> job.state().stopped(), 60 * EventQueue.SECOND);
       assertThat(job.state()).isEqualTo(JobState.FAILED);
 
       for (int first : new int[] {0, 2}) {
         cluster.workers().subList(first, first + 2).forEach(worker -> harm.strike(cluster, worker));
-        world.timeline().runFor(30 * Timeline.SECOND);
+        world.eventQueue().runFor(30 * EventQueue.SECOND);
       }
       broken.set(false);
       job.resume();
-      world.timeline().runUntil(() -> job.state().stopped(), 60 * Timeline.SECOND);
+      world.eventQueue().runUntil(() -> job.state().stopped(), 60 * EventQueue.SECOND);
 
       assertThat(job.events().stream().map(Event::kind)).doesNotContain("checkpoint_lost");
       SoleJob.Ending ending =
@@ -218,15 +223,20 @@ class StripesTest {
           (key, value) -> {
             if (key.startsWith("checkpoint-") && recorded.isEmpty()) {
               recorded.add(Wire.decode(Manifest.class, value));
-              Manifest.Piece piece = recorded.getFirst().pieces().getFirst();
-              cluster.world().timeline().after(0, () -> lose(cluster, piece, List.of(0, 1)));
+              Manifest.CheckpointFile checkpointFile =
+                  recorded.getFirst().checkpointFiles().getFirst();
+              cluster
+                  .world()
+                  .eventQueue()
+                  .after(0, () -> lose(cluster, checkpointFile, List.of(0, 1)));
             }
           });
     }
   }
 
-  private static void lose(Cluster cluster, Manifest.Piece piece, List<Integer> holders) {
-    List<String> names = holders.stream().map(piece.holders()::get).toList();
+  private static void lose(
+      Cluster cluster, Manifest.CheckpointFile checkpointFile, List<Integer> holders) {
+    List<String> names = holders.stream().map(checkpointFile.holders()::get).toList();
     cluster.workers().stream()
         .filter(worker -> names.contains(cluster.nameOf(worker)))
         .forEach(worker -> Harm.GONE.strike(cluster, worker));
@@ -256,7 +266,7 @@ class StripesTest {
                                       .get(hung)
                                       .disk()
                                       .health()
-                                      .stall(1000 * Timeline.SECOND);
+                                      .stall(1000 * EventQueue.SECOND);
                                 })));
 
     assertThat(ending.events()).extracting(Event::kind).doesNotContain("fault");
@@ -267,7 +277,7 @@ class StripesTest {
   }
 
   private static List<Event> survive(
-      Shape shape, long seed, BiConsumer<Cluster, Manifest.Piece> fault) {
+      ClusterShape shape, long seed, BiConsumer<Cluster, Manifest.CheckpointFile> fault) {
     List<Event> events = run(shape, seed, fault);
     List<String> kinds = events.stream().map(Event::kind).toList();
     assertThat(kinds).contains("recovery").doesNotContain("checkpoint_lost");
@@ -284,7 +294,7 @@ class StripesTest {
    * Strikes as the first file after a recorded checkpoint is made durable, and checks the ranks.
    */
   private static List<Event> run(
-      Shape shape, long seed, BiConsumer<Cluster, Manifest.Piece> fault) {
+      ClusterShape shape, long seed, BiConsumer<Cluster, Manifest.CheckpointFile> fault) {
     SoleJob.Ending ending =
         JOB.run(
             shape,
@@ -302,40 +312,43 @@ class StripesTest {
 
   private static final class Ambush implements Observer {
     private final Cluster cluster;
-    private final BiConsumer<Cluster, Manifest.Piece> fault;
+    private final BiConsumer<Cluster, Manifest.CheckpointFile> fault;
     private boolean struck;
 
-    Ambush(Cluster cluster, BiConsumer<Cluster, Manifest.Piece> fault) {
+    Ambush(Cluster cluster, BiConsumer<Cluster, Manifest.CheckpointFile> fault) {
       this.cluster = cluster;
       this.fault = fault;
     }
 
     @Override
     public void committed(Machine machine, Disk disk, String location) {
-      if (struck || !location.contains("/pieces/")) {
+      if (struck || !location.contains("/checkpoint-files/")) {
         return;
       }
       cluster.ensemble().record().entrySet().stream()
           .filter(entry -> entry.getKey().startsWith("checkpoint-"))
-          .map(entry -> Wire.decode(Manifest.class, entry.getValue()).pieces())
+          .map(entry -> Wire.decode(Manifest.class, entry.getValue()).checkpointFiles())
           .forEach(this::strike);
     }
 
-    private void strike(List<Manifest.Piece> pieces) {
+    private void strike(List<Manifest.CheckpointFile> checkpointFiles) {
       struck = true;
-      assertThat(pieces).allMatch(Manifest.Piece::isStriped);
-      cluster.world().timeline().after(0, () -> fault.accept(cluster, pieces.getFirst()));
+      assertThat(checkpointFiles).allMatch(Manifest.CheckpointFile::isStriped);
+      cluster
+          .world()
+          .eventQueue()
+          .after(0, () -> fault.accept(cluster, checkpointFiles.getFirst()));
     }
   }
 
-  private static Shape shape(int workers, int mostDirect) {
-    return new Shape(
+  private static ClusterShape shape(int workers, int mostDirect) {
+    return new ClusterShape(
         1,
         workers,
         1,
         0,
-        2 * Timeline.SECOND,
-        new Tuning(3, mostDirect, 64, IN_FLIGHT_BYTES, Tuning.DEFAULT.costs()));
+        2 * EventQueue.SECOND,
+        new ShuffleSettings(3, mostDirect, 64, IN_FLIGHT_BYTES, ShuffleSettings.DEFAULT.costs()));
   }
 
   private static byte[] randomLinks() {

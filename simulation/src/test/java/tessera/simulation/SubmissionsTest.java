@@ -1,7 +1,7 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.simulation.world.Timeline.SECOND;
+import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.util.List;
 import java.util.ServiceConfigurationError;
@@ -16,20 +16,20 @@ import tessera.api.Options;
 import tessera.api.Partitioner;
 import tessera.api.Program;
 import tessera.api.Tables;
-import tessera.engine.wire.JobSpec;
-import tessera.engine.wire.JobState;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.JobState;
 import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.Shape;
+import tessera.simulation.cluster.ClusterShape;
 import tessera.simulation.cluster.Submission;
-import tessera.simulation.world.Chance;
-import tessera.simulation.world.Pace;
+import tessera.simulation.world.Latencies;
+import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.World;
 
 /** What becomes of a job's name, and of its files, when the job does not end well. */
 class SubmissionsTest {
-  @AutoClose private final World world = new World(new Chance(1), Pace.USUAL);
+  @AutoClose private final World world = new World(new SeededRandom(1), Latencies.USUAL);
 
-  private final Cluster cluster = new Cluster(world, Shape.plain(3));
+  private final Cluster cluster = new Cluster(world, ClusterShape.plain(3));
   private int submissions;
 
   @Test
@@ -61,7 +61,7 @@ class SubmissionsTest {
 
     assertThat(runNightly(SubmissionsTest::count).state()).isEqualTo(JobState.DONE);
 
-    world.timeline().runFor(10 * SECOND);
+    world.eventQueue().runFor(10 * SECOND);
     assertThat(world.shared().filesUnder(Cluster.CHECKPOINTS)).isEmpty();
   }
 
@@ -82,7 +82,7 @@ class SubmissionsTest {
             3);
     Submission submission = new Submission(cluster, spec);
     submission.submit();
-    assertThat(world.timeline().runUntil(() -> submission.state().stopped(), 60 * SECOND))
+    assertThat(world.eventQueue().runUntil(() -> submission.state().stopped(), 60 * SECOND))
         .as("the job stops")
         .isTrue();
     return submission;

@@ -1,7 +1,7 @@
 package tessera.testkit;
 
-import static tessera.simulation.world.Timeline.MILLISECOND;
-import static tessera.simulation.world.Timeline.SECOND;
+import static tessera.simulation.world.EventQueue.MILLISECOND;
+import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -9,9 +9,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.SoleJob;
-import tessera.simulation.world.Chance;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
+import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.World;
 
 /** One run's crashes. They are timed by counting tasks, so they fall inside a job of any length. */
@@ -30,10 +30,10 @@ final class Crashes {
 
   /** Two or three crashes for a job whose clean run started this many tasks. */
   static Crashes within(int tasks, long seed) {
-    Chance chance = new Chance(seed);
+    SeededRandom random = new SeededRandom(seed);
     Set<Integer> moments = new TreeSet<>();
-    for (int left = chance.between(2, 3); left > 0; left--) {
-      moments.add(chance.between(1, tasks));
+    for (int left = random.between(2, 3); left > 0; left--) {
+      moments.add(random.between(1, tasks));
     }
     return new Crashes(moments);
   }
@@ -50,20 +50,20 @@ final class Crashes {
           @Override
           public void taskStarted(Machine machine) {
             if (moments.contains(++tasks)) {
-              world.timeline().after(0, () -> crash(stage.cluster()));
+              world.eventQueue().after(0, () -> crash(stage.cluster()));
             }
           }
         });
   }
 
   private void crash(Cluster cluster) {
-    Chance chance = cluster.world().chance();
-    Machine victim = chance.among(chance.oneIn(3) ? cluster.controllers() : cluster.workers());
-    if (victim.life().isPresent()) {
+    SeededRandom random = cluster.world().random();
+    Machine victim = random.among(random.oneIn(3) ? cluster.controllers() : cluster.workers());
+    if (victim.process().isPresent()) {
       victims.add(victim.name());
       victim.kill();
-      long down = chance.span(10 * MILLISECOND, 10 * SECOND);
-      cluster.world().timeline().after(down, () -> cluster.start(victim));
+      long down = random.span(10 * MILLISECOND, 10 * SECOND);
+      cluster.world().eventQueue().after(down, () -> cluster.start(victim));
     }
   }
 

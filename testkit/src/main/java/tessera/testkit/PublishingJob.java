@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import tessera.api.Job;
 import tessera.api.Output;
-import tessera.engine.wire.JobSpec;
+import tessera.core.wire.JobSpec;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.SoleJob;
 import tessera.simulation.cluster.Submission;

@@ -3,9 +3,9 @@ package tessera.bench;
 import java.io.IOException;
 import java.nio.LongBuffer;
 import tessera.api.FileInput;
-import tessera.storage.Storage;
-import tessera.storage.links.LinkSource;
-import tessera.storage.records.Split;
+import tessera.formats.Storage;
+import tessera.formats.edges.EdgeReader;
+import tessera.formats.records.Split;
 
 /** The edges of a generated {@code web} graph, in memory. */
 record Crawl(long[] sources, long[] targets) {
@@ -15,11 +15,11 @@ record Crawl(long[] sources, long[] targets) {
   static Crawl of(int edges) throws IOException {
     LongBuffer sources = LongBuffer.allocate(edges);
     LongBuffer targets = LongBuffer.allocate(edges);
-    LinkSource source = Storage.links(Storage.files());
+    EdgeReader source = Storage.links(Storage.files());
     for (Split split : source.split(FileInput.of("generated:web?seed=1&links=" + edges), 1 << 30)) {
       source.read(
           split,
-          LinkSource.Columns.LINKS,
+          EdgeReader.Columns.LINKS,
           (from, to, _, count) -> {
             sources.put(from, 0, count);
             targets.put(to, 0, count);

@@ -19,10 +19,10 @@ import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
 import tessera.api.Merge;
-import tessera.engine.table.primitive.Fold;
+import tessera.core.table.primitive.Fold;
 import tessera.graph.exchange.BitPacking;
 import tessera.graph.ids.IdCounts;
-import tessera.graph.layout.Combiner;
+import tessera.graph.layout.EdgeFold;
 import tessera.graph.layout.GroupedRows;
 import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.TargetBlock;
@@ -47,8 +47,8 @@ public class EdgeRounds {
    */
   private record Rows(int[] targets, int[] starts, char[] slots) {}
 
-  private final Combiner exactSum = new Combiner(Fold.ofDoubles("sum", Merge.exactSum(1)), false);
-  private final Combiner weightedSum = new Combiner(exactSum.fold(), true);
+  private final EdgeFold exactSum = new EdgeFold(Fold.ofDoubles("sum", Merge.exactSum(1)), false);
+  private final EdgeFold weightedSum = new EdgeFold(exactSum.fold(), true);
   private final SplittableRandom random = new SplittableRandom(1);
   private final long[] values = random.longs(SLOTS, 0, 1L << 32).toArray();
   private final long[] doubles =

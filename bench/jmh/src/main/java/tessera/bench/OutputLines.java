@@ -19,18 +19,18 @@ import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
 import tessera.api.Output;
-import tessera.engine.job.RoundOrder;
-import tessera.engine.kernel.part.ComparedPart;
-import tessera.engine.kernel.part.Parts;
-import tessera.engine.kernel.part.WrittenParts;
-import tessera.engine.kernel.view.KernelRun;
-import tessera.engine.kernel.view.Misuse;
-import tessera.engine.port.FileStore;
-import tessera.engine.step.Lane;
-import tessera.engine.step.Placement;
-import tessera.engine.table.HeldTables;
-import tessera.engine.table.access.Workbench;
-import tessera.storage.Storage;
+import tessera.core.job.RoundCommand;
+import tessera.core.kernel.output.ComparedPart;
+import tessera.core.kernel.output.Parts;
+import tessera.core.kernel.output.WrittenParts;
+import tessera.core.kernel.view.IllegalCall;
+import tessera.core.kernel.view.KernelRun;
+import tessera.core.spi.FileStore;
+import tessera.core.step.Placement;
+import tessera.core.step.TaskThread;
+import tessera.core.table.OwnedTables;
+import tessera.core.table.access.ThreadContext;
+import tessera.formats.Storage;
 
 /**
  * The time to write one line of PageRank's output, with ids and ranks as among three billion
@@ -47,8 +47,8 @@ public class OutputLines {
   static final int LINES = 1 << 20;
 
   private static final long FIRST_ID = 1_500_000_000;
-  private static final RoundOrder ORDER =
-      new RoundOrder(1, 0, new byte[0], Map.of(), "part-", "", 0);
+  private static final RoundCommand ORDER =
+      new RoundCommand(1, 0, new byte[0], Map.of(), "part-", "", 0);
 
   private final double[] ranks =
       new SplittableRandom(1).doubles(LINES).map(u -> 1e-10 / Math.pow(1 - u, 0.7)).toArray();
@@ -88,16 +88,17 @@ public class OutputLines {
 
   private static KernelRun kernelRun() {
     Placement placement = new Placement(new int[1], List.of(new Placement.Machine("", 1, 1 << 30)));
-    HeldTables tables =
-        new HeldTables(
+    OwnedTables tables =
+        new OwnedTables(
             List.of(),
             placement,
             0,
             _ -> {
               throw new UnsupportedOperationException();
             });
-    Lane lane = stub(Lane.class, (_, _, _) -> true);
-    return new KernelRun(0, lane, tables, new Workbench(tables, placement, 0, 0), new Misuse());
+    TaskThread thread = stub(TaskThread.class, (_, _, _) -> true);
+    return new KernelRun(
+        0, thread, tables, new ThreadContext(tables, placement, 0, 0), new IllegalCall());
   }
 
   private static <T> T stub(Class<T> type, InvocationHandler everyMethod) {

@@ -7,13 +7,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import tessera.api.Job;
-import tessera.engine.port.JobLoader;
-import tessera.gateway.FrontierSidecar;
+import tessera.core.spi.JobLoader;
+import tessera.frontier.Frontier;
+import tessera.frontier.grpc.FrontierSidecar;
 import tessera.jobs.bfs.BreadthFirstSearch;
 import tessera.jobs.cdlp.LabelPropagation;
 import tessera.jobs.components.Components;
 import tessera.jobs.counters.Counters;
-import tessera.jobs.frontier.Frontier;
 import tessera.jobs.harmonic.HarmonicCentrality;
 import tessera.jobs.kmeans.KMeans;
 import tessera.jobs.lcc.ClusteringCoefficient;
@@ -21,8 +21,8 @@ import tessera.jobs.ledger.Ledger;
 import tessera.jobs.pagerank.PageRank;
 import tessera.jobs.paths.Paths;
 import tessera.jobs.wordcount.WordCount;
-import tessera.node.JarJobLoader;
-import tessera.node.Sidecar;
+import tessera.server.JarJobLoader;
+import tessera.server.Sidecar;
 
 /** The jobs that {@code run} knows by name. To bundle another, add it to the list. */
 public final class BundledJobs {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
-import tessera.engine.wire.Frames;
+import tessera.core.wire.Frames;
 
 /** How {@code run} and {@code plan} name a job: by its name or its jar, and then its options. */
 public final class JobChoice {

@@ -4,7 +4,7 @@ import java.util.function.Function;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 import tessera.api.BadInputException;
-import tessera.node.cluster.Address;
+import tessera.net.cluster.Address;
 
 /** Checks addresses as they are read, before a node can join with one that nobody can dial. */
 final class Addresses {

@@ -6,8 +6,8 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Properties;
 import tessera.api.BadInputException;
-import tessera.node.WorkerProcess;
-import tessera.node.cluster.DurableFiles;
+import tessera.net.cluster.DurableFiles;
+import tessera.server.WorkerProcess;
 
 /** How many workers a local cluster has, and how many threads each. */
 public record ClusterSize(int workers, int threads) {

@@ -8,8 +8,8 @@ import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
 import tessera.cli.dashboard.Dashboard;
 import tessera.client.Client;
-import tessera.node.ControllerProcess;
-import tessera.node.cluster.ClusterDirectory;
+import tessera.net.cluster.ClusterDirectory;
+import tessera.server.ControllerProcess;
 
 /** {@code tessera controller}. */
 @Command(

@@ -14,10 +14,10 @@ import tessera.cli.operate.StatusJson;
 import tessera.cli.operate.StatusText;
 import tessera.client.Client;
 import tessera.client.RequestException;
-import tessera.engine.wire.Identity;
-import tessera.engine.wire.Json;
-import tessera.node.cluster.Authority.Grant;
-import tessera.node.cluster.ClusterDirectory;
+import tessera.core.wire.Identity;
+import tessera.core.wire.Json;
+import tessera.net.cluster.Authority.Grant;
+import tessera.net.cluster.ClusterDirectory;
 
 /** {@code tessera cluster credentials}. */
 @Command(

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import tessera.cli.command.Action;
-import tessera.node.cluster.ClusterDirectory;
+import tessera.net.cluster.ClusterDirectory;
 
 /** {@code tessera cluster down}. */
 @Command(
@@ -21,7 +21,8 @@ final class DownCommand implements Action {
   public void perform() throws IOException {
     LocalCluster.requireLocal(ClusterDirectory.open(directory));
     try (FileChannel _ = LocalCluster.lock(directory)) {
-      System.err.println("Down. Processes stopped: " + new Roll(directory).killAll() + ".");
+      System.err.println(
+          "Down. Processes stopped: " + new LocalProcesses(directory).killAll() + ".");
     }
   }
 }

@@ -10,9 +10,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.TypeConversionException;
 import tessera.cli.command.Action;
-import tessera.engine.wire.Identity;
-import tessera.engine.wire.Role;
-import tessera.node.cluster.ClusterDirectory;
+import tessera.core.wire.Identity;
+import tessera.core.wire.Role;
+import tessera.net.cluster.ClusterDirectory;
 
 /** {@code tessera cluster grant}. */
 @Command(

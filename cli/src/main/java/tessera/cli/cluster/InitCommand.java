@@ -8,7 +8,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.cli.command.Action;
-import tessera.node.cluster.ClusterDirectory;
+import tessera.net.cluster.ClusterDirectory;
 
 /** {@code tessera cluster init}. */
 @Command(

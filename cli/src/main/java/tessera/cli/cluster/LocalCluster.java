@@ -15,8 +15,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
-import tessera.node.WorkerMemory;
-import tessera.node.cluster.ClusterDirectory;
+import tessera.net.cluster.ClusterDirectory;
+import tessera.server.WorkerMemory;
 
 /**
  * A cluster's processes on this machine, and how each is started: by the same launcher and commands
@@ -114,7 +114,7 @@ record LocalCluster(Path directory, int controllers, ClusterSize size, boolean t
   }
 
   /** Why a process may have ended, as far as its console says. */
-  String obituary(String name, Process process) throws IOException {
+  String exitDiagnostics(String name, Process process) throws IOException {
     List<String> lines =
         new String(Files.readAllBytes(console(name)), StandardCharsets.UTF_8).lines().toList();
     List<String> last = lines.subList(Math.max(0, lines.size() - LAST_WORDS_LINES), lines.size());

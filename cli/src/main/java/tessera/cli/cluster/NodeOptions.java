@@ -8,7 +8,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tessera.api.BadInputException;
 import tessera.cli.command.ClusterOption;
-import tessera.node.cluster.ClusterDirectory;
+import tessera.net.cluster.ClusterDirectory;
 
 /** What {@code controller} and {@code worker} have in common. */
 final class NodeOptions {
@@ -32,7 +32,7 @@ final class NodeOptions {
     }
     state = Files.createDirectories(state).toRealPath();
     if (directory.onLoopback() && Files.isWritable(directory.path())) {
-      new Roll(directory.path()).sign(state);
+      new LocalProcesses(directory.path()).sign(state);
     }
     return directory;
   }

@@ -6,9 +6,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import tessera.cli.command.Action;
-import tessera.engine.wire.Identity;
-import tessera.node.cluster.ClusterDirectory;
-import tessera.node.cluster.KeyMaterial;
+import tessera.core.wire.Identity;
+import tessera.net.cluster.ClusterDirectory;
+import tessera.net.cluster.KeyMaterial;
 
 /** {@code tessera cluster renew}. */
 @Command(

@@ -15,8 +15,8 @@ import tessera.api.BadInputException;
 import tessera.cli.command.Action;
 import tessera.client.Client;
 import tessera.client.RequestException;
-import tessera.node.cluster.Authority;
-import tessera.node.cluster.ClusterDirectory;
+import tessera.net.cluster.Authority;
+import tessera.net.cluster.ClusterDirectory;
 
 /** {@code tessera cluster revoke}. */
 @Command(

@@ -15,9 +15,9 @@ import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.client.Client;
 import tessera.client.RequestException;
-import tessera.engine.wire.JobState;
-import tessera.node.cluster.ClusterDirectory;
-import tessera.storage.Storage;
+import tessera.core.wire.JobState;
+import tessera.formats.Storage;
+import tessera.net.cluster.ClusterDirectory;
 
 /**
  * Local processes for one job, removed afterwards with all their state.
@@ -91,7 +91,8 @@ public final class ThrowawayCluster implements AutoCloseable {
       if (lives.getOrDefault(name, 0) < MOST_LIVES) {
         start(name);
       } else {
-        collapse = Optional.of("for the last of several times, " + local.obituary(name, process));
+        collapse =
+            Optional.of("for the last of several times, " + local.exitDiagnostics(name, process));
       }
     } catch (IOException e) {
       collapse = Optional.of("cannot start " + name + " again: " + e.getMessage());
@@ -118,7 +119,7 @@ public final class ThrowawayCluster implements AutoCloseable {
     List<ProcessHandle> children = retiring.stream().flatMap(Process::children).toList();
     retiring.forEach(process -> process.toHandle().destroy());
     awaitExit(retiring);
-    Roll.awaitEnd(children);
+    LocalProcesses.awaitEnd(children);
   }
 
   /** Stops a job, which makes the controller remove its unfinished output. Says how it ended. */
@@ -135,7 +136,7 @@ public final class ThrowawayCluster implements AutoCloseable {
   /** What the controller does when the owner has died. */
   static void clearAfterOwner(ClusterDirectory cluster) {
     try (Client client = Client.connect(cluster).withTimeout(CANCEL_PATIENCE)) {
-      new Roll(cluster.path()).killAll();
+      new LocalProcesses(cluster.path()).killAll();
       try {
         client.status().jobs().forEach(job -> client.cancel(job.name()));
       } finally {
@@ -155,8 +156,8 @@ public final class ThrowawayCluster implements AutoCloseable {
     List<ProcessHandle> children = processes.values().stream().flatMap(Process::children).toList();
     processes.values().forEach(process -> process.toHandle().destroyForcibly());
     awaitExit(processes.values());
-    Roll.awaitEnd(children);
-    new Roll(home).killAll();
+    LocalProcesses.awaitEnd(children);
+    new LocalProcesses(home).killAll();
     Storage.files().delete(home.toString());
   }
 

@@ -11,8 +11,8 @@ import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
-import tessera.engine.wire.Status;
-import tessera.node.cluster.ClusterDirectory;
+import tessera.core.wire.Status;
+import tessera.net.cluster.ClusterDirectory;
 
 /** {@code tessera cluster up}. */
 @Command(
@@ -67,7 +67,7 @@ final class UpCommand implements Action {
       ClusterSize size = size(home);
       size.write(home);
       LocalCluster local = new LocalCluster(home, cluster.controllers().size(), size, false);
-      Status status = new Muster(cluster, local).complete();
+      Status status = new ClusterStartup(cluster, local).complete();
       System.err.printf(
           "Up. Controllers: %d. Workers: %d. Threads for each: %d.%n",
           status.controllers().size(), status.workers().size(), size.threads());

@@ -6,7 +6,7 @@ import java.util.Map;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
-import tessera.node.cluster.Authority;
+import tessera.net.cluster.Authority;
 
 /** The {@code --valid-for} option of the commands that issue credentials. */
 final class Validity {

@@ -7,9 +7,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
-import tessera.node.WorkerProcess;
-import tessera.node.cluster.ClusterDirectory;
-import tessera.node.cluster.PortRange;
+import tessera.net.cluster.ClusterDirectory;
+import tessera.net.cluster.PortRange;
+import tessera.server.WorkerProcess;
 
 /** {@code tessera worker}. */
 @Command(
@@ -76,13 +76,13 @@ public final class WorkerCommand implements Action {
       name = name.isEmpty() ? node.state.getFileName().toString() : name;
       threads = threads > 0 ? threads : ClusterSize.read(home).map(ClusterSize::threads).orElse(0);
     }
-    int lanes = threads > 0 ? threads : Runtime.getRuntime().availableProcessors();
+    int threadCount = threads > 0 ? threads : Runtime.getRuntime().availableProcessors();
     WorkerProcess.Options options =
         new WorkerProcess.Options(
             cluster,
             node.state,
             name,
-            lanes,
+            threadCount,
             listen,
             PortRange.parse(executorPorts),
             advertise,

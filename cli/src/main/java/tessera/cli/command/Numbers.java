@@ -6,7 +6,7 @@ import java.util.Locale;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 import tessera.api.BadInputException;
-import tessera.engine.job.Arguments;
+import tessera.core.job.Arguments;
 
 /** Numbers as people write and read them. */
 public final class Numbers {

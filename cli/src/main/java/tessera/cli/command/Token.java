@@ -6,7 +6,7 @@ import java.security.GeneralSecurityException;
 import java.util.HexFormat;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
-import tessera.node.cluster.ClusterDirectory;
+import tessera.net.cluster.ClusterDirectory;
 
 /** What a dashboard asks for when it listens beyond loopback. */
 public final class Token {

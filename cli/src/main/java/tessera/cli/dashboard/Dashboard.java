@@ -13,9 +13,9 @@ import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
 import tessera.cli.command.Token;
 import tessera.client.Client;
-import tessera.node.cluster.Address;
-import tessera.node.cluster.ClusterDirectory;
-import tessera.node.cluster.FreePorts;
+import tessera.net.cluster.Address;
+import tessera.net.cluster.ClusterDirectory;
+import tessera.net.cluster.FreePorts;
 
 /** A controller's web server. Its address is settled first, because the controller announces it. */
 public final class Dashboard {
@@ -26,9 +26,9 @@ public final class Dashboard {
   private static final Duration DELAY = Duration.ofMillis(1500);
 
   private final String url;
-  private final Consumer<Source> opening;
+  private final Consumer<ClusterSource> opening;
 
-  private Dashboard(String url, Consumer<Source> opening) {
+  private Dashboard(String url, Consumer<ClusterSource> opening) {
     this.url = url;
     this.opening = opening;
   }
@@ -83,8 +83,8 @@ public final class Dashboard {
     return HttpServer.create(new InetSocketAddress(address.host(), address.port()), 0);
   }
 
-  static void serve(HttpServer server, Source source, Optional<String> token) {
-    server.createContext("/", new Routes(source, new Gate(token)));
+  static void serve(HttpServer server, ClusterSource source, Optional<String> token) {
+    server.createContext("/", new Routes(source, new AccessControl(token)));
     server.setExecutor(Thread::startVirtualThread);
     server.start();
   }
@@ -107,7 +107,7 @@ public final class Dashboard {
     }
   }
 
-  private static void openLater(Address address, Source source) {
+  private static void openLater(Address address, ClusterSource source) {
     try {
       Thread.sleep(DELAY);
       serve(listen(address), source, Optional.empty());

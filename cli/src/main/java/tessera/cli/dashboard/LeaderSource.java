@@ -4,15 +4,15 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tessera.client.Client;
-import tessera.engine.wire.Reply;
-import tessera.engine.wire.Request;
-import tessera.engine.wire.Status;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+import tessera.core.wire.Status;
 
 /**
  * Asks whichever controller leads, so that a standby shows the same. It asks only while somebody is
  * looking, and however many look, the leader describes its workers about once a second at most.
  */
-final class LeaderSource implements Source {
+final class LeaderSource implements ClusterSource {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
   private static final long LEAST_AGE_NANOS = Duration.ofMillis(500).toNanos();
   private static final long AGE_NANOS_EACH_WORKER = Duration.ofMillis(2).toNanos();

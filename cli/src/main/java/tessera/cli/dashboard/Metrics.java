@@ -7,12 +7,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import tessera.cli.operate.StatusJson;
-import tessera.engine.wire.Event;
-import tessera.engine.wire.Identity;
-import tessera.engine.wire.JobState;
-import tessera.engine.wire.Message.JobProgress;
-import tessera.engine.wire.Message.Timing;
-import tessera.engine.wire.Status;
+import tessera.core.wire.Event;
+import tessera.core.wire.Identity;
+import tessera.core.wire.JobState;
+import tessera.core.wire.Message.JobProgress;
+import tessera.core.wire.Message.Timing;
+import tessera.core.wire.Status;
 
 /** A cluster's status in Prometheus' text format. Every controller gives the whole cluster's. */
 final class Metrics {

@@ -9,11 +9,11 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import tessera.cli.operate.StatusJson;
 import tessera.cli.operate.StatusText;
-import tessera.engine.step.HotKey;
-import tessera.engine.wire.Json;
-import tessera.engine.wire.Message.JobProgress;
-import tessera.engine.wire.Message.Timing;
-import tessera.engine.wire.Status;
+import tessera.core.step.HotKey;
+import tessera.core.wire.Json;
+import tessera.core.wire.Message.JobProgress;
+import tessera.core.wire.Message.Timing;
+import tessera.core.wire.Status;
 
 /** What the page shows of a cluster at this moment, and of one job in detail. */
 final class Overview {
@@ -84,7 +84,7 @@ final class Overview {
             .put("id", worker.member().name())
             .put("address", worker.member().address())
             .put("rack", worker.member().rack())
-            .put("threads", worker.member().lanes())
+            .put("threads", worker.member().threads())
             .put("heap", worker.member().heapBytes())
             .put("partitions", worker.partitions())
             .put("excluded", worker.excluded())

@@ -12,11 +12,11 @@ import java.util.Objects;
 import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.client.RequestException;
-import tessera.engine.task.FairQuota;
-import tessera.engine.wire.Event;
-import tessera.engine.wire.Failure;
-import tessera.engine.wire.Json;
-import tessera.engine.wire.Reply;
+import tessera.core.task.FairQuota;
+import tessera.core.wire.Event;
+import tessera.core.wire.Failure;
+import tessera.core.wire.Json;
+import tessera.core.wire.Reply;
 
 /** What is at each of the dashboard's paths. Nothing here changes anything. */
 final class Routes implements HttpHandler {
@@ -27,13 +27,13 @@ final class Routes implements HttpHandler {
   /** Each may hold an answer of megabytes until its client has read it. */
   static final int MAX_OPEN_REQUESTS = 64;
 
-  private final Source source;
-  private final Gate gate;
+  private final ClusterSource source;
+  private final AccessControl accessControl;
   private final FairQuota openRequests = new FairQuota(MAX_OPEN_REQUESTS);
 
-  Routes(Source source, Gate gate) {
+  Routes(ClusterSource source, AccessControl accessControl) {
     this.source = source;
-    this.gate = gate;
+    this.accessControl = accessControl;
   }
 
   @Override
@@ -72,7 +72,7 @@ final class Routes implements HttpHandler {
         return Response.text(200, "ok");
       }
       Map<String, String> query = query(request);
-      Optional<Response> refusal = gate.stop(request, query);
+      Optional<Response> refusal = accessControl.stop(request, query);
       return refusal.isPresent() ? refusal.get() : admitted(path, query);
     } catch (RequestException e) {
       return Response.text(503, String.valueOf(e.getMessage()));

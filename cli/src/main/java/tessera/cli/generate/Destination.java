@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
-import tessera.engine.job.Arguments;
+import tessera.core.job.Arguments;
 
 /** Where generated data goes, and which part of it. */
 final class Destination {

@@ -6,10 +6,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
-import tessera.storage.Storage;
-import tessera.storage.compression.Compression;
-import tessera.storage.generate.GraphFiles;
-import tessera.storage.generate.GraphRecipe;
+import tessera.formats.Storage;
+import tessera.formats.compression.Compression;
+import tessera.formats.generate.GraphFiles;
+import tessera.formats.generate.GraphRecipe;
 
 /** {@code tessera generate graph}. */
 @Command(

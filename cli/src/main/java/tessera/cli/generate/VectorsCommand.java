@@ -6,9 +6,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
-import tessera.storage.Storage;
-import tessera.storage.generate.VectorFiles;
-import tessera.storage.generate.VectorRecipe;
+import tessera.formats.Storage;
+import tessera.formats.generate.VectorFiles;
+import tessera.formats.generate.VectorRecipe;
 
 /** {@code tessera generate vectors}. */
 @Command(

@@ -16,9 +16,9 @@ import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
 import tessera.cli.command.Numbers;
 import tessera.client.Client;
-import tessera.engine.wire.Reply;
-import tessera.engine.wire.Request;
-import tessera.engine.wire.Status;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+import tessera.core.wire.Status;
 
 /** {@code tessera logs}. */
 @Command(

@@ -19,9 +19,9 @@ import tessera.cli.command.Numbers;
 import tessera.cli.operate.TableCommand.Connection;
 import tessera.client.Client;
 import tessera.client.TableSnapshot;
-import tessera.engine.job.Arguments;
-import tessera.engine.wire.Json;
-import tessera.engine.wire.TableInfo;
+import tessera.core.job.Arguments;
+import tessera.core.wire.Json;
+import tessera.core.wire.TableInfo;
 
 /** The subcommands of {@code tessera table} for published tables. */
 final class PublishedTableCommands {

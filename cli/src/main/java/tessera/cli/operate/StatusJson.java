@@ -3,9 +3,9 @@ package tessera.cli.operate;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
-import tessera.engine.wire.Identity;
-import tessera.engine.wire.Json;
-import tessera.engine.wire.Status;
+import tessera.core.wire.Identity;
+import tessera.core.wire.Json;
+import tessera.core.wire.Status;
 
 /** A cluster's status for scripts. Fields may be added, but none may change. */
 public final class StatusJson {
@@ -57,7 +57,7 @@ public final class StatusJson {
         .put("address", worker.member().address())
         .put("credentials", credentials(worker.identity()))
         .put("rack", worker.member().rack())
-        .put("threads", worker.member().lanes())
+        .put("threads", worker.member().threads())
         .put("heap_bytes", worker.member().heapBytes())
         .put("memory_bytes", worker.processes().memoryBytes())
         .put("free_memory_bytes", worker.processes().freeBytes())

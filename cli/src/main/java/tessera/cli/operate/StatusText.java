@@ -7,8 +7,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tessera.cli.command.Numbers;
-import tessera.engine.step.Activity;
-import tessera.engine.wire.Status;
+import tessera.core.step.Activity;
+import tessera.core.wire.Status;
 
 /** A cluster's status for people. */
 public final class StatusText {
@@ -46,7 +46,7 @@ public final class StatusText {
                     each.member().address(),
                     each.pid(),
                     each.member().rack(),
-                    each.member().lanes(),
+                    each.member().threads(),
                     Numbers.bytes(each.processes().memoryBytes()),
                     Numbers.bytes(each.processes().freeBytes()),
                     each.partitions(),

@@ -10,14 +10,14 @@ import java.util.concurrent.locks.LockSupport;
 import tessera.api.Output;
 import tessera.client.PublishedTable;
 import tessera.client.TableSnapshot;
-import tessera.engine.job.RoundOrder;
-import tessera.engine.kernel.part.PartWriter;
-import tessera.engine.output.Claims;
-import tessera.engine.output.Lease;
-import tessera.engine.output.OutputDirectory;
-import tessera.engine.port.FileStore;
-import tessera.node.net.LoopScheduler;
-import tessera.storage.Storage;
+import tessera.core.job.RoundCommand;
+import tessera.core.kernel.output.PartWriter;
+import tessera.core.output.Claims;
+import tessera.core.output.Lease;
+import tessera.core.output.OutputDirectory;
+import tessera.core.spi.FileStore;
+import tessera.formats.Storage;
+import tessera.net.LoopScheduler;
 
 /**
  * Writes one version of a published table to a directory, by the protocol that a job's output
@@ -67,7 +67,7 @@ final class TableExport {
         winners.put(file.getKey(), directory.stage(file.getKey(), file.getValue(), attempts));
       }
       for (int shard = 0; shard < version.info().shards().size(); shard++) {
-        String part = "part-" + RoundOrder.digitsOf(shard);
+        String part = "part-" + RoundCommand.digitsOf(shard);
         String staged = part + "-" + attempts;
         try (PartWriter lines =
             new PartWriter(files, directory.staging() + "/" + staged, output, Storage.output())) {

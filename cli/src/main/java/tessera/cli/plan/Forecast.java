@@ -12,10 +12,10 @@ import tessera.api.Keys;
 import tessera.api.LongTable;
 import tessera.api.Table;
 import tessera.api.VectorTable;
-import tessera.engine.job.Declarations;
-import tessera.engine.kernel.InputEstimate;
-import tessera.engine.kernel.InputProvider;
-import tessera.engine.port.FileStore;
+import tessera.core.job.Declarations;
+import tessera.core.kernel.InputEstimate;
+import tessera.core.kernel.InputProvider;
+import tessera.core.spi.FileStore;
 
 /**
  * The memory that a job's tables will take: its inputs, and the tables that are dense over them.

@@ -13,11 +13,11 @@ import tessera.cli.bundled.BundledJobs;
 import tessera.cli.bundled.JobChoice;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
-import tessera.engine.job.Arguments;
-import tessera.engine.job.Declarations;
-import tessera.engine.port.FileStore;
-import tessera.node.WorkerMemory;
-import tessera.storage.Storage;
+import tessera.core.job.Arguments;
+import tessera.core.job.Declarations;
+import tessera.core.spi.FileStore;
+import tessera.formats.Storage;
+import tessera.server.WorkerMemory;
 
 /** {@code tessera plan}. */
 @Command(
@@ -71,7 +71,7 @@ public final class PlanCommand implements Action {
     }
     Sizing sizing = new Sizing(forecast);
     int planned = workers > 0 ? workers : sizing.advisedWorkers(heapBytes);
-    Advice advice = new Advice(sizing, planned, heapBytes);
+    PlanText advice = new PlanText(sizing, planned, heapBytes);
     System.out.println(json ? advice.asJson() : advice.asText());
   }
 

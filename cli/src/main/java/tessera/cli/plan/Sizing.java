@@ -2,7 +2,7 @@ package tessera.cli.plan;
 
 import tessera.api.BadInputException;
 import tessera.cli.command.Numbers;
-import tessera.engine.assignment.Assignment;
+import tessera.core.coordinator.assignment.Assignment;
 
 /** What a forecast means for workers and their heaps. */
 record Sizing(Forecast forecast) {

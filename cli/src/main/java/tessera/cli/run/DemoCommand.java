@@ -14,8 +14,8 @@ import picocli.CommandLine.Option;
 import tessera.cli.cluster.ThrowawayCluster;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
-import tessera.engine.wire.Event;
-import tessera.engine.wire.JobSpec;
+import tessera.core.wire.Event;
+import tessera.core.wire.JobSpec;
 
 /** {@code tessera demo}. */
 @Command(

@@ -7,10 +7,10 @@ import picocli.CommandLine.Option;
 import tessera.cli.bundled.BundledJobs;
 import tessera.cli.bundled.JobChoice;
 import tessera.cli.command.Numbers;
-import tessera.engine.job.Arguments;
-import tessera.engine.job.Declarations;
-import tessera.engine.wire.JobSpec;
-import tessera.node.WorkerMemory;
+import tessera.core.job.Arguments;
+import tessera.core.job.Declarations;
+import tessera.core.wire.JobSpec;
+import tessera.server.WorkerMemory;
 
 /** The options that say what a job is, wherever it runs. */
 final class JobOptions {

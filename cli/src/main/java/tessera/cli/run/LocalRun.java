@@ -12,11 +12,11 @@ import tessera.cli.command.CommandFailure;
 import tessera.cli.command.Exit;
 import tessera.client.Client;
 import tessera.client.RequestException;
-import tessera.engine.wire.Event;
-import tessera.engine.wire.JobSpec;
-import tessera.engine.wire.JobState;
-import tessera.engine.wire.Reply;
-import tessera.engine.wire.Request;
+import tessera.core.wire.Event;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.JobState;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
 
 /** One job on a throw-away cluster, which is gone afterwards however the job or command ends. */
 final class LocalRun {
@@ -47,7 +47,7 @@ final class LocalRun {
         submit(client.withTimeout(SUBMIT_POLL));
         CompletableFuture.delayedExecutor(WORTH_WATCHING.toMillis(), TimeUnit.MILLISECONDS)
             .execute(this::showDashboard);
-        new Attachment(client, spec.name(), progress, cluster::collapse).follow(listener);
+        new JobFollower(client, spec.name(), progress, cluster::collapse).follow(listener);
         stopFollowing(true);
         afterwards.perform();
       } catch (CommandFailure | RequestException stoppedOrRefused) {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import tessera.cli.command.Numbers;
-import tessera.engine.wire.Event;
+import tessera.core.wire.Event;
 
 /**
  * A job's events for a person to read. Rounds and checkpoints are passing news: a terminal shows

@@ -10,10 +10,10 @@ import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
 import tessera.cli.command.CommandFailure;
 import tessera.client.Client;
-import tessera.engine.wire.Failure;
-import tessera.engine.wire.JobState;
-import tessera.engine.wire.Reply;
-import tessera.node.cluster.ClusterDirectory;
+import tessera.core.wire.Failure;
+import tessera.core.wire.JobState;
+import tessera.core.wire.Reply;
+import tessera.net.cluster.ClusterDirectory;
 
 /** {@code tessera resume}. */
 @Command(
@@ -39,7 +39,7 @@ public final class ResumeCommand implements Action {
       if (detach) {
         requireResumable(client);
       } else {
-        Attachment.followNamed(directory, client, client.specification(job), events);
+        JobFollower.followNamed(directory, client, client.specification(job), events);
       }
     }
   }

@@ -18,10 +18,10 @@ import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
 import tessera.client.Client;
 import tessera.client.RequestException;
-import tessera.engine.wire.JobSpec;
-import tessera.engine.wire.Status;
-import tessera.gateway.FrontierPort;
-import tessera.node.cluster.ClusterDirectory;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.Status;
+import tessera.frontier.grpc.FrontierPort;
+import tessera.net.cluster.ClusterDirectory;
 
 /** {@code tessera run}. */
 @Command(
@@ -139,7 +139,7 @@ public final class RunCommand implements Action {
         }
         System.out.println(accepted.name());
       } else {
-        Attachment.followNamed(cluster, client, accepted, events);
+        JobFollower.followNamed(cluster, client, accepted, events);
       }
     }
   }

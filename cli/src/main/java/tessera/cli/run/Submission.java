@@ -3,10 +3,10 @@ package tessera.cli.run;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
-import tessera.engine.job.Arguments;
-import tessera.engine.wire.JobSpec;
-import tessera.jobs.frontier.Endpoint;
-import tessera.jobs.frontier.Frontier;
+import tessera.core.job.Arguments;
+import tessera.core.wire.JobSpec;
+import tessera.frontier.Endpoint;
+import tessera.frontier.Frontier;
 
 /** A {@link JobSpec} but for what depends on the cluster. */
 record Submission(

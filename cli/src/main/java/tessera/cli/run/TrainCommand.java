@@ -5,9 +5,9 @@ import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import tessera.cli.cluster.ThrowawayCluster;
 import tessera.cli.command.Action;
-import tessera.storage.Storage;
-import tessera.storage.generate.GraphFiles;
-import tessera.storage.generate.GraphRecipe;
+import tessera.formats.Storage;
+import tessera.formats.generate.GraphFiles;
+import tessera.formats.generate.GraphRecipe;
 
 /**
  * {@code tessera train}: a small job from files to files, during which each kind of process records

@@ -76,8 +76,8 @@
           <!-- The engine that the test kit runs. A job cannot compile against it by accident. -->
           <additionalClasspathElements>
             <element>${tessera.lib}/tessera-simulation.jar</element>
-            <element>${tessera.lib}/tessera-storage.jar</element>
-            <element>${tessera.lib}/tessera-engine.jar</element>
+            <element>${tessera.lib}/tessera-formats.jar</element>
+            <element>${tessera.lib}/tessera-core.jar</element>
             <element>${tessera.lib}/slf4j-api.jar</element>
           </additionalClasspathElements>
         </configuration>

@@ -15,10 +15,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import tessera.cli.Browser;
-import tessera.engine.wire.JobState;
-import tessera.engine.wire.Reply;
-import tessera.engine.wire.Status;
-import tessera.node.cluster.Address;
+import tessera.core.wire.JobState;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Status;
+import tessera.net.cluster.Address;
 
 /** The server and the page, on a made-up cluster. */
 class DashboardTest {
@@ -96,8 +96,8 @@ class DashboardTest {
     CompletableFuture<Reply.Progress> news = new CompletableFuture<>();
     AtomicInteger waiting = new AtomicInteger();
     server = Dashboard.listen(new Address(Address.LOOPBACK, 0));
-    Source source =
-        new Source() {
+    ClusterSource source =
+        new ClusterSource() {
           @Override
           public Status status() {
             return new ThousandWorkers().status();

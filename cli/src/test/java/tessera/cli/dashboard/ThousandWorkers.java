@@ -7,21 +7,21 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import tessera.engine.step.Activity;
-import tessera.engine.step.HotKey;
-import tessera.engine.wire.Event;
-import tessera.engine.wire.Event.Field;
-import tessera.engine.wire.Health;
-import tessera.engine.wire.Identity;
-import tessera.engine.wire.JobState;
-import tessera.engine.wire.Member;
-import tessera.engine.wire.Message;
-import tessera.engine.wire.Processes;
-import tessera.engine.wire.Reply;
-import tessera.engine.wire.Status;
+import tessera.core.step.Activity;
+import tessera.core.step.HotKey;
+import tessera.core.wire.Event;
+import tessera.core.wire.Event.Field;
+import tessera.core.wire.Health;
+import tessera.core.wire.Identity;
+import tessera.core.wire.JobState;
+import tessera.core.wire.Member;
+import tessera.core.wire.Message;
+import tessera.core.wire.Processes;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Status;
 
 /** A made-up cluster: one worker is slow, one is drained, and one key is out to do harm. */
-final class ThousandWorkers implements Source {
+final class ThousandWorkers implements ClusterSource {
   static final String MARKUP = "<img src=x onerror=alert(1)>";
 
   private final List<Event> events = new ArrayList<>();

@@ -7,8 +7,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tessera.engine.wire.Event;
-import tessera.engine.wire.Event.Field;
+import tessera.core.wire.Event;
+import tessera.core.wire.Event.Field;
 
 class ProgressTest {
   @Test

@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import tessera.engine.step.Placement;
+import tessera.core.step.Placement;
 import tessera.graph.ids.Partitioning;
 
 /** Turns the intervals that workers are to own into a range for each partition. */

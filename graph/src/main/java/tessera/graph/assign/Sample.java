@@ -70,7 +70,7 @@ public record Sample(long edgesPerSample, long[] sources, long verticesPerSample
     return Long.MAX_VALUE / verticesPerSample;
   }
 
-  /** Draws a sample from what one lane reads. */
+  /** Draws a sample from what one thread reads. */
   public static final class Sampler {
     private final long edgesPerSample;
     private final long verticesPerSample;

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import tessera.engine.step.Placement;
+import tessera.core.step.Placement;
 
 /**
  * Decides who reads which split. A split is read on a machine that holds it: sending its text would
@@ -62,7 +62,7 @@ public final class SplitAssignment {
   public static SplitAssignment byThreads(
       List<SplitLocation> splits, long inputCost, Placement placement) {
     double[] threads =
-        placement.machines().stream().mapToDouble(Placement.Machine::lanes).toArray();
+        placement.machines().stream().mapToDouble(Placement.Machine::threads).toArray();
     double allThreads = Arrays.stream(threads).sum();
     double[] shares = Arrays.stream(threads).map(each -> each / allThreads).toArray();
     double[] mostBytes =

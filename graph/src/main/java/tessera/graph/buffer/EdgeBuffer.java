@@ -3,7 +3,7 @@ package tessera.graph.buffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import tessera.engine.step.Lane;
+import tessera.core.step.TaskThread;
 import tessera.graph.buffer.ChunkPool.Chunk;
 import tessera.graph.ids.Bits;
 
@@ -48,14 +48,14 @@ public final class EdgeBuffer {
   }
 
   /** Visits each batch. */
-  public void read(Lane lane, Consumer<PackedEdges> reader) {
-    chunks.forEach(chunk -> read(chunk, lane, reader));
+  public void read(TaskThread thread, Consumer<PackedEdges> reader) {
+    chunks.forEach(chunk -> read(chunk, thread, reader));
   }
 
   /** Visits each batch for the last time, and frees its memory. */
-  public void drain(Lane lane, Consumer<PackedEdges> reader) {
+  public void drain(TaskThread thread, Consumer<PackedEdges> reader) {
     for (Chunk chunk : chunks) {
-      read(chunk, lane, reader);
+      read(chunk, thread, reader);
       pool.give(chunk);
     }
     chunks.clear();
@@ -67,8 +67,8 @@ public final class EdgeBuffer {
     chunks.clear();
   }
 
-  private void read(Chunk chunk, Lane lane, Consumer<PackedEdges> reader) {
-    lane.checkAborted();
+  private void read(Chunk chunk, TaskThread thread, Consumer<PackedEdges> reader) {
+    thread.checkAborted();
     PackedEdges batch = new PackedEdges(weighted, chunk.slab, chunk.start);
     for (int at = 0; at < chunk.length; at += batch.length()) {
       batch.moveTo(chunk.slab, chunk.start + at);

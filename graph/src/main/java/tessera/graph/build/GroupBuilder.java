@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import tessera.engine.step.Lane;
-import tessera.engine.step.Lanes;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
 import tessera.graph.buffer.EdgeBatch;
 import tessera.graph.buffer.EdgeBuffer;
 import tessera.graph.ids.Bits;
@@ -46,22 +46,22 @@ public final class GroupBuilder {
       List<PartitionDraft.Block> blocks) {}
 
   private final BuildContext context;
-  private final Lanes lanes;
+  private final TaskThreads threads;
 
-  public GroupBuilder(BuildContext context, Lanes lanes) {
+  public GroupBuilder(BuildContext context, TaskThreads threads) {
     this.context = context;
-    this.lanes = lanes;
+    this.threads = threads;
   }
 
   /** Drains the inboxes, which are in the order of their partitions. */
   public GroupDraft build(List<Inbox> inboxes) throws IOException {
     PartitionDraft[] drafts = new PartitionDraft[inboxes.size()];
     List<List<Bucket>> byPartition = new ArrayList<>(Collections.nCopies(drafts.length, List.of()));
-    lanes.forEach(
+    threads.forEach(
         drafts.length,
-        (lane, item) -> {
-          List<EdgeBuffer> filled = inboxes.get(item).buckets(lane);
-          drafts[item] = draft(inboxes.get(item), filled, lane);
+        (thread, item) -> {
+          List<EdgeBuffer> filled = inboxes.get(item).buckets(thread);
+          drafts[item] = draft(inboxes.get(item), filled, thread);
           byPartition.set(item, buckets(drafts[item], filled));
         });
     List<Bucket> buckets = byPartition.stream().flatMap(List::stream).toList();
@@ -91,13 +91,13 @@ public final class GroupBuilder {
             PopularTarget.among(sample.all, edges, REPORTED_TARGETS)));
   }
 
-  private PartitionDraft draft(Inbox inbox, List<EdgeBuffer> buckets, Lane lane) {
+  private PartitionDraft draft(Inbox inbox, List<EdgeBuffer> buckets, TaskThread thread) {
     int range = context.ranges().rangeOfPartition(inbox.partition());
     return new PartitionDraft(
         inbox.partition(),
         buckets.stream().mapToLong(EdgeBuffer::edges).sum(),
         context.hasWeights(),
-        inbox.drainListed(lane),
+        inbox.drainListed(thread),
         range < 0 ? 0 : context.partitioning().leastIn(range),
         range < 0 ? 0 : context.partitioning().mostIn(range));
   }
@@ -119,9 +119,10 @@ public final class GroupBuilder {
     long edgesPerBatchRead = Math.max(1, edges / SAMPLED_BATCHES);
     int stride = edges <= SAMPLED_BATCHES * SAMPLE_STRIDE ? 1 : SAMPLE_STRIDE;
     long[][] samples = new long[buckets.size()][];
-    lanes.forEach(
+    threads.forEach(
         samples.length,
-        (lane, item) -> samples[item] = sample(buckets.get(item), edgesPerBatchRead, stride, lane));
+        (thread, item) ->
+            samples[item] = sample(buckets.get(item), edgesPerBatchRead, stride, thread));
     LongStream.Builder all = LongStream.builder();
     LongStream.Builder external = LongStream.builder();
     for (int i = 0; i < samples.length; i++) {
@@ -137,12 +138,13 @@ public final class GroupBuilder {
         Bits.sortUnsigned(all.build().toArray()), Bits.sortUnsigned(external.build().toArray()));
   }
 
-  private static long[] sample(Bucket bucket, long edgesPerBatchRead, int stride, Lane lane) {
+  private static long[] sample(
+      Bucket bucket, long edgesPerBatchRead, int stride, TaskThread thread) {
     LongStream.Builder targets = LongStream.builder();
     EdgeBatch batch = new EdgeBatch();
     long[] unread = {bucket.firstEdge % edgesPerBatchRead};
     bucket.edges.read(
-        lane,
+        thread,
         packed -> {
           unread[0] += packed.count();
           if (unread[0] >= edgesPerBatchRead) {
@@ -159,29 +161,32 @@ public final class GroupBuilder {
   private void buildSourceBlocks(List<Bucket> buckets, SourceBlockBuilder.Shared shared)
       throws IOException {
     List<SourceBlockBuilder> builders =
-        Stream.generate(() -> new SourceBlockBuilder(shared)).limit(lanes.count()).toList();
+        Stream.generate(() -> new SourceBlockBuilder(shared)).limit(threads.count()).toList();
     inSteps(
         buckets.size(),
-        (lane, item) -> {
+        (thread, item) -> {
           Bucket bucket = buckets.get(item);
           builders
-              .get(lane.index())
-              .build(bucket.partition, bucket.edges, bucket.firstEdge, bucket.blocks, lane);
+              .get(thread.index())
+              .build(bucket.partition, bucket.edges, bucket.firstEdge, bucket.blocks, thread);
         });
     builders.getFirst().addPopularTotals();
-    lanes.forEach(builders.size(), (_, item) -> builders.get(item).flush());
+    threads.forEach(builders.size(), (_, item) -> builders.get(item).flush());
     buckets.forEach(bucket -> bucket.partition.blocks.addAll(bucket.blocks));
   }
 
   private List<TargetBlock> buildTargetBlocks(TargetBuckets external, int tiles)
       throws IOException {
     List<TargetBlockBuilder> builders =
-        Stream.generate(() -> new TargetBlockBuilder(context, tiles)).limit(lanes.count()).toList();
+        Stream.generate(() -> new TargetBlockBuilder(context, tiles))
+            .limit(threads.count())
+            .toList();
     int count = external.buckets.size();
     List<List<TargetBlock>> byBucket = new ArrayList<>(Collections.nCopies(count, List.of()));
     inSteps(
         count,
-        (lane, item) -> byBucket.set(item, builders.get(lane.index()).build(external, item, lane)));
+        (thread, item) ->
+            byBucket.set(item, builders.get(thread.index()).build(external, item, thread)));
     Map<Integer, Integer> keysByPartition = new HashMap<>();
     List<TargetBlock> blocks = new ArrayList<>();
     for (TargetBlock block : byBucket.stream().flatMap(List::stream).toList()) {
@@ -191,12 +196,13 @@ public final class GroupBuilder {
   }
 
   /** What one step has drained makes room for what the next builds. */
-  private void inSteps(int items, Lanes.Work work) throws IOException {
+  private void inSteps(int items, TaskThreads.Work work) throws IOException {
     boolean large = context.pool().bytes() > LARGE_POOL_BYTES;
     int steps = large || context.pool().bytes() > context.heapBytes() / STEPS ? STEPS : 1;
     for (int step = 0; step < steps; step++) {
       int first = items * step / steps;
-      lanes.forEach(items * (step + 1) / steps - first, (lane, i) -> work.run(lane, first + i));
+      threads.forEach(
+          items * (step + 1) / steps - first, (thread, i) -> work.run(thread, first + i));
       if (steps > 1) {
         context.pool().compact();
       }

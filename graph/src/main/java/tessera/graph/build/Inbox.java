@@ -3,7 +3,7 @@ package tessera.graph.build;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import tessera.engine.step.Lane;
+import tessera.core.step.TaskThread;
 import tessera.graph.buffer.ChunkPool;
 import tessera.graph.buffer.Distributor;
 import tessera.graph.buffer.EdgeBatch;
@@ -47,17 +47,17 @@ public final class Inbox {
   }
 
   /** Once all has arrived: puts every edge in its bucket, and returns those that have any. */
-  List<EdgeBuffer> buckets(Lane lane) {
-    distribute(mixed, index, buckets, weighted, lane);
+  List<EdgeBuffer> buckets(TaskThread thread) {
+    distribute(mixed, index, buckets, weighted, thread);
     return buckets.stream().filter(bucket -> bucket.edges() > 0).toList();
   }
 
   /** The listed vertices, perhaps with repeats. */
-  List<PackedIds> drainListed(Lane lane) {
+  List<PackedIds> drainListed(TaskThread thread) {
     List<PackedIds> ids = new ArrayList<>();
     EdgeBatch batch = new EdgeBatch();
     listed.drain(
-        lane,
+        thread,
         packed -> {
           packed.unpack(batch);
           Bits.sortUnsigned(batch.sources, batch.count);
@@ -68,7 +68,11 @@ public final class Inbox {
 
   /** Moves edges into the buckets of their sources. */
   static void distribute(
-      EdgeBuffer edges, Boundaries index, List<EdgeBuffer> buckets, boolean weighted, Lane lane) {
+      EdgeBuffer edges,
+      Boundaries index,
+      List<EdgeBuffer> buckets,
+      boolean weighted,
+      TaskThread thread) {
     if (edges.edges() == 0) {
       return;
     }
@@ -76,7 +80,7 @@ public final class Inbox {
     Distributor.Output output = (bucket, packed) -> buckets.get(bucket).add(packed);
     EdgeBatch batch = new EdgeBatch();
     edges.drain(
-        lane,
+        thread,
         packed -> {
           packed.unpack(batch);
           distributor.add(batch, batch.sources, output);

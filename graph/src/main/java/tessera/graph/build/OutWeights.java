@@ -1,7 +1,7 @@
 package tessera.graph.build;
 
 import java.util.Arrays;
-import tessera.engine.step.Lane;
+import tessera.core.step.TaskThread;
 import tessera.graph.buffer.EdgeBatch;
 import tessera.graph.buffer.EdgeBuffer;
 import tessera.graph.ids.IdCounts;
@@ -19,14 +19,14 @@ final class OutWeights {
   private OutWeights() {}
 
   /** The sum for each of so many sources, whose cells hold their slots. */
-  static double[] of(EdgeBuffer edges, IdCounts sources, int count, Lane lane) {
+  static double[] of(EdgeBuffer edges, IdCounts sources, int count, TaskThread thread) {
     // For each slot: the bits of its largest weight, then the upper and lower halves of its sum.
     long[] sums = new long[3 * (count + 1)];
     EdgeBatch batch = new EdgeBatch();
     int[] slots = new int[EdgeBatch.CAPACITY];
     for (boolean adding : new boolean[] {false, true}) {
       edges.read(
-          lane,
+          thread,
           packed -> {
             packed.unpack(batch);
             sources.lookUp(batch.sources, batch.count, slots);

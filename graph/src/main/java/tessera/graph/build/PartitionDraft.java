@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.graph.ids.PackedIds;
-import tessera.graph.layout.Adjacency;
+import tessera.graph.layout.CsrEdges;
 import tessera.graph.layout.GroupedRows;
 import tessera.graph.layout.SourceBlock;
 
@@ -39,7 +39,7 @@ public final class PartitionDraft {
   /** No vertex is higher. */
   final long most;
 
-  private Adjacency.@Nullable Targets targets;
+  private CsrEdges.@Nullable Targets targets;
 
   PartitionDraft(
       int partition,
@@ -61,9 +61,9 @@ public final class PartitionDraft {
   }
 
   /** The edges by source. Allocated on first use, when earlier partitions have freed theirs. */
-  synchronized Adjacency.Targets targets(boolean wideIds) {
+  synchronized CsrEdges.Targets targets(boolean wideIds) {
     if (targets == null) {
-      targets = Adjacency.Targets.allocate(Math.toIntExact(edges), wideIds, hasWeights);
+      targets = CsrEdges.Targets.allocate(Math.toIntExact(edges), wideIds, hasWeights);
     }
     return targets;
   }

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import tessera.engine.step.Lane;
+import tessera.core.step.TaskThread;
 import tessera.graph.ids.PackedIds;
 import tessera.graph.layout.KeyBlock;
 
@@ -36,7 +36,7 @@ public final class ReceivedKeys {
   }
 
   /** For each group and each of its channels, what the lookup makes of each key. */
-  SortedMap<Long, int[][]> translate(Lookup lookup, Lane lane) {
+  SortedMap<Long, int[][]> translate(Lookup lookup, TaskThread thread) {
     int most = all().stream().mapToInt(PackedIds::count).max().orElse(0);
     long[] ids = new long[most];
     int[] found = new int[most];
@@ -48,7 +48,7 @@ public final class ReceivedKeys {
               (channel, keys) -> {
                 indexes[channel] = new int[keys.stream().mapToInt(KeyBlock::count).sum()];
                 for (KeyBlock block : keys) {
-                  lane.checkAborted();
+                  thread.checkAborted();
                   block.ids().unpack(ids);
                   lookup.find(ids, block.count(), found);
                   System.arraycopy(found, 0, indexes[channel], block.firstKey(), block.count());

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import tessera.engine.step.Lane;
+import tessera.core.step.TaskThread;
 import tessera.graph.GraphInput;
 import tessera.graph.buffer.Distributor;
 import tessera.graph.buffer.EdgeBatch;
@@ -21,8 +21,8 @@ import tessera.graph.ids.Bits;
 import tessera.graph.ids.Boundaries;
 import tessera.graph.ids.IdCounts;
 import tessera.graph.ids.PackedIds;
-import tessera.graph.layout.Adjacency;
 import tessera.graph.layout.BlockSizes;
+import tessera.graph.layout.CsrEdges;
 import tessera.graph.layout.GroupedRows;
 import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.Mirror;
@@ -123,13 +123,13 @@ final class SourceBlockBuilder {
       EdgeBuffer bucket,
       long firstEdge,
       List<PartitionDraft.Block> built,
-      Lane lane) {
+      TaskThread thread) {
     sources.reset(bucket.leastSource(), bucket.mostSource(), bucket.edges());
     targets.reset(partition.least, partition.most, bucket.edges());
-    bucket.read(lane, packed -> count(packed, partition));
+    bucket.read(thread, packed -> count(packed, partition));
     int count = sources.sort();
     if (count <= sizes.blockVertices()) {
-      built.add(buildBlock(partition, bucket, Math.toIntExact(firstEdge), count, lane));
+      built.add(buildBlock(partition, bucket, Math.toIntExact(firstEdge), count, thread));
       return;
     }
     long[] starts = new long[Math.ceilDiv(count, sizes.blockVertices())];
@@ -137,10 +137,10 @@ final class SourceBlockBuilder {
     boolean weighted = context.input().weighted();
     List<EdgeBuffer> parts =
         Arrays.stream(starts).mapToObj(_ -> new EdgeBuffer(context.pool(), weighted)).toList();
-    Inbox.distribute(bucket, new Boundaries(starts), parts, weighted, lane);
+    Inbox.distribute(bucket, new Boundaries(starts), parts, weighted, thread);
     long next = firstEdge;
     for (EdgeBuffer part : parts) {
-      build(partition, part, next, built, lane);
+      build(partition, part, next, built, thread);
       next += part.edges();
     }
   }
@@ -186,9 +186,10 @@ final class SourceBlockBuilder {
   }
 
   private PartitionDraft.Block buildBlock(
-      PartitionDraft partition, EdgeBuffer bucket, int firstEdge, int count, Lane lane) {
+      PartitionDraft partition, EdgeBuffer bucket, int firstEdge, int count, TaskThread thread) {
     int[] degrees = numberSources(count, firstEdge);
-    double[] outWeights = context.hasWeights() ? OutWeights.of(bucket, sources, count, lane) : null;
+    double[] outWeights =
+        context.hasWeights() ? OutWeights.of(bucket, sources, count, thread) : null;
     int tile = shared.lastTile.incrementAndGet();
     char[] hubSlots = chooseHubs(degrees, bucket.edges());
     int firstHub = shared.hubs.getAndAdd(hubSlots.length);
@@ -198,7 +199,7 @@ final class SourceBlockBuilder {
       internalRows.expect(targets, rows);
     }
 
-    bucket.drain(lane, packed -> place(packed, partition));
+    bucket.drain(thread, packed -> place(packed, partition));
 
     List<GroupedRows> grouped = new ArrayList<>();
     List<PackedIds> rowIds = new ArrayList<>();
@@ -210,7 +211,7 @@ final class SourceBlockBuilder {
       }
     }
     for (int i = 0; i < mirrorSlots.length; i++) {
-      addMirror(tile, mirrorSlots[i], mirrorTargets.get(i), lane);
+      addMirror(tile, mirrorSlots[i], mirrorTargets.get(i), thread);
     }
     mirrorTargets.clear();
     return new PartitionDraft.Block(
@@ -341,7 +342,7 @@ final class SourceBlockBuilder {
   }
 
   private void placeBySource(PartitionDraft partition) {
-    Adjacency.Targets adjacency =
+    CsrEdges.Targets adjacency =
         partition.targets(Bits.toHold(context.partitioning().most()) > Integer.SIZE);
     for (int i = 0; i < batch.count; i++) {
       adjacency.set(adjacencyCursors[slots[i]]++, batch.targets[i], batch.weights[i]);
@@ -393,11 +394,11 @@ final class SourceBlockBuilder {
     return popularRows.group(0, rows);
   }
 
-  private void addMirror(int tile, int slot, LongStream.Builder collected, Lane lane) {
+  private void addMirror(int tile, int slot, LongStream.Builder collected, TaskThread thread) {
     List<KeyBlock> keys = new ArrayList<>();
     long[] some = new long[Math.min(sizes.mirrorDegree(), MIRROR_TARGETS_SORTED)];
     for (var rest = collected.build().iterator(); rest.hasNext(); ) {
-      lane.checkAborted();
+      thread.checkAborted();
       int count = 0;
       while (count < some.length && rest.hasNext()) {
         some[count++] = rest.nextLong();

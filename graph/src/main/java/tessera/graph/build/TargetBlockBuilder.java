@@ -3,7 +3,7 @@ package tessera.graph.build;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import tessera.engine.step.Lane;
+import tessera.core.step.TaskThread;
 import tessera.graph.buffer.EdgeBatch;
 import tessera.graph.buffer.EdgeBuffer;
 import tessera.graph.buffer.PackedEdges;
@@ -51,12 +51,12 @@ final class TargetBlockBuilder {
   }
 
   /** Drains a bucket into blocks, in the order of their keys. */
-  List<TargetBlock> build(TargetBuckets external, int bucket, Lane lane) {
+  List<TargetBlock> build(TargetBuckets external, int bucket, TaskThread thread) {
     EdgeBuffer edges = external.buckets.get(bucket);
     reserve(Math.toIntExact(edges.edges()));
     keys.reset(external.least(bucket), external.most(bucket), edges.edges());
     count = 0;
-    edges.drain(lane, this::read);
+    edges.drain(thread, this::read);
     int distinct = keys.sort();
     int blocks = Math.ceilDiv(distinct, context.sizes().blockVertices());
     int[] firstKeys = new int[blocks + 1];

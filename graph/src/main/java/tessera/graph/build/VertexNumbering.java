@@ -8,13 +8,13 @@ import java.util.Optional;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
-import tessera.engine.step.Lane;
+import tessera.core.step.TaskThread;
 import tessera.graph.GraphInput;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.IdCounts;
 import tessera.graph.ids.PackedIds;
 import tessera.graph.ids.Partitioning;
-import tessera.graph.layout.Adjacency;
+import tessera.graph.layout.CsrEdges;
 import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.ExternalEdges;
 import tessera.graph.layout.RelayTable;
@@ -42,14 +42,14 @@ public final class VertexNumbering {
   }
 
   /** Completes a draft, which cannot be used again, with the keys of all groups. */
-  public Routed complete(PartitionDraft draft, long group, ReceivedKeys keys, Lane lane) {
+  public Routed complete(PartitionDraft draft, long group, ReceivedKeys keys, TaskThread thread) {
     List<PackedIds> lists = new ArrayList<>(draft.listed);
     for (PartitionDraft.Block block : draft.blocks) {
       lists.add(block.sourceIds());
       lists.addAll(block.rowIds());
     }
     lists.addAll(keys.all());
-    int count = rank(lists, draft.least, draft.most, lane);
+    int count = rank(lists, draft.least, draft.most, thread);
 
     if (degrees.length < count) {
       degrees = new int[count + count / 8];
@@ -58,7 +58,7 @@ public final class VertexNumbering {
     double[] outWeights = draft.hasWeights ? new double[count] : null;
     List<EdgePartition.Block> blocks = new ArrayList<>();
     for (PartitionDraft.Block block : draft.blocks) {
-      lane.checkAborted();
+      thread.checkAborted();
       int endVertex = placeSources(block, outWeights);
       for (int i = 0; i < block.internal().size(); i++) {
         lookUp(block.rowIds().get(i));
@@ -77,11 +77,11 @@ public final class VertexNumbering {
             new Vertices(counts.ids(), degrees, count, outWeights),
             sendsAlong ? blocks : List.of(),
             input.use() == GraphInput.Use.SEND_ALONG ? null : adjacency(draft, count));
-    return new Routed(partition, sendsAlong ? keys.translate(counts::lookUp, lane) : Map.of());
+    return new Routed(partition, sendsAlong ? keys.translate(counts::lookUp, thread) : Map.of());
   }
 
   /** Finds new groups' keys in a partition that was completed earlier. Changes nothing. */
-  public Routed route(EdgePartition partition, ReceivedKeys keys, Lane lane) {
+  public Routed route(EdgePartition partition, ReceivedKeys keys, TaskThread thread) {
     Map<Long, int[][]> routes =
         keys.translate(
             (wanted, count, indexes) -> {
@@ -89,14 +89,15 @@ public final class VertexNumbering {
                 indexes[i] = search(partition.vertices(), wanted[i]);
               }
             },
-            lane);
+            thread);
     return new Routed(partition, input.use() == GraphInput.Use.FOLLOW ? Map.of() : routes);
   }
 
   /** What a relay learns from the keys of the totals that pass it on their way to one range. */
-  public Optional<RelayTable> relayTable(ReceivedKeys keys, int range, Lane lane) {
-    int distinct = rank(keys.all(), partitioning.leastIn(range), partitioning.mostIn(range), lane);
-    SortedMap<Long, int[][]> ranks = keys.translate(counts::lookUp, lane);
+  public Optional<RelayTable> relayTable(ReceivedKeys keys, int range, TaskThread thread) {
+    int distinct =
+        rank(keys.all(), partitioning.leastIn(range), partitioning.mostIn(range), thread);
+    SortedMap<Long, int[][]> ranks = keys.translate(counts::lookUp, thread);
     return RelayTable.of(
         ranks.keySet().stream().mapToLong(Long::longValue).toArray(),
         ranks.values().stream().map(each -> each[ExternalEdges.TOTALS]).toArray(int[][]::new),
@@ -104,7 +105,7 @@ public final class VertexNumbering {
   }
 
   /** Numbers the distinct ids of the lists, and returns how many there are. */
-  private int rank(List<PackedIds> lists, long least, long most, Lane lane) {
+  private int rank(List<PackedIds> lists, long least, long most, TaskThread thread) {
     int longest = lists.stream().mapToInt(PackedIds::count).max().orElse(0);
     if (ids.length < longest) {
       ids = new long[longest];
@@ -112,7 +113,7 @@ public final class VertexNumbering {
     }
     counts.reset(least, most, lists.stream().mapToLong(PackedIds::count).sum());
     for (PackedIds list : lists) {
-      lane.checkAborted();
+      thread.checkAborted();
       list.unpack(ids);
       counts.add(ids, list.count(), found);
     }
@@ -141,13 +142,13 @@ public final class VertexNumbering {
     return found[sources - 1] + 1;
   }
 
-  private Adjacency adjacency(PartitionDraft draft, int count) {
+  private CsrEdges adjacency(PartitionDraft draft, int count) {
     int[] starts = new int[count + 1];
     for (int vertex = 0; vertex < count; vertex++) {
       starts[vertex + 1] = starts[vertex] + degrees[vertex];
     }
     boolean wideIds = Bits.toHold(partitioning.most()) > Integer.SIZE;
-    return new Adjacency(starts, draft.targets(wideIds));
+    return new CsrEdges(starts, draft.targets(wideIds));
   }
 
   private static int search(Vertices vertices, long id) {

@@ -1,7 +1,7 @@
 package tessera.graph.dictionary;
 
 import java.util.Arrays;
-import tessera.engine.table.primitive.Bytes;
+import tessera.core.table.primitive.Bytes;
 
 /**
  * A reusable string of bytes, which is also the state of a front coder: each entry of a front-coded

@@ -12,13 +12,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import tessera.engine.step.Lanes;
-import tessera.engine.step.Step;
+import tessera.core.step.Step;
+import tessera.core.step.TaskThreads;
 
 /**
- * A worker's part in {@link Command.Collect}. Keys are deduplicated as they arrive, so a shard's
- * worker needs memory for its distinct keys and four bytes for each repeat, whatever the order of
- * the input.
+ * A worker's part in {@link DictionaryCommand.Collect}. Keys are deduplicated as they arrive, so a
+ * shard's worker needs memory for its distinct keys and four bytes for each repeat, whatever the
+ * order of the input.
  */
 final class CollectStep implements Step {
   /**
@@ -36,28 +36,32 @@ final class CollectStep implements Step {
     void accept(KeyRouter.Header request, int[] ranks);
   }
 
-  private final Command.Collect command;
-  private final Encoding encoding;
+  private final DictionaryCommand.Collect command;
+  private final EncodingPass encoding;
   private final int worker;
   private final Map<Integer, Shard> shards;
-  private final Map<Integer, NameTable> tables = new ConcurrentHashMap<>();
+  private final Map<Integer, NameInterner> tables = new ConcurrentHashMap<>();
   private final Map<Integer, int[]> ranksByIndex = new ConcurrentHashMap<>();
   private final Queue<Received> received = new ConcurrentLinkedQueue<>();
   private final AtomicLong usedBytes = new AtomicLong();
   private final Queue<KeyDecoder> spareDecoders = new ConcurrentLinkedQueue<>();
 
   /** Adds the shards that it builds to {@code shards}, or else looks keys up there. */
-  CollectStep(Command.Collect command, Encoding encoding, int worker, Map<Integer, Shard> shards) {
+  CollectStep(
+      DictionaryCommand.Collect command,
+      EncodingPass encoding,
+      int worker,
+      Map<Integer, Shard> shards) {
     this.command = command;
     this.encoding = encoding;
     this.worker = worker;
     this.shards = shards;
     IntStream.range(0, command.workers().length)
         .filter(shard -> command.build() && command.workers()[shard] == worker)
-        .forEach(shard -> tables.put(shard, new NameTable()));
+        .forEach(shard -> tables.put(shard, new NameInterner()));
   }
 
-  Encoding encoding() {
+  EncodingPass encoding() {
     return encoding;
   }
 
@@ -66,27 +70,27 @@ final class CollectStep implements Step {
   }
 
   @Override
-  public void send(Lanes lanes) throws IOException {
+  public void send(TaskThreads threads) throws IOException {
     Splitters splitters = new Splitters(command.bounds());
     List<Encoder> encoders = encoding.encoders();
-    lanes.forEach(
+    threads.forEach(
         encoders.size(),
-        (lane, item) ->
+        (thread, item) ->
             encoders
                 .get(item)
-                .sendNames(new KeyRouter(worker, item, splitters, command.workers()), lane));
+                .sendNames(new KeyRouter(worker, item, splitters, command.workers()), thread));
   }
 
   @Override
-  public void receive(ByteBuffer parcel) {
-    KeyRouter.Header header = KeyRouter.Header.read(parcel);
-    int position = parcel.arrayOffset() + parcel.position();
+  public void receive(ByteBuffer message) {
+    KeyRouter.Header header = KeyRouter.Header.read(message);
+    int position = message.arrayOffset() + message.position();
     int[] indexes = new int[header.keys()];
     KeyDecoder decoder = Objects.requireNonNullElseGet(spareDecoders.poll(), KeyDecoder::new);
     if (command.build()) {
-      decoder.addAll(parcel.array(), position, held(tables, header.shard()), indexes);
+      decoder.addAll(message.array(), position, held(tables, header.shard()), indexes);
     } else {
-      decoder.findAll(parcel.array(), position, held(shards, header.shard()), indexes);
+      decoder.findAll(message.array(), position, held(shards, header.shard()), indexes);
     }
     spareDecoders.add(decoder);
     if (usedBytes.addAndGet((long) Integer.BYTES * indexes.length) > encoding.maxShardBytes()) {
@@ -96,12 +100,12 @@ final class CollectStep implements Step {
   }
 
   @Override
-  public byte[] finish(Lanes lanes) throws IOException {
+  public byte[] finish(TaskThreads threads) throws IOException {
     List<Integer> built = tables.keySet().stream().sorted().toList();
-    lanes.forEach(
+    threads.forEach(
         built.size(),
         (_, item) -> {
-          NameTable table = Objects.requireNonNull(tables.remove(built.get(item)));
+          NameInterner table = Objects.requireNonNull(tables.remove(built.get(item)));
           table.dropIndex();
           int[] ranks = new int[table.size()];
           shards.put(built.get(item), Shard.build(table, ranks));
@@ -142,7 +146,7 @@ final class CollectStep implements Step {
     private final NameBatch batch = new NameBatch(command.hashSeed());
     private final Shard.Cursor cursor = new Shard.Cursor();
 
-    void addAll(byte[] request, int start, NameTable table, int[] indexes) {
+    void addAll(byte[] request, int start, NameInterner table, int[] indexes) {
       int position = start;
       for (int first = 0; first < indexes.length; first += NameBatch.CAPACITY) {
         keys.resize(0);

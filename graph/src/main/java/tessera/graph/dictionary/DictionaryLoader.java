@@ -11,10 +11,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
-import tessera.engine.step.Placement;
-import tessera.engine.step.Steps;
-import tessera.engine.wire.Wire;
-import tessera.storage.links.ReadSummary;
+import tessera.core.step.Placement;
+import tessera.core.step.Steps;
+import tessera.core.wire.Wire;
+import tessera.formats.edges.ReadSummary;
 
 /**
  * The controller's side of the dictionary, for one epoch.
@@ -26,14 +26,15 @@ import tessera.storage.links.ReadSummary;
  * </pre>
  *
  * <ul>
- *   <li>{@link Command.Scan}: workers read until a memory budget is full, and send samples, from
- *       which the shards' bounds are chosen.
- *   <li>{@link Command.Collect}: they read the rest, and send the names to the shards' workers, who
- *       sort them. The shards' sizes then give each its first id.
- *   <li>{@link Command.Resolve}: each name's rank goes back to its reader, who keeps its splits as
- *       numeric edges for the rest of the job. The edges' loader reads those in place of files.
- *   <li>{@link Command.Replicate}: shards are copied to the owners of their vertices, and so that
- *       each is on two hosts.
+ *   <li>{@link DictionaryCommand.Scan}: workers read until a memory budget is full, and send
+ *       samples, from which the shards' bounds are chosen.
+ *   <li>{@link DictionaryCommand.Collect}: they read the rest, and send the names to the shards'
+ *       workers, who sort them. The shards' sizes then give each its first id.
+ *   <li>{@link DictionaryCommand.Resolve}: each name's rank goes back to its reader, who keeps its
+ *       splits as numeric edges for the rest of the job. The edges' loader reads those in place of
+ *       files.
+ *   <li>{@link DictionaryCommand.Replicate}: shards are copied to the owners of their vertices, and
+ *       so that each is on two hosts.
  * </ul>
  *
  * <p>When a worker is lost, its shards are still elsewhere, and only the splits that it had read
@@ -65,7 +66,7 @@ final class DictionaryLoader {
    */
   private static final int MAX_SHARDS = 1 << 12;
 
-  private static final int MAX_SHARDS_PER_LANE = 16;
+  private static final int MAX_SHARDS_PER_THREAD = 16;
   private static final int SAMPLES_PER_WORKER = 512;
   private static final int MIN_SAMPLES = 1 << 13;
 
@@ -165,7 +166,7 @@ final class DictionaryLoader {
     for (int worker = 0; worker < placement.workers(); worker++) {
       own.put(worker, Wire.encode(Replicas.Instructions.class, replicas.instructionsFor(worker)));
     }
-    run(new Command.Replicate(layout, replicas.servers()), own);
+    run(new DictionaryCommand.Replicate(layout, replicas.servers()), own);
   }
 
   private List<TextSplit.Contents> build(TextInput.Listing listing) {
@@ -173,7 +174,7 @@ final class DictionaryLoader {
     int workers = placement.workers();
     int samplesEach =
         Math.clamp((long) SAMPLES_PER_WORKER * workers, MIN_SAMPLES, MAX_SAMPLES) / workers;
-    Command scan = new Command.Scan(listing.fingerprint(), samplesEach);
+    DictionaryCommand scan = new DictionaryCommand.Scan(listing.fingerprint(), samplesEach);
     List<Splitters.Sample> samples =
         Reports.decode(ScanStep.Report.class, run(scan, assign(listing.splits()))).stream()
             .flatMap(report -> report.samples().stream())
@@ -181,7 +182,8 @@ final class DictionaryLoader {
 
     List<byte[]> bounds = Splitters.chooseBounds(samples, shardsFor(samples));
     int[] builders = spreadOverWorkers(bounds.size());
-    Command collect = new Command.Collect(listing.fingerprint(), bounds, builders, true);
+    DictionaryCommand collect =
+        new DictionaryCommand.Collect(listing.fingerprint(), bounds, builders, true);
     List<CollectStep.Report> reports =
         Reports.decode(CollectStep.Report.class, run(collect, Map.of()));
 
@@ -197,21 +199,22 @@ final class DictionaryLoader {
     List<TextSplit> lost =
         listing.splits().stream().filter(split -> splitHolders[split.index()] == NOBODY).toList();
     int[] holders = shardHolders.stream().mapToInt(List::getFirst).toArray();
-    Command collect = new Command.Collect(listing.fingerprint(), layout.bounds(), holders, false);
+    DictionaryCommand collect =
+        new DictionaryCommand.Collect(listing.fingerprint(), layout.bounds(), holders, false);
     return splitsIn(Reports.decode(CollectStep.Report.class, run(collect, assign(lost))));
   }
 
   private void resolve() {
-    run(new Command.Resolve(layout), Map.of());
+    run(new DictionaryCommand.Resolve(layout), Map.of());
   }
 
   /** Learns who holds what, and returns whether some layout still has all of its shards. */
   private boolean survey(int splits) {
-    SurveyStep.Report held =
-        Wire.decode(SurveyStep.Report.class, run(new Command.Survey(), Map.of()));
-    List<SurveyStep.Inventory> inventories =
+    ShardInventoryStep.Report held =
+        Wire.decode(ShardInventoryStep.Report.class, run(new DictionaryCommand.Survey(), Map.of()));
+    List<ShardInventoryStep.Inventory> inventories =
         held.inventories().stream()
-            .sorted(Comparator.comparingInt(SurveyStep.Inventory::worker))
+            .sorted(Comparator.comparingInt(ShardInventoryStep.Inventory::worker))
             .toList();
     splitHolders = new int[splits];
     Arrays.fill(splitHolders, NOBODY);
@@ -223,7 +226,7 @@ final class DictionaryLoader {
       long fingerprint = layout.fingerprint();
       shardHolders.clear();
       IntStream.range(0, layout.shards()).forEach(_ -> shardHolders.add(new ArrayList<>()));
-      for (SurveyStep.Inventory each : inventories) {
+      for (ShardInventoryStep.Inventory each : inventories) {
         if (each.layout() == fingerprint) {
           each.shards().forEach(shard -> shardHolders.get(shard).add(each.worker()));
         }
@@ -237,10 +240,10 @@ final class DictionaryLoader {
 
   private int shardsFor(List<Splitters.Sample> samples) {
     long names = samples.stream().mapToLong(Splitters.Sample::weight).sum();
-    long lanes = placement.machines().stream().mapToLong(Placement.Machine::lanes).sum();
+    long threads = placement.machines().stream().mapToLong(Placement.Machine::threads).sum();
     int workers = placement.workers();
     long shards =
-        Math.min(MAX_SHARDS, Math.min(MAX_SHARDS_PER_LANE * lanes, names / NAMES_PER_SHARD));
+        Math.min(MAX_SHARDS, Math.min(MAX_SHARDS_PER_THREAD * threads, names / NAMES_PER_SHARD));
     return workers * (int) Math.max(1, shards / workers);
   }
 
@@ -273,7 +276,7 @@ final class DictionaryLoader {
         .toList();
   }
 
-  private byte[] run(Command command, Map<Integer, byte[]> own) {
-    return steps.run(Wire.encode(Command.class, command), own);
+  private byte[] run(DictionaryCommand command, Map<Integer, byte[]> own) {
+    return steps.run(Wire.encode(DictionaryCommand.class, command), own);
   }
 }

@@ -5,9 +5,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
-import tessera.engine.step.Placement;
-import tessera.engine.step.Step;
-import tessera.engine.wire.Wire;
+import tessera.core.step.Placement;
+import tessera.core.step.Step;
+import tessera.core.wire.Wire;
 
 /**
  * A worker's side of the dictionary: makes the step for each command, and keeps what they leave.
@@ -16,7 +16,7 @@ final class DictionaryWorker {
   private final TextInput input;
 
   /** The splits that this worker has read, as numbers. Only whole ones are ever here. */
-  private final Map<Integer, EdgeBuffer> splits = new ConcurrentHashMap<>();
+  private final Map<Integer, EncodedEdges> splits = new ConcurrentHashMap<>();
 
   /** Whole shards, all of {@link #layout}. */
   private volatile Map<Integer, Shard> shards = new ConcurrentHashMap<>();
@@ -35,14 +35,14 @@ final class DictionaryWorker {
     Step previous = unfinished;
     unfinished = null;
     Placement.Machine machine = placement.machines().get(worker);
-    switch (Wire.decode(Command.class, common)) {
-      case Command.Scan scan -> {
+    switch (Wire.decode(DictionaryCommand.class, common)) {
+      case DictionaryCommand.Scan scan -> {
         splits.clear();
         adopt(null);
         return keep(new ScanStep(encoding(own, machine, scan.hashSeed()), scan.samples()));
       }
-      case Command.Collect collect -> {
-        Encoding encoding =
+      case DictionaryCommand.Collect collect -> {
+        EncodingPass encoding =
             previous instanceof ScanStep scan
                 ? scan.encoding()
                 : encoding(own, machine, collect.hashSeed());
@@ -50,16 +50,16 @@ final class DictionaryWorker {
         Map<Integer, Shard> target = collect.build() ? new ConcurrentHashMap<>() : shards;
         return keep(new CollectStep(collect, encoding, worker, target));
       }
-      case Command.Resolve resolve -> {
+      case DictionaryCommand.Resolve resolve -> {
         CollectStep collected = (CollectStep) Objects.requireNonNull(previous);
         adopt(resolve.layout());
         shards.putAll(collected.builtShards());
         return new ResolveStep(collected, resolve.layout(), splits);
       }
-      case Command.Survey _ -> {
-        return new SurveyStep(survey(worker));
+      case DictionaryCommand.Survey _ -> {
+        return new ShardInventoryStep(survey(worker));
       }
-      case Command.Replicate replicate -> {
+      case DictionaryCommand.Replicate replicate -> {
         adopt(replicate.layout());
         dictionary = new Dictionary(replicate.layout(), replicate.servers(), shards);
         return new ReplicateStep(Wire.decode(Replicas.Instructions.class, own), shards);
@@ -72,13 +72,13 @@ final class DictionaryWorker {
     return Objects.requireNonNull(dictionary, "the dictionary has not been loaded");
   }
 
-  EdgeBuffer split(int index) {
+  EncodedEdges split(int index) {
     return Objects.requireNonNull(splits.get(index), "a split that another worker has read");
   }
 
   /** Callable from any thread. */
   long bytes() {
-    return splits.values().stream().mapToLong(EdgeBuffer::bytes).sum()
+    return splits.values().stream().mapToLong(EncodedEdges::bytes).sum()
         + shards.values().stream().mapToLong(Shard::bytes).sum();
   }
 
@@ -87,8 +87,8 @@ final class DictionaryWorker {
     return step;
   }
 
-  private Encoding encoding(byte[] own, Placement.Machine machine, long hashSeed) {
-    return new Encoding(
+  private EncodingPass encoding(byte[] own, Placement.Machine machine, long hashSeed) {
+    return new EncodingPass(
         input, Wire.decode(TextSplit.Assignment.class, own).splits(), machine, hashSeed);
   }
 
@@ -102,12 +102,13 @@ final class DictionaryWorker {
     layout = next;
   }
 
-  private SurveyStep.Report survey(int worker) {
+  private ShardInventoryStep.Report survey(int worker) {
     ShardLayout current = layout;
     long fingerprint = current == null ? 0 : current.fingerprint();
-    return new SurveyStep.Report(
+    return new ShardInventoryStep.Report(
         current == null ? Map.of() : Map.of(fingerprint, current),
-        List.of(new SurveyStep.Inventory(worker, fingerprint, sorted(shards), sorted(splits))));
+        List.of(
+            new ShardInventoryStep.Inventory(worker, fingerprint, sorted(shards), sorted(splits))));
   }
 
   private static List<Integer> sorted(Map<Integer, ?> held) {

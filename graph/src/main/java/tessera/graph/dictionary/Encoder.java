@@ -9,10 +9,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
-import tessera.engine.step.Lane;
-import tessera.storage.links.LinkSource;
-import tessera.storage.links.ReadSummary;
-import tessera.storage.links.TextEdges;
+import tessera.core.step.TaskThread;
+import tessera.formats.edges.EdgeReader;
+import tessera.formats.edges.ReadSummary;
+import tessera.formats.edges.TextEdges;
 
 /**
  * Turns one thread's splits from text into numbers.
@@ -34,14 +34,14 @@ final class Encoder {
   private static final int NAMES_PER_ABORT_CHECK = 1 << 14;
 
   /** The part of one split that lies in one chunk. */
-  private record Segment(int split, EdgeBuffer edges) {}
+  private record Segment(int split, EncodedEdges edges) {}
 
-  private record UnsentChunk(NameTable names, List<Segment> segments) {}
+  private record UnsentChunk(NameInterner names, List<Segment> segments) {}
 
   /** A chunk whose names have gone to these shards, in the order of their indexes. */
   private record SentChunk(char[] shards, List<Segment> segments) {}
 
-  private final Encoding shared;
+  private final EncodingPass shared;
   private final int number;
   private final SortKeys sortKeys = new SortKeys();
   private final NameBatch batch;
@@ -50,7 +50,7 @@ final class Encoder {
   private final List<TextSplit.Contents> splitsRead = new ArrayList<>();
   private @Nullable KeyRouter router;
 
-  private NameTable names = new NameTable();
+  private NameInterner names = new NameInterner();
   private List<Segment> segments = new ArrayList<>();
   private long chunkRecords;
   private long chargedBytes;
@@ -69,40 +69,40 @@ final class Encoder {
   private final int[] sourcePositions = new int[TextEdges.CAPACITY];
   private final int[] targetPositions = new int[TextEdges.CAPACITY];
 
-  Encoder(Encoding shared, int number, long hashSeed) {
+  Encoder(EncodingPass shared, int number, long hashSeed) {
     this.shared = shared;
     this.number = number;
     batch = new NameBatch(hashSeed);
   }
 
   /** Reads splits until none is left, or until the names kept by all encoders fill the budget. */
-  void scan(Lane lane) throws IOException {
+  void scan(TaskThread thread) throws IOException {
     try {
-      readSplits(lane);
+      readSplits(thread);
     } catch (TextInput.StopReading _) {
       // The split is read again when the names can be sent on, and its first records skipped.
     }
-    endChunk(lane);
+    endChunk(thread);
   }
 
   /** Sends the names that were kept, and then those of the remaining splits. */
-  void sendNames(KeyRouter keyRouter, Lane lane) throws IOException {
+  void sendNames(KeyRouter keyRouter, TaskThread thread) throws IOException {
     router = keyRouter;
     while (!unsent.isEmpty()) {
-      send(unsent.remove(), keyRouter, lane);
+      send(unsent.remove(), keyRouter, thread);
     }
-    readSplits(lane);
-    endChunk(lane);
-    names = new NameTable();
-    keyRouter.finish(lane);
+    readSplits(thread);
+    endChunk(thread);
+    names = new NameInterner();
+    keyRouter.finish(thread);
   }
 
   /** Once the router has all replies: gives the edges their ids, and adds them to their splits. */
-  void translate(ShardLayout layout, Map<Integer, EdgeBuffer> splits, Lane lane) {
+  void translate(ShardLayout layout, Map<Integer, EncodedEdges> splits, TaskThread thread) {
     long[] firstIds = layout.firstIds();
     KeyRouter replies = router();
     while (!sent.isEmpty()) {
-      lane.checkAborted();
+      thread.checkAborted();
       SentChunk chunk = sent.remove();
       long[] ids = new long[chunk.shards.length];
       for (int name = 0; name < ids.length; name++) {
@@ -113,10 +113,10 @@ final class Encoder {
         ids[name] = firstIds[chunk.shards[name]] + rank;
       }
       for (Segment segment : chunk.segments) {
-        EdgeBuffer out = splits.computeIfAbsent(segment.split, _ -> new EdgeBuffer());
+        EncodedEdges out = splits.computeIfAbsent(segment.split, _ -> new EncodedEdges());
         segment.edges.forEachBatch(
             (sources, targets, weights, count) -> {
-              lane.checkAborted();
+              thread.checkAborted();
               for (int i = 0; i < count; i++) {
                 sources[i] = ids[(int) sources[i]];
                 targets[i] = ids[(int) targets[i]];
@@ -157,7 +157,7 @@ final class Encoder {
     }
   }
 
-  private void readSplits(Lane lane) throws IOException {
+  private void readSplits(TaskThread thread) throws IOException {
     while (router != null || !shared.isOverBudget()) {
       if (split == null) {
         split = shared.nextSplit(number);
@@ -168,27 +168,28 @@ final class Encoder {
         return;
       }
       recordsSeen = 0;
-      ReadSummary summary = shared.input().read(current, records -> accept(current, records, lane));
+      ReadSummary summary =
+          shared.input().read(current, records -> accept(current, records, thread));
       splitsRead.add(new TextSplit.Contents(current.index(), recordsSeen, summary));
       split = null;
     }
   }
 
-  private void accept(TextSplit current, TextEdges records, Lane lane) {
-    lane.checkAborted();
+  private void accept(TextSplit current, TextEdges records, TaskThread thread) {
+    thread.checkAborted();
     int count = records.count();
     int first = Math.clamp(recordsTaken - recordsSeen, 0, count);
     recordsSeen += count;
     if (first == count) {
       return;
     }
-    LinkSource.Columns columns = shared.input().columnsOf(current);
-    lookUp(records, first, columns != LinkSource.Columns.IDS);
+    EdgeReader.Columns columns = shared.input().columnsOf(current);
+    lookUp(records, first, columns != EdgeReader.Columns.IDS);
     if (segments.isEmpty() || segments.getLast().split != current.index()) {
-      segments.add(new Segment(current.index(), new EdgeBuffer()));
+      segments.add(new Segment(current.index(), new EncodedEdges()));
     }
-    EdgeBuffer edges = segments.getLast().edges;
-    boolean weighted = columns == LinkSource.Columns.WEIGHTED_LINKS;
+    EncodedEdges edges = segments.getLast().edges;
+    boolean weighted = columns == EdgeReader.Columns.WEIGHTED_LINKS;
     double[] weights = records.weights();
     for (int i = first; i < count; i++) {
       edges.add(
@@ -198,7 +199,7 @@ final class Encoder {
     chunkRecords += count - first;
     charge();
     if (names.bytes() > shared.chunkBytes() || looksShuffled()) {
-      endChunk(lane);
+      endChunk(thread);
     }
     if (router == null && shared.isOverBudget()) {
       throw new TextInput.StopReading();
@@ -238,7 +239,7 @@ final class Encoder {
     }
   }
 
-  private void endChunk(Lane lane) {
+  private void endChunk(TaskThread thread) {
     if (chunkRecords == 0) {
       return;
     }
@@ -248,7 +249,7 @@ final class Encoder {
       shared.charge(factor * unsent.getLast().names.bytes() - chargedBytes);
       chargedBytes = 0;
     } else {
-      send(new UnsentChunk(names, segments), router, lane);
+      send(new UnsentChunk(names, segments), router, thread);
       names.clear();
     }
     segments = new ArrayList<>();
@@ -271,21 +272,21 @@ final class Encoder {
     return names.size() > SMALL_CHUNK_NAMES && names.size() > POOR_NAMES_PER_RECORD * chunkRecords;
   }
 
-  private void send(UnsentChunk chunk, KeyRouter keyRouter, Lane lane) {
+  private void send(UnsentChunk chunk, KeyRouter keyRouter, TaskThread thread) {
     char[] shards = new char[chunk.names.size()];
     for (int name = 0; name < shards.length; name++) {
       if (name % NAMES_PER_ABORT_CHECK == 0) {
-        lane.checkAborted();
+        thread.checkAborted();
       }
-      shards[name] = (char) keyRouter.send(keyAt(chunk.names, name), lane);
+      shards[name] = (char) keyRouter.send(keyAt(chunk.names, name), thread);
     }
     sent.add(new SentChunk(shards, chunk.segments));
   }
 
-  private ByteString keyAt(NameTable table, int index) {
+  private ByteString keyAt(NameInterner table, int index) {
     int address = table.address(index);
     byte[] page = table.page(address);
-    int start = NameTable.start(address);
-    return sortKeys.toKey(page, start, start + NameTable.length(page, start));
+    int start = NameInterner.start(address);
+    return sortKeys.toKey(page, start, start + NameInterner.length(page, start));
   }
 }

@@ -2,7 +2,7 @@ package tessera.graph.dictionary;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import tessera.engine.step.Lane;
+import tessera.core.step.TaskThread;
 
 /**
  * Sends one {@link Encoder}'s keys to their shards, and hands out the ranks that come back.
@@ -24,7 +24,7 @@ final class KeyRouter {
     }
   }
 
-  /** Holds the longest key, and so few of the shortest that their ranks fit in one parcel. */
+  /** Holds the longest key, and so few of the shortest that their ranks fit in one message. */
   private static final int MAX_REQUEST_BYTES = 24 << 10;
 
   private static final int MIN_REQUEST_BYTES = 2 << 10;
@@ -68,12 +68,12 @@ final class KeyRouter {
   }
 
   /** Sends a key, now or with later ones, and returns its shard. */
-  int send(ByteString key, Lane lane) {
+  int send(ByteString key, TaskThread thread) {
     int shard = splitters.shardOf(key);
     Stream stream = streams[shard];
     int needed = key.length() + ByteString.MAX_ENTRY_OVERHEAD;
     if (stream.length + needed > stream.buffer.length) {
-      flush(shard, lane);
+      flush(shard, thread);
       if (needed > stream.buffer.length) {
         stream.buffer = new byte[Math.max(needed, requestBytes)];
       }
@@ -85,11 +85,11 @@ final class KeyRouter {
   }
 
   /** Sends the remaining keys, and makes room for the replies. */
-  void finish(Lane lane) {
+  void finish(TaskThread thread) {
     for (int i = 0; i < streams.length; i++) {
       // Each worker starts elsewhere, so that all do not send to the same one at once.
       int shard = (int) ((i + worker * 7919L) % streams.length);
-      flush(shard, lane);
+      flush(shard, thread);
       streams[shard].buffer = new byte[0];
     }
     replies = new int[requests][];
@@ -113,7 +113,7 @@ final class KeyRouter {
     return stream.ranks[stream.nextRank++];
   }
 
-  private void flush(int shard, Lane lane) {
+  private void flush(int shard, TaskThread thread) {
     Stream stream = streams[shard];
     if (stream.keys == 0) {
       return;
@@ -129,9 +129,9 @@ final class KeyRouter {
     }
     stream.lastRequest = request;
     new Header(worker, encoder, request, shard, stream.keys)
-        .write(lane.parcel(shardWorkers[shard], Header.BYTES + stream.length))
+        .write(thread.message(shardWorkers[shard], Header.BYTES + stream.length))
         .put(stream.buffer, 0, stream.length);
-    lane.send();
+    thread.send();
     stream.previous.resize(0);
     stream.length = 0;
     stream.keys = 0;

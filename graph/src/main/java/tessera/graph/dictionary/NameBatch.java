@@ -1,9 +1,9 @@
 package tessera.graph.dictionary;
 
-import tessera.engine.table.primitive.Bytes;
+import tessera.core.table.primitive.Bytes;
 
 /**
- * Names that are looked up in a {@link NameTable} together, so that their cache misses overlap.
+ * Names that are looked up in a {@link NameInterner} together, so that their cache misses overlap.
  * Each is a range of one array, which has {@link ByteString#PADDING} readable bytes after it.
  */
 final class NameBatch {

@@ -3,28 +3,28 @@ package tessera.graph.dictionary;
 import java.io.IOException;
 import java.util.List;
 import tessera.api.FileInput;
-import tessera.engine.kernel.InputEstimate;
-import tessera.storage.links.LinkSource;
-import tessera.storage.links.ReadSummary;
-import tessera.storage.links.TextEdges;
-import tessera.storage.records.Split;
+import tessera.core.kernel.InputEstimate;
+import tessera.formats.edges.EdgeReader;
+import tessera.formats.edges.ReadSummary;
+import tessera.formats.edges.TextEdges;
+import tessera.formats.records.Split;
 
 /**
  * Lets {@code tessera plan} sample a graph with text ids as if it had numbers, and notes on the way
  * what its dictionary would hold. A name's stand-in is a hash of its host followed by a hash of all
  * of it, so an edge within a host is short, as it will be with the real ids.
  */
-public final class NameSample implements LinkSource {
+public final class NameSample implements EdgeReader {
   /** So many keys of each read are kept, to see how well they compress. */
   private static final int KEYS_PER_READ = 1 << 14;
 
   private static final int MAX_KEPT_BYTES = 128 << 20;
 
-  private final LinkSource source;
+  private final EdgeReader source;
   private final SortKeys sortKeys = new SortKeys();
   private final NameBatch first = new NameBatch(1);
   private final NameBatch second = new NameBatch(2);
-  private final NameTable kept = new NameTable();
+  private final NameInterner kept = new NameInterner();
   private final int[] unusedIndexes = new int[NameBatch.CAPACITY];
   private int keysLeft;
   private long keysOffered;
@@ -33,7 +33,7 @@ public final class NameSample implements LinkSource {
   private long newSources;
   private long edgesLeavingHost;
 
-  public NameSample(LinkSource source) {
+  public NameSample(EdgeReader source) {
     this.source = source;
   }
 

@@ -1,7 +1,7 @@
 package tessera.graph.dictionary;
 
 import java.util.Arrays;
-import tessera.engine.table.primitive.LongList;
+import tessera.core.table.primitive.LongList;
 
 /**
  * Sorts the names of a table by their unsigned bytes, with a most-significant-digit string sort. A
@@ -12,12 +12,12 @@ final class NameSorter {
   /** For how many of a digit's bytes the name has: a name sorts before its extensions. */
   private static final int LENGTH_BITS = 3;
 
-  private final NameTable table;
+  private final NameInterner table;
   private final int[] addresses;
   private final int[] scratch;
   private final long[] digits;
 
-  private NameSorter(NameTable table) {
+  private NameSorter(NameInterner table) {
     this.table = table;
     addresses = new int[table.size()];
     Arrays.setAll(addresses, table::address);
@@ -26,7 +26,7 @@ final class NameSorter {
   }
 
   /** The addresses of the table's names, in sorted order. */
-  static int[] sort(NameTable table) {
+  static int[] sort(NameInterner table) {
     NameSorter sorter = new NameSorter(table);
     // Level by level, not by recursion: names of 16 KiB would be thousands of calls deep.
     LongList groups = new LongList();
@@ -51,8 +51,8 @@ final class NameSorter {
     int digitBytes = (Long.SIZE - LENGTH_BITS - positionBits) / Byte.SIZE;
     for (int i = from; i < to; i++) {
       byte[] page = table.page(addresses[i]);
-      int start = NameTable.start(addresses[i]);
-      int length = Math.min(digitBytes, NameTable.length(page, start) - depth);
+      int start = NameInterner.start(addresses[i]);
+      int length = Math.min(digitBytes, NameInterner.length(page, start) - depth);
       long digit = ByteString.prefix(page, start + depth, length) ^ Long.MIN_VALUE;
       digits[i] = digit | (long) length << positionBits | (i - from);
       scratch[i] = addresses[i];
@@ -72,12 +72,12 @@ final class NameSorter {
 
   private int commonPrefix(int from, int to, int known) {
     byte[] first = table.page(addresses[from]);
-    int firstStart = NameTable.start(addresses[from]);
-    int common = NameTable.length(first, firstStart);
+    int firstStart = NameInterner.start(addresses[from]);
+    int common = NameInterner.length(first, firstStart);
     for (int i = from + 1; i < to && common > known; i++) {
       byte[] page = table.page(addresses[i]);
-      int start = NameTable.start(addresses[i]);
-      int end = start + Math.min(common, NameTable.length(page, start));
+      int start = NameInterner.start(addresses[i]);
+      int end = start + Math.min(common, NameInterner.length(page, start));
       int mismatch =
           Arrays.mismatch(first, firstStart + known, firstStart + common, page, start + known, end);
       common = mismatch < 0 ? common : known + mismatch;

@@ -7,13 +7,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import tessera.engine.step.Lane;
-import tessera.engine.step.Lanes;
-import tessera.engine.step.Step;
+import tessera.core.step.Step;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
 
 /**
- * A worker's part in {@link Command.Replicate}. A parcel has a shard's number, its count of blocks,
- * a block's index and the block.
+ * A worker's part in {@link DictionaryCommand.Replicate}. A message has a shard's number, its count
+ * of blocks, a block's index and the block.
  */
 final class ReplicateStep implements Step {
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
@@ -28,36 +28,37 @@ final class ReplicateStep implements Step {
   }
 
   @Override
-  public void send(Lanes lanes) throws IOException {
+  public void send(TaskThreads threads) throws IOException {
     List<Replicas.Copy> copies = instructions.copies();
-    lanes.forEach(copies.size(), (lane, item) -> send(copies.get(item), lane));
+    threads.forEach(copies.size(), (thread, item) -> send(copies.get(item), thread));
   }
 
-  private void send(Replicas.Copy copy, Lane lane) {
+  private void send(Replicas.Copy copy, TaskThread thread) {
     List<byte[]> blocks = Objects.requireNonNull(shards.get(copy.shard())).blocks();
     for (int block = 0; block < blocks.size(); block++) {
-      lane.parcel(copy.toWorker(), HEADER_BYTES + blocks.get(block).length)
+      thread
+          .message(copy.toWorker(), HEADER_BYTES + blocks.get(block).length)
           .putInt(copy.shard())
           .putInt(blocks.size())
           .putInt(block)
           .put(blocks.get(block));
-      lane.send();
+      thread.send();
     }
   }
 
   @Override
-  public void receive(ByteBuffer parcel) {
-    int shard = parcel.getInt();
-    int blocks = parcel.getInt();
-    int index = parcel.getInt();
-    byte[] block = new byte[parcel.remaining()];
-    parcel.get(block);
+  public void receive(ByteBuffer message) {
+    int shard = message.getInt();
+    int blocks = message.getInt();
+    int index = message.getInt();
+    byte[] block = new byte[message.remaining()];
+    message.get(block);
     arriving.computeIfAbsent(shard, _ -> new byte[blocks][])[index] = block;
   }
 
   @Override
-  public byte[] finish(Lanes lanes) {
-    // No parcel comes for an empty shard.
+  public byte[] finish(TaskThreads threads) {
+    // No message comes for an empty shard.
     for (int shard : instructions.shards()) {
       shards.computeIfAbsent(shard, _ -> new Shard(arriving.getOrDefault(shard, new byte[0][])));
     }

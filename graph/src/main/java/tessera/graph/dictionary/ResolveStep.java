@@ -5,52 +5,52 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import tessera.engine.step.Lane;
-import tessera.engine.step.Lanes;
-import tessera.engine.step.Step;
+import tessera.core.step.Step;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
 
 /**
- * A worker's part in {@link Command.Resolve}. A parcel has the numbers of an encoder and of its
- * request, and then the ranks.
+ * A worker's part in {@link DictionaryCommand.Resolve}. A message has the numbers of an encoder and
+ * of its request, and then the ranks.
  *
  * @param splits gets each split that was read, once it is complete
  */
-record ResolveStep(CollectStep collected, ShardLayout layout, Map<Integer, EdgeBuffer> splits)
+record ResolveStep(CollectStep collected, ShardLayout layout, Map<Integer, EncodedEdges> splits)
     implements Step {
   @Override
-  public void send(Lanes lanes) throws IOException {
-    lanes.forEach(
-        lanes.count(),
-        (lane, _) -> collected.answer((request, ranks) -> reply(request, ranks, lane)));
+  public void send(TaskThreads threads) throws IOException {
+    threads.forEach(
+        threads.count(),
+        (thread, _) -> collected.answer((request, ranks) -> reply(request, ranks, thread)));
   }
 
-  private static void reply(KeyRouter.Header request, int[] ranks, Lane lane) {
-    ByteBuffer parcel = lane.parcel(request.worker(), Integer.BYTES * (2 + ranks.length));
-    parcel.putInt(request.encoder()).putInt(request.request()).asIntBuffer().put(ranks);
-    parcel.position(parcel.position() + Integer.BYTES * ranks.length);
-    lane.send();
+  private static void reply(KeyRouter.Header request, int[] ranks, TaskThread thread) {
+    ByteBuffer message = thread.message(request.worker(), Integer.BYTES * (2 + ranks.length));
+    message.putInt(request.encoder()).putInt(request.request()).asIntBuffer().put(ranks);
+    message.position(message.position() + Integer.BYTES * ranks.length);
+    thread.send();
   }
 
   @Override
-  public void receive(ByteBuffer parcel) {
-    Encoder encoder = collected.encoding().encoders().get(parcel.getInt());
-    int request = parcel.getInt();
-    int[] ranks = new int[parcel.remaining() / Integer.BYTES];
-    parcel.asIntBuffer().get(ranks);
+  public void receive(ByteBuffer message) {
+    Encoder encoder = collected.encoding().encoders().get(message.getInt());
+    int request = message.getInt();
+    int[] ranks = new int[message.remaining() / Integer.BYTES];
+    message.asIntBuffer().get(ranks);
     encoder.router().receive(request, ranks);
   }
 
   @Override
-  public byte[] finish(Lanes lanes) throws IOException {
+  public byte[] finish(TaskThreads threads) throws IOException {
     List<Encoder> encoders = collected.encoding().encoders();
-    lanes.forEach(
+    threads.forEach(
         encoders.size(),
-        (lane, item) -> {
-          Map<Integer, EdgeBuffer> translated = new HashMap<>();
+        (thread, item) -> {
+          Map<Integer, EncodedEdges> translated = new HashMap<>();
           for (TextSplit.Contents split : encoders.get(item).splitsRead()) {
-            translated.put(split.index(), new EdgeBuffer());
+            translated.put(split.index(), new EncodedEdges());
           }
-          encoders.get(item).translate(layout, translated, lane);
+          encoders.get(item).translate(layout, translated, thread);
           splits.putAll(translated);
         });
     return new byte[0];

@@ -4,14 +4,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import tessera.engine.step.Lanes;
-import tessera.engine.step.Step;
-import tessera.storage.links.TextEdges;
+import tessera.core.step.Step;
+import tessera.core.step.TaskThreads;
+import tessera.formats.edges.TextEdges;
 
 /**
- * A worker's part in {@link Command.Scan}. An input that is grouped by source usually fits the
- * budget, and then the samples are drawn from all of it. Otherwise the first records of the unread
- * splits are sampled too, so that a sorted input does not mislead.
+ * A worker's part in {@link DictionaryCommand.Scan}. An input that is grouped by source usually
+ * fits the budget, and then the samples are drawn from all of it. Otherwise the first records of
+ * the unread splits are sampled too, so that a sorted input does not mislead.
  */
 final class ScanStep implements Step {
   record Report(List<Splitters.Sample> samples) {}
@@ -19,23 +19,23 @@ final class ScanStep implements Step {
   /** Opening a split costs about as much as reading a megabyte of it. */
   private static final int MAX_SAMPLED_SPLITS = 32;
 
-  private final Encoding encoding;
+  private final EncodingPass encoding;
   private final int wanted;
   private final List<Splitters.Sample> samples = Collections.synchronizedList(new ArrayList<>());
 
-  ScanStep(Encoding encoding, int wanted) {
+  ScanStep(EncodingPass encoding, int wanted) {
     this.encoding = encoding;
     this.wanted = wanted;
   }
 
-  Encoding encoding() {
+  EncodingPass encoding() {
     return encoding;
   }
 
   @Override
-  public void send(Lanes lanes) throws IOException {
+  public void send(TaskThreads threads) throws IOException {
     List<Encoder> encoders = encoding.encoders();
-    lanes.forEach(encoders.size(), (lane, item) -> encoders.get(item).scan(lane));
+    threads.forEach(encoders.size(), (thread, item) -> encoders.get(item).scan(thread));
 
     // Weights are numbers of names, which are taken to be as dense in the rest as in what was read.
     double names = encoders.stream().mapToLong(Encoder::unsentNames).sum();
@@ -51,7 +51,7 @@ final class ScanStep implements Step {
 
     int unreadSamples = (int) (wanted * unreadShare);
     int splits = Math.min(unreadSamples, Math.min(MAX_SAMPLED_SPLITS, unread.size()));
-    lanes.forEach(
+    threads.forEach(
         splits,
         (_, item) -> {
           int count = unreadSamples / splits;
@@ -87,7 +87,7 @@ final class ScanStep implements Step {
   }
 
   @Override
-  public byte[] finish(Lanes lanes) {
+  public byte[] finish(TaskThreads threads) {
     return Reports.encode(Report.class, new Report(samples));
   }
 

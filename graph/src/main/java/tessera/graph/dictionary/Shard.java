@@ -3,14 +3,14 @@ package tessera.graph.dictionary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import tessera.engine.table.primitive.Bytes;
+import tessera.core.table.primitive.Bytes;
 
 /**
  * One range of the dictionary: sorted keys, each known by its <em>rank</em> from 0. Immutable.
  *
  * <p>Keys are front-coded in blocks, as in LevelDB. Every sixteenth key of a block is a <em>restart
  * point</em>, which is stored whole. A block ends with the offsets of its restart points and its
- * number of keys, and is small enough to travel in one parcel.
+ * number of keys, and is small enough to travel in one message.
  */
 final class Shard {
   static final int ABSENT = -1;
@@ -34,14 +34,14 @@ final class Shard {
   /**
    * Sorts a table's keys into a shard, and writes each one's rank at its index in {@code ranks}.
    */
-  static Shard build(NameTable keys, int[] ranks) {
+  static Shard build(NameInterner keys, int[] ranks) {
     Builder builder = new Builder();
     int rank = 0;
     for (int address : NameSorter.sort(keys)) {
       byte[] page = keys.page(address);
-      int start = NameTable.start(address);
-      builder.add(page, start, start + NameTable.length(page, start));
-      ranks[NameTable.index(page, start)] = rank++;
+      int start = NameInterner.start(address);
+      builder.add(page, start, start + NameInterner.length(page, start));
+      ranks[NameInterner.index(page, start)] = rank++;
     }
     return builder.build();
   }

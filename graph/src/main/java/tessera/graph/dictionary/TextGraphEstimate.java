@@ -1,7 +1,7 @@
 package tessera.graph.dictionary;
 
 import java.util.Map;
-import tessera.engine.kernel.InputEstimate;
+import tessera.core.kernel.InputEstimate;
 
 /**
  * The memory that a graph with text ids will take.
@@ -18,7 +18,7 @@ record TextGraphEstimate(
     double keyBytes,
     double codedKeyBytes)
     implements InputEstimate {
-  /** In a {@link NameTable}: a header, about three slots, and their share of the addresses. */
+  /** In a {@link NameInterner}: a header, about three slots, and their share of the addresses. */
   private static final int TABLE_BYTES_PER_KEY = 38;
 
   /** Its shard on the reader, and its index or rank on one side or, for a while, on both. */

@@ -9,21 +9,21 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import tessera.engine.kernel.KernelInput;
-import tessera.engine.step.HotKey;
-import tessera.engine.step.Lane;
-import tessera.engine.step.Placement;
-import tessera.engine.step.Step;
-import tessera.engine.step.Steps;
-import tessera.engine.table.HeldTables;
-import tessera.engine.table.KeyRanges;
-import tessera.engine.wire.Wire;
+import tessera.core.kernel.KernelInput;
+import tessera.core.step.HotKey;
+import tessera.core.step.Placement;
+import tessera.core.step.Step;
+import tessera.core.step.Steps;
+import tessera.core.step.TaskThread;
+import tessera.core.table.KeyRanges;
+import tessera.core.table.OwnedTables;
+import tessera.core.wire.Wire;
+import tessera.formats.edges.EdgeReader;
+import tessera.formats.edges.ReadSummary;
 import tessera.graph.Graph;
 import tessera.graph.ids.Ranges;
 import tessera.graph.source.EdgeSource;
 import tessera.graph.view.GraphTable;
-import tessera.storage.links.LinkSource;
-import tessera.storage.links.ReadSummary;
 
 /** A graph with text ids on one node: a dictionary in front of a numeric {@link GraphTable}. */
 public final class TextGraphTable implements KernelInput {
@@ -42,7 +42,7 @@ public final class TextGraphTable implements KernelInput {
   private final GraphTable edges;
 
   /** {@code numeric} makes the table that holds the edges once they are numbers. */
-  public TextGraphTable(Graph graph, LinkSource source, Function<EdgeSource, GraphTable> numeric) {
+  public TextGraphTable(Graph graph, EdgeReader source, Function<EdgeSource, GraphTable> numeric) {
     this.graph = graph;
     input = new TextInput(graph.input(), source);
     dictionary = new DictionaryWorker(input);
@@ -89,7 +89,7 @@ public final class TextGraphTable implements KernelInput {
   }
 
   @Override
-  public Views attach(HeldTables tables, Placement placement, int worker) {
+  public Views attach(OwnedTables tables, Placement placement, int worker) {
     Dictionary names = dictionary.dictionary();
     Views numeric = edges.attach(tables, placement, worker, run -> new TextIds(names, graph, run));
     return numeric.answering(names::answer);
@@ -145,7 +145,7 @@ public final class TextGraphTable implements KernelInput {
     }
 
     @Override
-    public ReadSummary read(Split split, Lane lane, Sink sink) {
+    public ReadSummary read(Split split, TaskThread thread, Sink sink) {
       dictionary.split(split.index()).forEachBatch(sink::accept);
       return ReadSummary.EMPTY;
     }

@@ -14,14 +14,14 @@ import java.util.concurrent.CompletableFuture;
 import tessera.api.DoubleTable;
 import tessera.api.Output;
 import tessera.api.PublishedInput;
-import tessera.engine.kernel.KernelInput;
-import tessera.engine.kernel.view.KernelRun;
-import tessera.engine.wire.Wire;
+import tessera.core.kernel.KernelInput;
+import tessera.core.kernel.view.KernelRun;
+import tessera.core.wire.Wire;
+import tessera.formats.edges.EdgeReader;
+import tessera.formats.records.Split;
 import tessera.graph.Graph;
 import tessera.graph.VertexIds;
 import tessera.graph.dictionary.Dictionary.Query;
-import tessera.storage.links.LinkSource;
-import tessera.storage.records.Split;
 
 /** A graph's text ids, as one run of a kernel uses them. */
 public final class TextIds implements VertexIds {
@@ -103,14 +103,14 @@ public final class TextIds implements VertexIds {
   }
 
   /** Visits the {@code id value} records of a split, with -1 for an id that the graph lacks. */
-  public void readValues(LinkSource source, Split split, DoubleTable.Visitor visitor)
+  public void readValues(EdgeReader source, Split split, DoubleTable.Visitor visitor)
       throws IOException {
     ValueBatch batch = new ValueBatch(visitor);
     source.readText(
         split,
-        LinkSource.Columns.VALUES,
+        EdgeReader.Columns.VALUES,
         records -> {
-          run.lane().checkAborted();
+          run.thread().checkAborted();
           for (int i = 0; i < records.count(); i++) {
             ByteString key =
                 sortKeys.toKey(records.bytes(), records.sourceStarts()[i], records.sourceEnds()[i]);
@@ -184,11 +184,11 @@ public final class TextIds implements VertexIds {
     }
     byte[] bytes = Wire.encode(Query.class, query);
     byte[] question = KernelInput.question(graph, bytes.length).put(bytes).array();
-    return run.lane().ask(dictionary.serverOf(number), question);
+    return run.thread().ask(dictionary.serverOf(number), question);
   }
 
   private <T> T await(CompletableFuture<byte[]> answer, Class<T> type) {
-    return Wire.decode(type, run.lane().await(answer));
+    return Wire.decode(type, run.thread().await(answer));
   }
 
   /** Records whose keys are looked up together. */

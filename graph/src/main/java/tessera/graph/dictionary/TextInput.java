@@ -6,15 +6,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
-import tessera.engine.step.Placement;
-import tessera.engine.wire.Wire;
+import tessera.core.step.Placement;
+import tessera.core.wire.Wire;
+import tessera.formats.edges.EdgeReader;
+import tessera.formats.edges.EdgeReader.Columns;
+import tessera.formats.edges.ReadSummary;
+import tessera.formats.records.Split;
 import tessera.graph.GraphInput;
 import tessera.graph.source.EdgeSource;
 import tessera.graph.source.FileEdges;
-import tessera.storage.links.LinkSource;
-import tessera.storage.links.LinkSource.Columns;
-import tessera.storage.links.ReadSummary;
-import tessera.storage.records.Split;
 
 /** A graph's files, listed and assigned to workers as numeric ones are, but read as text. */
 final class TextInput {
@@ -34,11 +34,11 @@ final class TextInput {
   }
 
   private final GraphInput graph;
-  private final LinkSource source;
+  private final EdgeReader source;
   private final EdgeSource files;
   private List<EdgeSource.Split> listed = List.of();
 
-  TextInput(GraphInput graph, LinkSource source) {
+  TextInput(GraphInput graph, EdgeReader source) {
     this.graph = graph;
     this.source = source;
     files = new FileEdges(graph, source);
@@ -69,7 +69,7 @@ final class TextInput {
         .toList();
   }
 
-  ReadSummary read(TextSplit split, LinkSource.TextSink sink) throws IOException {
+  ReadSummary read(TextSplit split, EdgeReader.TextSink sink) throws IOException {
     return source.readText(split.split(), columnsOf(split), sink);
   }
 

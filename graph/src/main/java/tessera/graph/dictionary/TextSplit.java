@@ -1,8 +1,8 @@
 package tessera.graph.dictionary;
 
 import java.util.List;
-import tessera.storage.links.ReadSummary;
-import tessera.storage.records.Split;
+import tessera.formats.edges.ReadSummary;
+import tessera.formats.records.Split;
 
 /**
  * A split of an input with text ids.

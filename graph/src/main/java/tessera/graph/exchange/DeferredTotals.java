@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import tessera.graph.layout.Combiner;
+import tessera.graph.layout.EdgeFold;
 import tessera.graph.layout.KeyBlock;
 
 /**
@@ -61,7 +61,7 @@ public final class DeferredTotals {
   }
 
   /** Merges and forgets all that was kept, so many vertices at a time. */
-  public synchronized void mergeInto(long[] totals, int blockVertices, Combiner combiner) {
+  public synchronized void mergeInto(long[] totals, int blockVertices, EdgeFold combiner) {
     for (int from = 0; from < totals.length; from += blockVertices) {
       int to = Math.min(totals.length, from + blockVertices);
       // Stored only so that the compiler keeps the reads.

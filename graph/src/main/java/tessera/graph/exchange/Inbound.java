@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentSkipListMap;
-import tessera.engine.table.NumberTable;
-import tessera.engine.table.dense.DensePartition;
+import tessera.core.table.NumberTable;
+import tessera.core.table.dense.DensePartition;
 import tessera.graph.layout.BlockSizes;
-import tessera.graph.layout.Combiner;
+import tessera.graph.layout.EdgeFold;
 import tessera.graph.layout.ExternalEdges;
 import tessera.graph.layout.GroupedRows;
 import tessera.graph.layout.LocalGraph;
@@ -25,7 +25,7 @@ public final class Inbound {
   private final LocalGraph graph;
   private final NumberTable table;
   private final BlockSizes sizes;
-  private final Combiner combiner;
+  private final EdgeFold combiner;
 
   /** By partition. */
   private final Map<Integer, DeferredTotals> deferred = new ConcurrentSkipListMap<>();
@@ -37,7 +37,7 @@ public final class Inbound {
     this.sizes = sizes;
     this.graph = graph;
     this.table = table;
-    combiner = new Combiner(table.fold(), false);
+    combiner = new EdgeFold(table.fold(), false);
   }
 
   /** Whether a sender's totals for so many of a partition's vertices wait for {@link #finish}. */
@@ -97,7 +97,7 @@ public final class Inbound {
   }
 
   /** Merges a block's values along its internal edges. */
-  void mergeInternal(int partition, List<GroupedRows> edges, long[] values, Combiner along) {
+  void mergeInternal(int partition, List<GroupedRows> edges, long[] values, EdgeFold along) {
     DensePartition dense = table.dense(partition);
     for (GroupedRows rows : edges) {
       synchronized (dense) {

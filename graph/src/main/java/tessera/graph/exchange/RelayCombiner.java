@@ -9,11 +9,11 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tessera.engine.step.Lane;
-import tessera.engine.step.Lanes;
-import tessera.engine.step.Placement;
-import tessera.engine.table.primitive.Fold;
-import tessera.graph.layout.Combiner;
+import tessera.core.step.Placement;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
+import tessera.core.table.primitive.Fold;
+import tessera.graph.layout.EdgeFold;
 import tessera.graph.layout.ExternalEdges;
 import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.LocalGraph;
@@ -27,7 +27,7 @@ import tessera.graph.layout.RelayTable;
 public final class RelayCombiner {
   private final Placement placement;
   private final int worker;
-  private final Combiner combiner;
+  private final EdgeFold combiner;
   private final long identity;
   private final byte[] prefix;
   private final @Nullable Totals[] byPartition;
@@ -41,12 +41,12 @@ public final class RelayCombiner {
     this.placement = placement;
     this.worker = worker;
     this.prefix = prefix;
-    combiner = new Combiner(fold, false);
+    combiner = new EdgeFold(fold, false);
     identity = fold.identity();
     all = graph.relayTables().entrySet().stream().map(Totals::new).toList();
     byPartition = new Totals[placement.partitions()];
     all.forEach(totals -> byPartition[totals.partition] = totals);
-    int threads = all.isEmpty() ? 0 : placement.machines().get(worker).lanes();
+    int threads = all.isEmpty() ? 0 : placement.machines().get(worker).threads();
     scratch = new long[threads][KeyBlock.MAX_KEYS];
   }
 
@@ -76,10 +76,11 @@ public final class RelayCombiner {
   }
 
   /** Sends on all that was held. No more may come until the next round. */
-  public void release(Lanes lanes) throws IOException {
+  public void release(TaskThreads threads) throws IOException {
     // Each relay starts elsewhere, so that they do not all send to the same worker at once.
     int first = (int) ((long) all.size() * worker / placement.workers());
-    lanes.forEach(all.size(), (lane, item) -> all.get((first + item) % all.size()).release(lane));
+    threads.forEach(
+        all.size(), (thread, item) -> all.get((first + item) % all.size()).release(thread));
   }
 
   /** The totals for one partition. */
@@ -113,7 +114,7 @@ public final class RelayCombiner {
     }
 
     /** Holds no lock, as sending may wait. The end of the hop orders it after every add. */
-    void release(Lane lane) {
+    void release(TaskThread thread) {
       if (arrived.isEmpty()) {
         return;
       }
@@ -128,9 +129,10 @@ public final class RelayCombiner {
         ValueHeader header =
             new ValueHeader(partition, usualGroups, ExternalEdges.TOTALS, first, count);
         if (ranks == null) {
-          header.send(prefix, totals, first, owner, lane);
+          header.send(prefix, totals, first, owner, thread);
         } else {
-          header.send(prefix, gather(ranks, first, count, scratch[lane.index()]), 0, owner, lane);
+          header.send(
+              prefix, gather(ranks, first, count, scratch[thread.index()]), 0, owner, thread);
         }
       }
       Arrays.fill(totals, identity);

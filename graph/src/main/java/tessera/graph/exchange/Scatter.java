@@ -7,12 +7,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import tessera.engine.step.Lane;
-import tessera.engine.step.Lanes;
-import tessera.engine.step.Placement;
+import tessera.core.step.Placement;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
 import tessera.graph.ids.Bits;
 import tessera.graph.layout.BlockSizes;
-import tessera.graph.layout.Combiner;
+import tessera.graph.layout.EdgeFold;
 import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.ExternalEdges;
 import tessera.graph.layout.GroupedRows;
@@ -61,7 +61,7 @@ public final class Scatter {
   private final ExternalEdges edges;
   private final long[] identity;
   private final BlockSizes sizes;
-  private final Combiner combiner;
+  private final EdgeFold combiner;
   private final Destination destination;
 
   private final List<List<Bin>> passes = new ArrayList<>();
@@ -79,7 +79,7 @@ public final class Scatter {
   private final long[][] totals;
 
   public Scatter(
-      PartitionGroup group, BlockSizes sizes, Combiner combiner, Destination destination) {
+      PartitionGroup group, BlockSizes sizes, EdgeFold combiner, Destination destination) {
     this.sizes = sizes;
     this.combiner = combiner;
     this.destination = destination;
@@ -93,7 +93,7 @@ public final class Scatter {
 
     scattered = new boolean[edges.sourceBlocks().size() + 1];
     keptValues = new long[passes.size() > 1 ? scattered.length : 0][0];
-    int threads = destination.placement().machines().get(destination.worker()).lanes();
+    int threads = destination.placement().machines().get(destination.worker()).threads();
     int mostSources = edges.sourceBlocks().stream().mapToInt(SourceBlock::sources).max().orElse(0);
     int mostKeys = edges.targetBlocks().stream().mapToInt(TargetBlock::keyCount).max().orElse(0);
     values = Stream.generate(() -> neutralSlots(mostSources)).limit(threads).toArray(long[][]::new);
@@ -112,37 +112,37 @@ public final class Scatter {
   }
 
   /** Where a thread puts the values of a block's sources, from slot 1. */
-  public long[] values(Lane lane) {
-    return values[lane.index()];
+  public long[] values(TaskThread thread) {
+    return values[thread.index()];
   }
 
   /** Takes the values of all sources of one of a partition's blocks. */
-  public void scatter(int partition, EdgePartition.Block block, Lane lane) {
-    destination.local().mergeInternal(partition, block.internal(), values(lane), combiner);
-    scatterExternal(block.sources(), values(lane));
+  public void scatter(int partition, EdgePartition.Block block, TaskThread thread) {
+    destination.local().mergeInternal(partition, block.internal(), values(thread), combiner);
+    scatterExternal(block.sources(), values(thread));
   }
 
   /** Sends what was scattered since the last call, if anything was. */
-  public void send(Lanes lanes) throws IOException {
+  public void send(TaskThreads threads) throws IOException {
     List<SourceBlock> blocks = edges.sourceBlocks();
     List<SourceBlock> idle = blocks.stream().filter(block -> !scattered[block.tile()]).toList();
     if (idle.size() == blocks.size()) {
       return;
     }
     // Their entries in the bins still hold the values of an earlier round or pass.
-    lanes.forEach(
+    threads.forEach(
         idle.size(),
-        (lane, item) -> {
-          Arrays.fill(values(lane), combiner.neutral());
-          scatterExternal(idle.get(item), values(lane));
+        (thread, item) -> {
+          Arrays.fill(values(thread), combiner.neutral());
+          scatterExternal(idle.get(item), values(thread));
         });
-    lanes.forEach(mirrorValues.length, (lane, mirror) -> sendToMirrors(mirror, lane));
+    threads.forEach(mirrorValues.length, (thread, mirror) -> sendToMirrors(mirror, thread));
     for (int number = 0; number < passes.size(); number++) {
       List<Bin> pass = passes.get(number);
       if (number > 0) {
-        lanes.forEach(blocks.size(), (lane, item) -> binKept(blocks.get(item), pass, lane));
+        threads.forEach(blocks.size(), (thread, item) -> binKept(blocks.get(item), pass, thread));
       }
-      lanes.forEach(pass.size(), (lane, item) -> sendTotals(pass.get(item), lane));
+      threads.forEach(pass.size(), (thread, item) -> sendTotals(pass.get(item), thread));
     }
     Arrays.fill(scattered, false);
     Arrays.fill(popularTotals, combiner.fold().identity());
@@ -193,9 +193,9 @@ public final class Scatter {
   }
 
   /** Copying brings the values into the cache far faster than scattered reads would. */
-  private void binKept(SourceBlock block, List<Bin> pass, Lane lane) {
-    System.arraycopy(keptValues[block.tile()], 0, values(lane), 1, block.sources());
-    bin(block, pass, values(lane));
+  private void binKept(SourceBlock block, List<Bin> pass, TaskThread thread) {
+    System.arraycopy(keptValues[block.tile()], 0, values(thread), 1, block.sources());
+    bin(block, pass, values(thread));
   }
 
   private void bin(SourceBlock block, List<Bin> pass, long[] bySlot) {
@@ -204,10 +204,10 @@ public final class Scatter {
     }
   }
 
-  private void sendTotals(Bin bin, Lane lane) {
+  private void sendTotals(Bin bin, TaskThread thread) {
     TargetBlock block = bin.block;
     long[] array = binArrays[bin.array];
-    long[] sums = totals[lane.index()];
+    long[] sums = totals[thread.index()];
     Arrays.fill(sums, 0, block.keyCount(), combiner.fold().identity());
     block.bin(TargetBlock.POPULAR_TILE, popularTotals, combiner.unweighted(), array, bin.start);
     block.accumulate(array, bin.start, combiner, sums);
@@ -223,26 +223,26 @@ public final class Scatter {
               keys.partition(), identity, ExternalEdges.TOTALS, keys.firstKey(), keys.count()),
           sums,
           from,
-          lane);
+          thread);
       from += keys.count();
     }
   }
 
-  private void sendToMirrors(int mirror, Lane lane) {
+  private void sendToMirrors(int mirror, TaskThread thread) {
     for (KeyBlock keys : edges.mirrors().get(mirror).targets()) {
       if (keys.firstKey() == 0) {
         ValueHeader header = new ValueHeader(keys.partition(), identity, mirror + 1, 0, 1);
-        deliver(header, mirrorValues, mirror, lane);
+        deliver(header, mirrorValues, mirror, thread);
       }
     }
   }
 
-  private void deliver(ValueHeader header, long[] sums, int from, Lane lane) {
+  private void deliver(ValueHeader header, long[] sums, int from, TaskThread thread) {
     int owner = destination.placement().ownerOf(header.partition());
     if (owner == destination.worker()) {
       destination.local().merge(header, sums, from);
     } else {
-      header.send(destination.prefix(), sums, from, owner, lane);
+      header.send(destination.prefix(), sums, from, owner, thread);
     }
   }
 

@@ -2,7 +2,7 @@ package tessera.graph.exchange;
 
 import java.nio.ByteBuffer;
 import java.util.Objects;
-import tessera.engine.step.Lane;
+import tessera.core.step.TaskThread;
 import tessera.graph.layout.ExternalEdges;
 import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.RelayTable;
@@ -37,10 +37,10 @@ record ValueHeader(int partition, long[] groups, int channel, int firstKey, int 
   }
 
   /** Sends a message with this header and some of the values. */
-  void send(byte[] prefix, long[] values, int from, int owner, Lane lane) {
+  void send(byte[] prefix, long[] values, int from, int owner, TaskThread thread) {
     int bytes =
         prefix.length + FIXED_BYTES + Long.BYTES * groups.length + BitPacking.maxBytes(count);
-    ByteBuffer message = lane.parcel(owner, bytes);
+    ByteBuffer message = thread.message(owner, bytes);
     message.put(prefix).putInt(partition).putChar((char) groups.length);
     for (long group : groups) {
       message.putLong(group);
@@ -49,6 +49,6 @@ record ValueHeader(int partition, long[] groups, int channel, int firstKey, int 
     int start = message.arrayOffset() + message.position();
     int end = BitPacking.pack(values, from, count, message.array(), start);
     message.position(end - message.arrayOffset());
-    lane.send();
+    thread.send();
   }
 }

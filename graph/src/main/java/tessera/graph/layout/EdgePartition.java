@@ -19,7 +19,7 @@ public final class EdgePartition {
   private final long edges;
   private final Vertices vertices;
   private final List<Block> blocks;
-  private final @Nullable Adjacency adjacency;
+  private final @Nullable CsrEdges adjacency;
   private final long fixedBytes;
   private RoutingTable routing = RoutingTable.EMPTY;
 
@@ -36,7 +36,7 @@ public final class EdgePartition {
       long edges,
       Vertices vertices,
       List<Block> blocks,
-      @Nullable Adjacency adjacency) {
+      @Nullable CsrEdges adjacency) {
     this.partition = partition;
     this.group = group;
     this.edges = edges;

@@ -3,7 +3,7 @@ package tessera.graph.layout;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tessera.engine.table.primitive.Fold;
+import tessera.core.table.primitive.Fold;
 
 /**
  * Edges from one block of sources to a few thousand targets, as a sparse matrix: a row is a target,
@@ -69,7 +69,7 @@ public final class GroupedRows {
    *
    * @param values by slot; the length is a power of two, which spares the loops their range checks
    */
-  public void mergeInto(long[] totals, long[] values, Combiner combiner) {
+  public void mergeInto(long[] totals, long[] values, EdgeFold combiner) {
     if (scattered != null || !combiner.isSum()) {
       merge(totals, values, combiner);
     } else if (combiner.weighted()) {
@@ -171,7 +171,7 @@ public final class GroupedRows {
     return two(slots, at, values) + two(slots, at + 2, values);
   }
 
-  private void merge(long[] totals, long[] values, Combiner combiner) {
+  private void merge(long[] totals, long[] values, EdgeFold combiner) {
     Fold fold = combiner.fold();
     double[] factors = combiner.weighted() ? weights : null;
     int edge = 0;

@@ -35,7 +35,7 @@ public record TargetBlock(
   }
 
   /** The binning phase, for one tile. The length of the values is a power of two. */
-  public void bin(int tile, long[] values, Combiner combiner, long[] bins, int binStart) {
+  public void bin(int tile, long[] values, EdgeFold combiner, long[] bins, int binStart) {
     int from = tileStarts[tile];
     int to = tileStarts[tile + 1];
     if (combiner.weighted()) {
@@ -50,7 +50,7 @@ public record TargetBlock(
   }
 
   /** The accumulation phase. The length of the totals is a power of two. */
-  public void accumulate(long[] bins, int binStart, Combiner combiner, long[] totals) {
+  public void accumulate(long[] bins, int binStart, EdgeFold combiner, long[] totals) {
     char[] numbers = targets;
     int mask = totals.length - 1;
     if (combiner.isSum()) {
@@ -77,12 +77,12 @@ public record TargetBlock(
   }
 
   private void binWeighted(
-      int from, int to, long[] values, Combiner combiner, long[] bins, int binStart) {
+      int from, int to, long[] values, EdgeFold combiner, long[] bins, int binStart) {
     double[] factors = Objects.requireNonNull(weights);
     if (combiner.isSum()) {
       double scale = combiner.scale();
       for (int edge = from; edge < to; edge++) {
-        bins[binStart + edge] = Combiner.weigh(values[slots[edge]], factors[edge], scale);
+        bins[binStart + edge] = EdgeFold.weigh(values[slots[edge]], factors[edge], scale);
       }
     } else {
       for (int edge = from; edge < to; edge++) {

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tessera.engine.table.dense.DenseKeys;
+import tessera.core.table.dense.DenseKeys;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.IdIndex;
 

@@ -183,7 +183,7 @@ final class WeightedSums {
   }
 
   private static long one(char[] slots, int at, double[] w, int edge, long[] values, double scale) {
-    return Combiner.weigh(values[slots[at] & (values.length - 1)], w[edge], scale);
+    return EdgeFold.weigh(values[slots[at] & (values.length - 1)], w[edge], scale);
   }
 
   private static long two(char[] slots, int at, double[] w, int edge, long[] values, double scale) {

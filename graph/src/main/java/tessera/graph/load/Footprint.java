@@ -2,7 +2,7 @@ package tessera.graph.load;
 
 import java.util.Locale;
 import tessera.api.BadInputException;
-import tessera.engine.step.Placement;
+import tessera.core.step.Placement;
 import tessera.graph.GraphInput;
 
 /** A lower bound on the heap that a graph needs, and the refusal of one that cannot fit. */

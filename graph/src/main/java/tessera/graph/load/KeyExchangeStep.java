@@ -15,11 +15,11 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import tessera.engine.step.Lane;
-import tessera.engine.step.Lanes;
-import tessera.engine.step.Placement;
-import tessera.engine.step.Step;
-import tessera.engine.wire.Wire;
+import tessera.core.step.Placement;
+import tessera.core.step.Step;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
+import tessera.core.wire.Wire;
 import tessera.graph.GraphInput;
 import tessera.graph.build.GroupDraft;
 import tessera.graph.build.PartitionDraft;
@@ -60,15 +60,16 @@ final class KeyExchangeStep implements Step {
       return new Keys(group, channel, new KeyBlock(partition, firstKey, ids));
     }
 
-    void send(int owner, Lane lane) {
-      lane.parcel(owner, Long.BYTES + 4 * Integer.BYTES + block.ids().bytes().length)
+    void send(int owner, TaskThread thread) {
+      thread
+          .message(owner, Long.BYTES + 4 * Integer.BYTES + block.ids().bytes().length)
           .putLong(group)
           .putInt(channel)
           .putInt(block.partition())
           .putInt(block.firstKey())
           .putInt(block.count())
           .put(block.ids().bytes());
-      lane.send();
+      thread.send();
     }
   }
 
@@ -77,7 +78,7 @@ final class KeyExchangeStep implements Step {
   private final List<GroupDraft> drafts;
   private final Placement placement;
   private final int worker;
-  private final Command.ExchangeKeys command;
+  private final LoadCommand.ExchangeKeys command;
   private final BitSet newPartitions = new BitSet();
 
   /** By partition. */
@@ -94,7 +95,7 @@ final class KeyExchangeStep implements Step {
       List<GroupDraft> drafts,
       Placement placement,
       int worker,
-      Command.ExchangeKeys command) {
+      LoadCommand.ExchangeKeys command) {
     this.input = input;
     this.graph = graph;
     this.drafts = drafts;
@@ -107,21 +108,21 @@ final class KeyExchangeStep implements Step {
   }
 
   @Override
-  public void send(Lanes lanes) throws IOException {
+  public void send(TaskThreads threads) throws IOException {
     List<Keys> messages = new ArrayList<>();
     graph.groups().forEach(group -> addWanted(group.identity(), group.external(), messages));
     drafts.forEach(draft -> addWanted(draft.identity(), draft.external(), messages));
     // Each worker starts elsewhere, so that they do not all send to the same one at once.
     Collections.rotate(messages, (int) ((long) messages.size() * -worker / placement.workers()));
-    lanes.forEach(
+    threads.forEach(
         messages.size(),
-        (lane, item) -> {
+        (thread, item) -> {
           Keys keys = messages.get(item);
           int owner = placement.ownerOf(keys.block.partition());
           if (owner == worker) {
             receive(keys);
           } else {
-            keys.send(owner, lane);
+            keys.send(owner, thread);
           }
         });
   }
@@ -169,13 +170,13 @@ final class KeyExchangeStep implements Step {
   }
 
   @Override
-  public byte[] finish(Lanes lanes) throws IOException {
+  public byte[] finish(TaskThreads threads) throws IOException {
     List<VertexNumbering> numberings =
         Stream.generate(() -> new VertexNumbering(input, graph.partitioning()))
-            .limit(lanes.count())
+            .limit(threads.count())
             .toList();
-    learnRelayTables(numberings, lanes);
-    Map<Integer, VertexNumbering.Routed> routed = route(numberings, lanes);
+    learnRelayTables(numberings, threads);
+    Map<Integer, VertexNumbering.Routed> routed = route(numberings, threads);
 
     // The partitions have not changed up to here, and nothing from here on can be aborted.
     Map<Integer, RoutingTable> tables = new HashMap<>();
@@ -201,17 +202,18 @@ final class KeyExchangeStep implements Step {
         Report.class, new Report(one.vertices + two.vertices, one.edges + two.edges));
   }
 
-  private void learnRelayTables(List<VertexNumbering> numberings, Lanes lanes) throws IOException {
+  private void learnRelayTables(List<VertexNumbering> numberings, TaskThreads threads)
+      throws IOException {
     var partitions = List.copyOf(relayed.entrySet());
     Map<Integer, RelayTable> learnt = new ConcurrentSkipListMap<>();
-    lanes.forEach(
+    threads.forEach(
         partitions.size(),
-        (lane, item) -> {
+        (thread, item) -> {
           int partition = partitions.get(item).getKey();
           int range = graph.ranges().rangeOfPartition(partition);
           numberings
-              .get(lane.index())
-              .relayTable(partitions.get(item).getValue(), range, lane)
+              .get(thread.index())
+              .relayTable(partitions.get(item).getValue(), range, thread)
               .ifPresent(table -> learnt.put(partition, table));
         });
     relayed.clear();
@@ -219,29 +221,29 @@ final class KeyExchangeStep implements Step {
   }
 
   /** Completes the new partitions, and finds the new keys in the old ones. */
-  private Map<Integer, VertexNumbering.Routed> route(List<VertexNumbering> numberings, Lanes lanes)
-      throws IOException {
+  private Map<Integer, VertexNumbering.Routed> route(
+      List<VertexNumbering> numberings, TaskThreads threads) throws IOException {
     Map<Integer, VertexNumbering.Routed> routed = new ConcurrentSkipListMap<>();
-    List<Consumer<Lane>> work = new ArrayList<>();
+    List<Consumer<TaskThread>> work = new ArrayList<>();
     for (GroupDraft group : drafts) {
       for (PartitionDraft draft : group.partitions()) {
         work.add(
-            lane ->
+            thread ->
                 routed.put(
                     draft.partition(),
                     numberings
-                        .get(lane.index())
-                        .complete(draft, group.identity(), takeKeys(draft.partition()), lane)));
+                        .get(thread.index())
+                        .complete(draft, group.identity(), takeKeys(draft.partition()), thread)));
       }
     }
     for (EdgePartition old : graph.partitions()) {
       work.add(
-          lane ->
+          thread ->
               routed.put(
                   old.partition(),
-                  numberings.get(lane.index()).route(old, takeKeys(old.partition()), lane)));
+                  numberings.get(thread.index()).route(old, takeKeys(old.partition()), thread)));
     }
-    lanes.forEach(work.size(), (lane, item) -> work.get(item).accept(lane));
+    threads.forEach(work.size(), (thread, item) -> work.get(item).accept(thread));
     return routed;
   }
 

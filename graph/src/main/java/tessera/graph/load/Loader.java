@@ -9,10 +9,11 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
-import tessera.engine.step.InputTable;
-import tessera.engine.step.Placement;
-import tessera.engine.step.Steps;
-import tessera.engine.wire.Wire;
+import tessera.core.step.InputTable;
+import tessera.core.step.Placement;
+import tessera.core.step.Steps;
+import tessera.core.wire.Wire;
+import tessera.formats.edges.IdType;
 import tessera.graph.GraphInput;
 import tessera.graph.assign.CostHistogram;
 import tessera.graph.assign.Interval;
@@ -23,7 +24,6 @@ import tessera.graph.ids.Partitioning;
 import tessera.graph.ids.Ranges;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.source.EdgeSource;
-import tessera.storage.links.IdType;
 
 /**
  * Directs the loading of a graph in one epoch.
@@ -70,7 +70,7 @@ public final class Loader {
 
   /** The ranges of ids that a load gave the partitions. */
   public static Ranges rangesOf(InputTable.Loaded loaded) {
-    return Wire.decode(Layout.class, loaded.layout()).partitioning().ranges();
+    return Wire.decode(LoadLayout.class, loaded.layout()).partitioning().ranges();
   }
 
   public InputTable.Loaded load() throws IOException {
@@ -101,27 +101,27 @@ public final class Loader {
     Partitioning partitioning =
         RangePartitioner.cut(
             listing.fingerprint(), read.least(), read.most(), costs, intervals, placement);
-    Layout layout = Layout.of(listing.splitBytes(), partitioning, read);
+    LoadLayout layout = LoadLayout.of(listing.splitBytes(), partitioning, read);
 
     int[] all = IntStream.range(0, placement.partitions()).toArray();
     List<EdgeSource.Split> notKept =
         listing.splits().stream().filter(split -> !extents.get(split.index()).kept()).toList();
     long[] groups = shuffle(all, layout, size, notKept, listing.splits());
     Map<String, Long> loaded =
-        exchangeKeys(new Command.ExchangeKeys(groups, groups, all, read.summary().idType()));
+        exchangeKeys(new LoadCommand.ExchangeKeys(groups, groups, all, read.summary().idType()));
     loaded.putAll(read.summary().counts());
     read.summary().notes(input.files(), input.weighted()).forEach(steps::note);
     return new InputTable.Loaded(
         loaded,
-        Wire.encode(Layout.class, layout),
+        Wire.encode(LoadLayout.class, layout),
         RangePartitioner.sizes(partitioning, costs, placement.partitions()));
   }
 
   /** Brings back what was lost of an earlier load. */
   public void reload(InputTable.Loaded recorded) throws IOException {
-    Layout layout = Wire.decode(Layout.class, recorded.layout());
-    SurveyStep.Report held =
-        run(new Command.Survey(layout.partitioning()), Map.of(), SurveyStep.Report.class);
+    LoadLayout layout = Wire.decode(LoadLayout.class, recorded.layout());
+    InventoryStep.Report held =
+        run(new LoadCommand.Survey(layout.partitioning()), Map.of(), InventoryStep.Report.class);
     int[] missing = Arrays.stream(held.missing()).sorted().toArray();
     long[] rebuilt = missing.length == 0 ? new long[0] : rebuild(missing, layout, recorded);
     long[] groups = Arrays.stream(Bits.concatenate(held.groups(), rebuilt)).sorted().toArray();
@@ -131,7 +131,7 @@ public final class Loader {
     }
     Map<String, Long> counts =
         exchangeKeys(
-            new Command.ExchangeKeys(
+            new LoadCommand.ExchangeKeys(
                 groups, newGroups, missing, IdType.recordedIn(recorded.counts())));
     if (!recorded.counts().entrySet().containsAll(counts.entrySet())) {
       throw changed();
@@ -140,7 +140,7 @@ public final class Loader {
 
   private ReadStep.Report read(Map<Integer, List<EdgeSource.Split>> readers, long expectedEdges) {
     long samples = Math.clamp(128L * placement.partitions(), 1 << 15, 1 << 18);
-    Command command = new Command.Read(Math.max(1, expectedEdges / samples), expectedEdges);
+    LoadCommand command = new LoadCommand.Read(Math.max(1, expectedEdges / samples), expectedEdges);
     ReadStep.Report read = run(command, readers, ReadStep.Report.class);
     read.summary().check(input.files());
     if (read.extents().stream().allMatch(extent -> extent.count() == 0)) {
@@ -150,7 +150,7 @@ public final class Loader {
   }
 
   /** Has the edges of these partitions read again, and returns the groups that they are now in. */
-  private long[] rebuild(int[] missing, Layout layout, InputTable.Loaded recorded)
+  private long[] rebuild(int[] missing, LoadLayout layout, InputTable.Loaded recorded)
       throws IOException {
     Map<String, Long> counts = recorded.counts();
     Footprint size =
@@ -174,7 +174,7 @@ public final class Loader {
    */
   private long[] shuffle(
       int[] partitions,
-      Layout layout,
+      LoadLayout layout,
       Footprint size,
       List<EdgeSource.Split> notKept,
       List<EdgeSource.Split> splits) {
@@ -187,8 +187,9 @@ public final class Loader {
     List<EdgeSource.Split> unread = notKept;
     for (int[] wanted : passes(partitions, layout.packedBytes())) {
       long edges = size.edges() / placement.partitions() * wanted.length;
-      Command command =
-          new Command.Shuffle(layout.partitioning(), wanted, buckets, edges, layout.hasWeights());
+      LoadCommand command =
+          new LoadCommand.Shuffle(
+              layout.partitioning(), wanted, buckets, edges, layout.hasWeights());
       List<EdgeSource.Split> feeding = layout.feeding(wanted, unread);
       Map<Integer, List<EdgeSource.Split>> readers =
           feeding.isEmpty() ? Map.of() : source.assign(feeding, placement);
@@ -219,7 +220,7 @@ public final class Loader {
     return byPass.stream().map(pass -> pass.build().toArray()).toList();
   }
 
-  private Map<String, Long> exchangeKeys(Command.ExchangeKeys command) {
+  private Map<String, Long> exchangeKeys(LoadCommand.ExchangeKeys command) {
     KeyExchangeStep.Report held = run(command, Map.of(), KeyExchangeStep.Report.class);
     Map<String, Long> counts = new TreeMap<>();
     counts.put(VERTICES, held.vertices());
@@ -246,12 +247,12 @@ public final class Loader {
   }
 
   private <T> T run(
-      Command command, Map<Integer, List<EdgeSource.Split>> readers, Class<T> report) {
+      LoadCommand command, Map<Integer, List<EdgeSource.Split>> readers, Class<T> report) {
     Map<Integer, byte[]> own = new TreeMap<>();
     readers.forEach(
         (worker, splits) ->
-            own.put(worker, Wire.encode(Command.Splits.class, new Command.Splits(splits))));
-    return Wire.decode(report, steps.run(Wire.encode(Command.class, command), own));
+            own.put(worker, Wire.encode(LoadCommand.Splits.class, new LoadCommand.Splits(splits))));
+    return Wire.decode(report, steps.run(Wire.encode(LoadCommand.class, command), own));
   }
 
   private BadInputException changed() {

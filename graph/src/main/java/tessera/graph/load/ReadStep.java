@@ -5,16 +5,16 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import tessera.engine.step.Lane;
-import tessera.engine.step.Lanes;
-import tessera.engine.step.Step;
-import tessera.engine.wire.Wire;
+import tessera.core.step.Step;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
+import tessera.core.wire.Wire;
+import tessera.formats.edges.ReadSummary;
 import tessera.graph.assign.Sample;
 import tessera.graph.buffer.EdgeBuffer;
 import tessera.graph.buffer.PackedEdges;
 import tessera.graph.ids.Bits;
 import tessera.graph.source.EdgeSource;
-import tessera.storage.links.ReadSummary;
 
 /**
  * Reads a worker's splits, packs their edges and samples them. Ranges are chosen only afterwards,
@@ -61,12 +61,12 @@ final class ReadStep implements Step {
   }
 
   private final SplitReader reader;
-  private final Command.Read command;
+  private final LoadCommand.Read command;
   private final KeptSplits kept;
   private final double mostKeptBytes;
   private final List<Packer> packers = new ArrayList<>();
 
-  ReadStep(SplitReader reader, Command.Read command, KeptSplits kept, long heapBytes) {
+  ReadStep(SplitReader reader, LoadCommand.Read command, KeptSplits kept, long heapBytes) {
     this.reader = reader;
     this.command = command;
     this.kept = kept;
@@ -74,8 +74,8 @@ final class ReadStep implements Step {
   }
 
   @Override
-  public void send(Lanes lanes) throws IOException {
-    for (int lane = 0; lane < lanes.count(); lane++) {
+  public void send(TaskThreads threads) throws IOException {
+    for (int thread = 0; thread < threads.count(); thread++) {
       packers.add(new Packer());
     }
     List<EdgeSource.Split> splits = reader.splits();
@@ -84,13 +84,14 @@ final class ReadStep implements Step {
     for (int i = 0; i < splits.size(); i++) {
       kept.of(splits.get(i).verticesOnly()).add(buffers.get(i));
     }
-    lanes.forEach(
+    threads.forEach(
         splits.size(),
-        (lane, item) -> packers.get(lane.index()).read(splits.get(item), buffers.get(item), lane));
+        (thread, item) ->
+            packers.get(thread.index()).read(splits.get(item), buffers.get(item), thread));
   }
 
   @Override
-  public byte[] finish(Lanes lanes) {
+  public byte[] finish(TaskThreads threads) {
     return Wire.encode(
         Report.class, packers.stream().map(Packer::report).reduce(Report::with).orElseThrow());
   }
@@ -123,7 +124,7 @@ final class ReadStep implements Step {
     private long mostSource;
     private boolean keeping;
 
-    void read(EdgeSource.Split split, EdgeBuffer buffer, Lane lane) throws IOException {
+    void read(EdgeSource.Split split, EdgeBuffer buffer, TaskThread thread) throws IOException {
       count = 0;
       leastSource = -1;
       mostSource = 0;
@@ -131,7 +132,7 @@ final class ReadStep implements Step {
       ReadSummary found =
           reader.read(
               split,
-              lane,
+              thread,
               (sources, targets, weights, from, length) -> {
                 packed.pack(sources, targets, weights, from, length);
                 least = Bits.minUnsigned(least, Bits.minUnsigned(targets, from, from + length));

@@ -11,11 +11,11 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tessera.engine.step.Lane;
-import tessera.engine.step.Lanes;
-import tessera.engine.step.Placement;
-import tessera.engine.step.Step;
-import tessera.engine.wire.Wire;
+import tessera.core.step.Placement;
+import tessera.core.step.Step;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
+import tessera.core.wire.Wire;
 import tessera.graph.buffer.Distributor;
 import tessera.graph.buffer.EdgeBatch;
 import tessera.graph.buffer.EdgeBuffer;
@@ -45,7 +45,7 @@ final class ShuffleStep implements Step {
 
   private final BuildContext context;
   private final Placement placement;
-  private final Command.Shuffle command;
+  private final LoadCommand.Shuffle command;
   private final SplitReader reader;
   private final KeptSplits kept;
   private final Consumer<GroupDraft> drafts;
@@ -61,7 +61,7 @@ final class ShuffleStep implements Step {
       BuildContext context,
       Placement placement,
       int worker,
-      Command.Shuffle command,
+      LoadCommand.Shuffle command,
       SplitReader reader,
       KeptSplits kept,
       Consumer<GroupDraft> drafts) {
@@ -104,12 +104,12 @@ final class ShuffleStep implements Step {
   }
 
   @Override
-  public void send(Lanes lanes) throws IOException {
-    send(lanes, false);
-    send(lanes, true);
+  public void send(TaskThreads threads) throws IOException {
+    send(threads, false);
+    send(threads, true);
   }
 
-  private void send(Lanes lanes, boolean verticesOnly) throws IOException {
+  private void send(TaskThreads threads, boolean verticesOnly) throws IOException {
     List<EdgeBuffer> buffers = kept.of(verticesOnly);
     List<EdgeSource.Split> splits =
         reader.splits().stream().filter(split -> split.verticesOnly() == verticesOnly).toList();
@@ -117,7 +117,7 @@ final class ShuffleStep implements Step {
       return;
     }
     List<Sender> senders =
-        Stream.generate(() -> new Sender(verticesOnly)).limit(lanes.count()).toList();
+        Stream.generate(() -> new Sender(verticesOnly)).limit(threads.count()).toList();
     // Out of the order of their sources, so that sorted input goes to many owners at once.
     List<EdgeBuffer> mixed =
         IntStream.range(0, buffers.size())
@@ -125,11 +125,13 @@ final class ShuffleStep implements Step {
             .sorted(Comparator.comparingLong(i -> i * Bits.GOLDEN))
             .map(buffers::get)
             .toList();
-    lanes.forEach(
-        mixed.size(), (lane, item) -> senders.get(lane.index()).sendKept(mixed.get(item), lane));
-    lanes.forEach(
-        splits.size(), (lane, item) -> senders.get(lane.index()).sendSplit(splits.get(item), lane));
-    lanes.forEach(senders.size(), (lane, item) -> senders.get(item).flush(lane));
+    threads.forEach(
+        mixed.size(),
+        (thread, item) -> senders.get(thread.index()).sendKept(mixed.get(item), thread));
+    threads.forEach(
+        splits.size(),
+        (thread, item) -> senders.get(thread.index()).sendSplit(splits.get(item), thread));
+    threads.forEach(senders.size(), (thread, item) -> senders.get(item).flush(thread));
   }
 
   @Override
@@ -141,11 +143,11 @@ final class ShuffleStep implements Step {
   }
 
   @Override
-  public byte[] finish(Lanes lanes) throws IOException {
+  public byte[] finish(TaskThreads threads) throws IOException {
     List<Inbox> owned = Arrays.stream(inboxes).filter(Objects::nonNull).toList();
     long[] built = {};
     if (!owned.isEmpty()) {
-      GroupDraft draft = new GroupBuilder(context, lanes).build(owned);
+      GroupDraft draft = new GroupBuilder(context, threads).build(owned);
       drafts.accept(draft);
       built = new long[] {draft.identity()};
     }
@@ -174,10 +176,10 @@ final class ShuffleStep implements Step {
       this.verticesOnly = verticesOnly;
     }
 
-    void sendKept(EdgeBuffer buffer, Lane lane) {
-      Distributor.Output output = output(lane);
+    void sendKept(EdgeBuffer buffer, TaskThread thread) {
+      Distributor.Output output = output(thread);
       buffer.drain(
-          lane,
+          thread,
           edges -> {
             int interval = intervals.floor(edges.leastSource());
             if (interval == intervals.floor(edges.mostSource())) {
@@ -189,11 +191,11 @@ final class ShuffleStep implements Step {
           });
     }
 
-    void sendSplit(EdgeSource.Split split, Lane lane) throws IOException {
-      Distributor.Output output = output(lane);
+    void sendSplit(EdgeSource.Split split, TaskThread thread) throws IOException {
+      Distributor.Output output = output(thread);
       reader.read(
           split,
-          lane,
+          thread,
           (sources, targets, weights, from, count) -> {
             int interval = intervals.floor(Bits.minUnsigned(sources, from, from + count));
             if (interval != intervals.floor(Bits.maxUnsigned(sources, from, from + count))) {
@@ -209,8 +211,8 @@ final class ShuffleStep implements Step {
           });
     }
 
-    void flush(Lane lane) {
-      distributor.flush(output(lane));
+    void flush(TaskThread thread) {
+      distributor.flush(output(thread));
     }
 
     private void distribute(Distributor.Output output) {
@@ -230,15 +232,16 @@ final class ShuffleStep implements Step {
       batch.select(batch, chosen, wanted);
     }
 
-    private Distributor.Output output(Lane lane) {
+    private Distributor.Output output(TaskThread thread) {
       return (interval, edges) -> {
         int partition = partitionOfInterval[interval];
         if (partition != UNWANTED) {
-          lane.parcel(placement.ownerOf(partition), Integer.BYTES + 1 + edges.length())
+          thread
+              .message(placement.ownerOf(partition), Integer.BYTES + 1 + edges.length())
               .putInt(partition)
               .put((byte) (verticesOnly ? 1 : 0))
               .put(edges.array(), edges.offset(), edges.length());
-          lane.send();
+          thread.send();
         }
       };
     }

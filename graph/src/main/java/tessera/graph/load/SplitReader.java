@@ -2,11 +2,11 @@ package tessera.graph.load;
 
 import java.io.IOException;
 import java.util.List;
-import tessera.engine.step.Lane;
+import tessera.core.step.TaskThread;
+import tessera.formats.edges.ReadSummary;
 import tessera.graph.GraphInput;
 import tessera.graph.buffer.EdgeBatch;
 import tessera.graph.source.EdgeSource;
-import tessera.storage.links.ReadSummary;
 
 /** Reads the splits that a worker was given as the graph's edges. */
 record SplitReader(GraphInput input, EdgeSource source, List<EdgeSource.Split> splits) {
@@ -20,13 +20,13 @@ record SplitReader(GraphInput input, EdgeSource source, List<EdgeSource.Split> s
    * Hands over each edge, and its reverse if the graph is undirected. A listed vertex comes as an
    * edge to itself.
    */
-  ReadSummary read(EdgeSource.Split split, Lane lane, Sink sink) throws IOException {
+  ReadSummary read(EdgeSource.Split split, TaskThread thread, Sink sink) throws IOException {
     long[][] bits = {new long[0]};
     return source.read(
         split,
-        lane,
+        thread,
         (sources, targets, weights, count) -> {
-          lane.checkAborted();
+          thread.checkAborted();
           if (bits[0].length < count) {
             bits[0] = new long[count];
           }

@@ -5,9 +5,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tessera.engine.step.Placement;
-import tessera.engine.step.Step;
-import tessera.engine.wire.Wire;
+import tessera.core.step.Placement;
+import tessera.core.step.Step;
+import tessera.core.wire.Wire;
+import tessera.formats.edges.IdType;
 import tessera.graph.GraphInput;
 import tessera.graph.build.BuildContext;
 import tessera.graph.build.GroupDraft;
@@ -17,7 +18,6 @@ import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.PopularTarget;
 import tessera.graph.source.EdgeSource;
-import tessera.storage.links.IdType;
 
 /** A worker's side of loading: makes the step for each command, and keeps what the steps leave. */
 public final class WorkerLoader {
@@ -56,20 +56,20 @@ public final class WorkerLoader {
     KeptSplits before = kept;
     kept = null;
     long heapBytes = placement.machines().get(worker).heapBytes();
-    SplitReader reader = new SplitReader(input, source, Command.Splits.decode(own));
-    return switch (Wire.decode(Command.class, common)) {
-      case Command.Read read -> {
+    SplitReader reader = new SplitReader(input, source, LoadCommand.Splits.decode(own));
+    return switch (Wire.decode(LoadCommand.class, common)) {
+      case LoadCommand.Read read -> {
         graph = null;
         drafts.clear();
         KeptSplits fresh = KeptSplits.none(read.edges() / placement.workers(), heapBytes);
         kept = fresh;
         yield new ReadStep(reader, read, fresh, heapBytes);
       }
-      case Command.Survey survey -> {
+      case LoadCommand.Survey survey -> {
         drafts.clear();
-        yield new SurveyStep(under(survey.partitioning(), placement), placement, worker);
+        yield new InventoryStep(under(survey.partitioning(), placement), placement, worker);
       }
-      case Command.Shuffle shuffle -> {
+      case LoadCommand.Shuffle shuffle -> {
         KeptSplits read =
             before != null
                 ? before
@@ -88,7 +88,7 @@ public final class WorkerLoader {
                 releaseMemory);
         yield new ShuffleStep(context, placement, worker, shuffle, reader, read, drafts::add);
       }
-      case Command.ExchangeKeys exchange -> {
+      case LoadCommand.ExchangeKeys exchange -> {
         idType = exchange.idType();
         List<GroupDraft> taken = List.copyOf(drafts);
         drafts.clear();
@@ -120,7 +120,7 @@ public final class WorkerLoader {
     return held;
   }
 
-  private static long expected(Command.Shuffle shuffle, Placement placement, int worker) {
+  private static long expected(LoadCommand.Shuffle shuffle, Placement placement, int worker) {
     long own = Arrays.stream(shuffle.wanted()).filter(p -> placement.ownerOf(p) == worker).count();
     return shuffle.edges() * own / Math.max(1, shuffle.wanted().length);
   }

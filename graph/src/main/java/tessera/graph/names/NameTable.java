@@ -11,16 +11,16 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
-import tessera.engine.step.Lane;
-import tessera.engine.step.Lanes;
-import tessera.engine.step.Placement;
-import tessera.engine.step.Step;
-import tessera.engine.step.Steps;
-import tessera.engine.table.KeyRanges;
-import tessera.engine.wire.Wire;
-import tessera.storage.links.NamedVertexFiles;
-import tessera.storage.links.TextEdges;
-import tessera.storage.records.Split;
+import tessera.core.step.Placement;
+import tessera.core.step.Step;
+import tessera.core.step.Steps;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
+import tessera.core.table.KeyRanges;
+import tessera.core.wire.Wire;
+import tessera.formats.edges.NamedVertexFiles;
+import tessera.formats.edges.TextEdges;
+import tessera.formats.records.Split;
 
 /**
  * The names of the vertices that this worker owns. They are loaded after the edges, in each epoch:
@@ -111,10 +111,10 @@ final class NameTable {
     }
 
     @Override
-    public void send(Lanes lanes) {}
+    public void send(TaskThreads threads) {}
 
     @Override
-    public byte[] finish(Lanes lanes) {
+    public byte[] finish(TaskThreads threads) {
       return Wire.encode(int[].class, missing);
     }
 
@@ -150,11 +150,11 @@ final class NameTable {
     }
 
     @Override
-    public void send(Lanes lanes) throws IOException {
-      lanes.forEach(
+    public void send(TaskThreads threads) throws IOException {
+      threads.forEach(
           splits.size(),
-          (lane, item) -> {
-            Sender sender = new Sender(lane);
+          (thread, item) -> {
+            Sender sender = new Sender(thread);
             files.readNames(splits.get(item), sender);
             sender.flush();
           });
@@ -170,7 +170,7 @@ final class NameTable {
     }
 
     @Override
-    public byte[] finish(Lanes lanes) {
+    public byte[] finish(TaskThreads threads) {
       filling.values().forEach(names -> names.check(location));
       held.putAll(filling);
       return new byte[0];
@@ -183,19 +183,19 @@ final class NameTable {
 
     /** The list is normally in the order of the vertices, so one owner gets many names in a row. */
     private final class Sender implements NamedVertexFiles.Sink {
-      private final Lane lane;
+      private final TaskThread thread;
       private final ByteBuffer pending =
           ByteBuffer.allocate(HEADER_BYTES + TextEdges.LONGEST_ID_BYTES)
               .order(ByteOrder.LITTLE_ENDIAN);
       private int owner;
 
-      Sender(Lane lane) {
-        this.lane = lane;
+      Sender(TaskThread thread) {
+        this.thread = thread;
       }
 
       @Override
       public void accept(long vertex, byte[] text, int start, int end) {
-        lane.checkAborted();
+        thread.checkAborted();
         int partition = partitionOf(vertex);
         if (!wanted[partition]) {
           return;
@@ -210,8 +210,8 @@ final class NameTable {
 
       void flush() {
         if (pending.position() > 0) {
-          lane.parcel(owner, pending.position()).put(pending.flip());
-          lane.send();
+          thread.message(owner, pending.position()).put(pending.flip());
+          thread.send();
           pending.clear();
         }
       }

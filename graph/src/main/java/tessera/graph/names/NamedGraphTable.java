@@ -7,22 +7,22 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
-import tessera.engine.kernel.KernelInput;
-import tessera.engine.port.FileStore;
-import tessera.engine.step.HotKey;
-import tessera.engine.step.Placement;
-import tessera.engine.step.Step;
-import tessera.engine.step.Steps;
-import tessera.engine.table.HeldTables;
-import tessera.engine.table.KeyRanges;
+import tessera.core.kernel.KernelInput;
+import tessera.core.spi.FileStore;
+import tessera.core.step.HotKey;
+import tessera.core.step.Placement;
+import tessera.core.step.Step;
+import tessera.core.step.Steps;
+import tessera.core.table.KeyRanges;
+import tessera.core.table.OwnedTables;
+import tessera.formats.Storage;
+import tessera.formats.edges.EdgeReader;
+import tessera.formats.edges.NamedVertexFiles;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.source.EdgeSource;
 import tessera.graph.source.FileEdges;
 import tessera.graph.view.GraphTable;
-import tessera.storage.Storage;
-import tessera.storage.links.LinkSource;
-import tessera.storage.links.NamedVertexFiles;
 
 /**
  * A graph whose files may turn out to give its vertices names. No option says so, and only the node
@@ -41,7 +41,7 @@ public final class NamedGraphTable implements KernelInput {
   private static final byte NAME_TABLE = 2;
 
   private final Graph graph;
-  private final LinkSource source;
+  private final EdgeReader source;
   private final NamedVertexFiles files;
   private final KernelInput unnamed;
   private final Function<EdgeSource, GraphTable> numeric;
@@ -123,7 +123,7 @@ public final class NamedGraphTable implements KernelInput {
   }
 
   @Override
-  public Views attach(HeldTables tables, Placement placement, int worker) {
+  public Views attach(OwnedTables tables, Placement placement, int worker) {
     if (!named) {
       return unnamed.attach(tables, placement, worker);
     }

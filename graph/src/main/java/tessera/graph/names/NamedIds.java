@@ -13,10 +13,10 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import tessera.api.Output;
-import tessera.engine.kernel.KernelInput;
-import tessera.engine.kernel.view.KernelRun;
-import tessera.engine.step.Placement;
-import tessera.engine.wire.Wire;
+import tessera.core.kernel.KernelInput;
+import tessera.core.kernel.view.KernelRun;
+import tessera.core.step.Placement;
+import tessera.core.wire.Wire;
 import tessera.graph.Graph;
 import tessera.graph.VertexIds;
 
@@ -88,12 +88,12 @@ public final class NamedIds implements VertexIds {
             List<Long> some = all.subList(from, Math.min(all.size(), from + NAMES_PER_QUERY));
             ByteBuffer question = KernelInput.question(graph, Long.BYTES * some.size());
             some.forEach(question::putLong);
-            queries.add(new Query(some, run.lane().ask(owner, question.array())));
+            queries.add(new Query(some, run.thread().ask(owner, question.array())));
           }
         });
     fetched = new HashMap<>();
     for (Query query : queries) {
-      List<byte[]> names = Wire.decode(Answer.class, run.lane().await(query.answer)).names;
+      List<byte[]> names = Wire.decode(Answer.class, run.thread().await(query.answer)).names;
       for (int i = 0; i < names.size(); i++) {
         fetched.put(query.vertices.get(i), names.get(i));
       }

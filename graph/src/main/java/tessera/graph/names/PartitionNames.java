@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
-import tessera.engine.table.dense.DenseKeys;
+import tessera.core.table.dense.DenseKeys;
 
 /** The names of one partition's vertices. They are added in any order, and then only read. */
 final class PartitionNames {

@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import tessera.engine.step.Lane;
-import tessera.engine.step.Placement;
-import tessera.storage.links.ReadSummary;
+import tessera.core.step.Placement;
+import tessera.core.step.TaskThread;
+import tessera.formats.edges.ReadSummary;
 
 /**
  * An input of edges with numeric ids, cut into splits. Every node has an instance: the one that
@@ -31,7 +31,7 @@ public interface EdgeSource {
    *
    * @return what else was found. Its checksum comes back with the split if it is read again
    */
-  ReadSummary read(Split split, Lane lane, Sink sink) throws IOException;
+  ReadSummary read(Split split, TaskThread thread, Sink sink) throws IOException;
 
   /**
    * An input's splits, in order.

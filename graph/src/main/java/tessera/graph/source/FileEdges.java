@@ -12,16 +12,16 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
-import tessera.engine.step.Lane;
-import tessera.engine.step.Placement;
-import tessera.engine.wire.Wire;
+import tessera.core.step.Placement;
+import tessera.core.step.TaskThread;
+import tessera.core.wire.Wire;
+import tessera.formats.edges.EdgeReader;
+import tessera.formats.edges.EdgeReader.Columns;
+import tessera.formats.edges.ReadSummary;
 import tessera.graph.GraphInput;
 import tessera.graph.assign.SplitAssignment;
 import tessera.graph.assign.SplitLocation;
 import tessera.graph.ids.Bits;
-import tessera.storage.links.LinkSource;
-import tessera.storage.links.LinkSource.Columns;
-import tessera.storage.links.ReadSummary;
 
 /** The edges in a job's input files, followed by the vertices in its vertex list. */
 public final class FileEdges implements EdgeSource {
@@ -32,17 +32,17 @@ public final class FileEdges implements EdgeSource {
   private final FileInput edgeFiles;
   private final Optional<FileInput> vertexFiles;
   private final boolean weighted;
-  private final LinkSource files;
+  private final EdgeReader files;
 
   /** Of the last listing. */
   private List<SplitLocation> locations = List.of();
 
-  public FileEdges(GraphInput input, LinkSource files) {
+  public FileEdges(GraphInput input, EdgeReader files) {
     this(input.files(), input.vertexFiles(), input.weighted(), files);
   }
 
   public FileEdges(
-      FileInput edgeFiles, Optional<FileInput> vertexFiles, boolean weighted, LinkSource files) {
+      FileInput edgeFiles, Optional<FileInput> vertexFiles, boolean weighted, EdgeReader files) {
     this.edgeFiles = edgeFiles;
     this.vertexFiles = vertexFiles;
     this.weighted = weighted;
@@ -56,8 +56,8 @@ public final class FileEdges implements EdgeSource {
     }
     // Splits are smaller than usual if some threads would otherwise have little to read.
     Cut usual = cut(USUAL_SPLIT_BYTES);
-    long threads = placement.machines().stream().mapToLong(Placement.Machine::lanes).sum();
-    long bytes = usual.all().stream().mapToLong(tessera.storage.records.Split::bytes).sum();
+    long threads = placement.machines().stream().mapToLong(Placement.Machine::threads).sum();
+    long bytes = usual.all().stream().mapToLong(tessera.formats.records.Split::bytes).sum();
     long chosen =
         Math.clamp(bytes / (threads * SPLITS_PER_THREAD), LEAST_SPLIT_BYTES, USUAL_SPLIT_BYTES);
     return listing(chosen, true, chosen == USUAL_SPLIT_BYTES ? usual : cut(chosen));
@@ -86,10 +86,10 @@ public final class FileEdges implements EdgeSource {
   }
 
   @Override
-  public ReadSummary read(Split split, Lane lane, Sink sink) throws IOException {
+  public ReadSummary read(Split split, TaskThread thread, Sink sink) throws IOException {
     Columns ofEdges = weighted ? Columns.WEIGHTED_LINKS : Columns.LINKS;
-    tessera.storage.records.Split part =
-        Wire.decode(tessera.storage.records.Split.class, split.address());
+    tessera.formats.records.Split part =
+        Wire.decode(tessera.formats.records.Split.class, split.address());
     ReadSummary found =
         files.read(part, split.verticesOnly() ? Columns.IDS : ofEdges, sink::accept);
     if (split.checksum().orElse(found.checksum()) != found.checksum()) {
@@ -100,8 +100,8 @@ public final class FileEdges implements EdgeSource {
   }
 
   private record Cut(
-      List<tessera.storage.records.Split> edges, List<tessera.storage.records.Split> vertices) {
-    List<tessera.storage.records.Split> all() {
+      List<tessera.formats.records.Split> edges, List<tessera.formats.records.Split> vertices) {
+    List<tessera.formats.records.Split> all() {
       return Stream.concat(edges.stream(), vertices.stream()).toList();
     }
   }
@@ -116,9 +116,9 @@ public final class FileEdges implements EdgeSource {
     List<Split> splits = new ArrayList<>();
     locations = new ArrayList<>();
     long fingerprint = 0;
-    for (tessera.storage.records.Split part : cut.all()) {
+    for (tessera.formats.records.Split part : cut.all()) {
       int index = splits.size();
-      byte[] address = Wire.encode(tessera.storage.records.Split.class, part);
+      byte[] address = Wire.encode(tessera.formats.records.Split.class, part);
       splits.add(new Split(index, index >= cut.edges.size(), address));
       locations.add(
           new SplitLocation(index, part.location(), Math.max(1, part.bytes()), part.hosts()));

@@ -9,19 +9,19 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import tessera.api.BadInputException;
-import tessera.engine.kernel.KernelInput;
-import tessera.engine.step.Lane;
-import tessera.engine.step.Placement;
-import tessera.engine.step.Step;
-import tessera.engine.step.Steps;
-import tessera.engine.table.HeldTables;
-import tessera.engine.wire.Failure;
-import tessera.engine.wire.Wire;
+import tessera.core.kernel.KernelInput;
+import tessera.core.step.Placement;
+import tessera.core.step.Step;
+import tessera.core.step.Steps;
+import tessera.core.step.TaskThread;
+import tessera.core.table.OwnedTables;
+import tessera.core.wire.Failure;
+import tessera.core.wire.Wire;
+import tessera.formats.edges.EdgeReader;
+import tessera.formats.records.Split;
 import tessera.graph.VertexValues;
 import tessera.graph.dictionary.TextIds;
 import tessera.graph.names.NamedIds;
-import tessera.storage.links.LinkSource;
-import tessera.storage.records.Split;
 
 /** An earlier job's results. Loading only deals out the splits; kernels read them when they ask. */
 public final class ValueTable implements KernelInput {
@@ -31,20 +31,20 @@ public final class ValueTable implements KernelInput {
   private record Dealt(Map<Integer, List<Split>> splits) {}
 
   private final VertexValues values;
-  private final LinkSource source;
+  private final EdgeReader source;
   private volatile Dealt dealt = new Dealt(Map.of());
 
-  public ValueTable(VertexValues values, LinkSource source) {
+  public ValueTable(VertexValues values, EdgeReader source) {
     this.values = values;
     this.source = source;
   }
 
   @Override
-  public Views attach(HeldTables tables, Placement placement, int worker) {
-    return run -> view(run.partition(), run.lane());
+  public Views attach(OwnedTables tables, Placement placement, int worker) {
+    return run -> view(run.partition(), run.thread());
   }
 
-  private VertexValues.View view(int partition, Lane lane) {
+  private VertexValues.View view(int partition, TaskThread thread) {
     return (graphIds, visitor) -> {
       if (graphIds instanceof NamedIds) {
         throw new BadInputException(
@@ -59,9 +59,9 @@ public final class ValueTable implements KernelInput {
           }
           source.read(
               split,
-              LinkSource.Columns.VALUES,
+              EdgeReader.Columns.VALUES,
               (ids, _, numbers, count) -> {
-                lane.checkAborted();
+                thread.checkAborted();
                 for (int i = 0; i < count; i++) {
                   visitor.visit(ids[i], numbers[i]);
                 }

@@ -4,41 +4,42 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;
 import tessera.api.Input;
-import tessera.engine.kernel.InputEstimate;
-import tessera.engine.kernel.InputProvider;
-import tessera.engine.kernel.KernelInput;
-import tessera.engine.port.FileStore;
-import tessera.engine.port.Ports;
+import tessera.core.kernel.InputEstimate;
+import tessera.core.kernel.InputProvider;
+import tessera.core.kernel.KernelInput;
+import tessera.core.spi.Environment;
+import tessera.core.spi.FileStore;
+import tessera.formats.Storage;
+import tessera.formats.edges.EdgeReader;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.VertexValues;
 import tessera.graph.dictionary.NameSample;
 import tessera.graph.dictionary.TextGraphTable;
-import tessera.graph.forecast.GraphEstimate;
-import tessera.graph.forecast.GraphSample;
+import tessera.graph.estimate.GraphEstimate;
+import tessera.graph.estimate.GraphSample;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.names.NamedGraphTable;
 import tessera.graph.source.EdgeSource;
 import tessera.graph.source.FileEdges;
 import tessera.graph.values.ValueTable;
-import tessera.storage.Storage;
-import tessera.storage.links.LinkSource;
 
 /** Implements {@link Graph} and {@link VertexValues}. */
 public final class GraphProvider implements InputProvider {
   @Override
-  public Optional<KernelInput> open(Input<?> handle, Ports ports) {
-    LinkSource source = Storage.links(ports.files());
+  public Optional<KernelInput> open(Input<?> handle, Environment environment) {
+    EdgeReader source = Storage.links(environment.files());
     return switch (handle) {
       case Graph graph -> {
         Function<EdgeSource, GraphTable> numeric =
             edges ->
-                new GraphTable(graph, edges, BlockSizes.DEFAULT, ports.scheduler()::releaseMemory);
+                new GraphTable(
+                    graph, edges, BlockSizes.DEFAULT, environment.scheduler()::releaseMemory);
         KernelInput unnamed =
             graph.input().ids() == GraphInput.Ids.TEXT
                 ? new TextGraphTable(graph, source, numeric)
                 : numeric.apply(new FileEdges(graph.input(), source));
-        yield Optional.of(new NamedGraphTable(graph, ports.files(), unnamed, numeric));
+        yield Optional.of(new NamedGraphTable(graph, environment.files(), unnamed, numeric));
       }
       case VertexValues values -> Optional.of(new ValueTable(values, source));
       default -> Optional.empty();

@@ -4,14 +4,14 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import tessera.engine.kernel.KernelInput;
-import tessera.engine.kernel.view.KernelRun;
-import tessera.engine.step.HotKey;
-import tessera.engine.step.Placement;
-import tessera.engine.step.Step;
-import tessera.engine.step.Steps;
-import tessera.engine.table.HeldTables;
-import tessera.engine.table.KeyRanges;
+import tessera.core.kernel.KernelInput;
+import tessera.core.kernel.view.KernelRun;
+import tessera.core.step.HotKey;
+import tessera.core.step.Placement;
+import tessera.core.step.Step;
+import tessera.core.step.Steps;
+import tessera.core.table.KeyRanges;
+import tessera.core.table.OwnedTables;
 import tessera.graph.Graph;
 import tessera.graph.VertexIds;
 import tessera.graph.ids.Ranges;
@@ -48,13 +48,13 @@ public final class GraphTable implements KernelInput, KeyRanges {
   }
 
   @Override
-  public Views attach(HeldTables tables, Placement placement, int worker) {
+  public Views attach(OwnedTables tables, Placement placement, int worker) {
     return attach(tables, placement, worker, _ -> new NumericIds(loader.idType()));
   }
 
   /** As the other {@code attach}, for a graph whose ids are spelt otherwise in its files. */
   public Views attach(
-      HeldTables tables, Placement placement, int worker, Function<KernelRun, VertexIds> ids) {
+      OwnedTables tables, Placement placement, int worker, Function<KernelRun, VertexIds> ids) {
     return new GraphViews(graph, local(), sizes, ids, tables, placement, worker);
   }
 

@@ -6,7 +6,7 @@ import java.util.function.ToLongFunction;
 import tessera.api.DoubleTable;
 import tessera.api.LongTable;
 import tessera.api.Table;
-import tessera.engine.kernel.view.KernelRun;
+import tessera.core.kernel.view.KernelRun;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.VertexIds;
@@ -51,7 +51,7 @@ final class GraphView implements Graph.View {
   public void forEachVertex(Consumer<Graph.Vertex> visitor) {
     try (VertexCursor cursor = cursor()) {
       for (int from = 0; from < vertices.count(); from += BATCH) {
-        run.lane().checkAborted();
+        run.thread().checkAborted();
         visit(cursor, visitor, from, Math.min(vertices.count(), from + BATCH));
       }
     }
@@ -134,18 +134,18 @@ final class GraphView implements Graph.View {
     run.beginHandover();
     int next = 0;
     for (EdgePartition.Block block : partition.blocks()) {
-      evaluate(next, block.endVertex(), evaluation, scatter.values(run.lane()));
-      scatter.scatter(run.partition(), block, run.lane());
+      evaluate(next, block.endVertex(), evaluation, scatter.values(run.thread()));
+      scatter.scatter(run.partition(), block, run.thread());
       next = block.endVertex();
     }
     // The vertices after the last source.
-    evaluate(next, vertices.count(), evaluation, scatter.values(run.lane()));
+    evaluate(next, vertices.count(), evaluation, scatter.values(run.thread()));
     run.endHandover();
   }
 
   private void evaluate(int first, int end, Evaluation evaluation, long[] values) {
     for (int from = first, slot = 1; from < end; from += BATCH) {
-      run.lane().checkAborted();
+      run.thread().checkAborted();
       slot += evaluation.evaluate(from, Math.min(end, from + BATCH), values, slot);
     }
   }

@@ -12,21 +12,21 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import tessera.api.DoubleTable;
 import tessera.api.Table;
-import tessera.engine.kernel.KernelInput;
-import tessera.engine.kernel.PreparedExchange;
-import tessera.engine.kernel.view.KernelRun;
-import tessera.engine.step.Lanes;
-import tessera.engine.step.Placement;
-import tessera.engine.table.HeldTables;
-import tessera.engine.table.NumberTable;
-import tessera.engine.table.Parcels;
+import tessera.core.kernel.KernelInput;
+import tessera.core.kernel.PreparedExchange;
+import tessera.core.kernel.view.KernelRun;
+import tessera.core.step.Placement;
+import tessera.core.step.TaskThreads;
+import tessera.core.table.NumberTable;
+import tessera.core.table.OwnedTables;
+import tessera.core.table.ShuffleMessages;
 import tessera.graph.Graph;
 import tessera.graph.VertexIds;
 import tessera.graph.exchange.Inbound;
 import tessera.graph.exchange.RelayCombiner;
 import tessera.graph.exchange.Scatter;
 import tessera.graph.layout.BlockSizes;
-import tessera.graph.layout.Combiner;
+import tessera.graph.layout.EdgeFold;
 import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.PartitionGroup;
@@ -40,7 +40,7 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
   private final LocalGraph local;
   private final BlockSizes sizes;
   private final Function<KernelRun, VertexIds> ids;
-  private final HeldTables tables;
+  private final OwnedTables tables;
   private final Placement placement;
   private final int worker;
 
@@ -61,7 +61,7 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
       LocalGraph local,
       BlockSizes sizes,
       Function<KernelRun, VertexIds> ids,
-      HeldTables tables,
+      OwnedTables tables,
       Placement placement,
       int worker) {
     this.graph = graph;
@@ -106,7 +106,7 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
               new Scatter(
                   group,
                   sizes,
-                  new Combiner(numbers(index).fold(), weighted),
+                  new EdgeFold(numbers(index).fold(), weighted),
                   new Scatter.Destination(placement, worker, prefix(index), inbound(index)));
           bytesInScatters.addAndGet(scatter.bytes());
           return scatter;
@@ -114,31 +114,31 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
   }
 
   @Override
-  public void send(Lanes lanes) throws IOException {
+  public void send(TaskThreads threads) throws IOException {
     for (Scatter scatter : scatters.values()) {
-      scatter.send(lanes);
+      scatter.send(threads);
     }
   }
 
   @Override
   public void receive(ByteBuffer message) {
-    inbound(Parcels.readBelow(message, tables.all().size())).receive(message);
+    inbound(ShuffleMessages.readBelow(message, tables.all().size())).receive(message);
   }
 
   @Override
   public boolean hold(ByteBuffer message, int slot) {
     return relays
         .computeIfAbsent(
-            Parcels.readBelow(message, tables.all().size()),
+            ShuffleMessages.readBelow(message, tables.all().size()),
             table ->
                 new RelayCombiner(local, placement, worker, numbers(table).fold(), prefix(table)))
         .hold(message, slot);
   }
 
   @Override
-  public void release(Lanes lanes) throws IOException {
+  public void release(TaskThreads threads) throws IOException {
     for (RelayCombiner relay : relays.values()) {
-      relay.release(lanes);
+      relay.release(threads);
     }
   }
 
@@ -153,8 +153,9 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
 
   private byte[] prefix(int table) {
     ByteBuffer prefix =
-        ByteBuffer.allocate(Parcels.HEADER_BYTES + Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    return Parcels.Kind.PREPARED.begin(prefix, graph.index()).putInt(table).array();
+        ByteBuffer.allocate(ShuffleMessages.HEADER_BYTES + Integer.BYTES)
+            .order(ByteOrder.LITTLE_ENDIAN);
+    return ShuffleMessages.Kind.PREPARED.begin(prefix, graph.index()).putInt(table).array();
   }
 
   private NumberTable numbers(int table) {

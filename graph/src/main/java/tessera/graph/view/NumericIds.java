@@ -6,8 +6,8 @@ import tessera.api.DoubleTable;
 import tessera.api.Output;
 import tessera.api.PublishedInput;
 import tessera.api.Row;
+import tessera.formats.edges.IdType;
 import tessera.graph.VertexIds;
-import tessera.storage.links.IdType;
 
 /** Ids that are numbers, which kernels see as their 64 bits and which leave in their own type. */
 record NumericIds(IdType type) implements VertexIds {

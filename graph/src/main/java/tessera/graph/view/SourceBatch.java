@@ -1,7 +1,7 @@
 package tessera.graph.view;
 
 import java.util.function.ToDoubleFunction;
-import tessera.engine.table.primitive.Fold;
+import tessera.core.table.primitive.Fold;
 import tessera.graph.Graph;
 import tessera.graph.layout.Vertices;
 

@@ -1,9 +1,9 @@
 package tessera.graph.view;
 
-import tessera.engine.kernel.view.KernelRun;
-import tessera.engine.table.NumberTable;
-import tessera.engine.table.dense.DensePartition;
-import tessera.engine.table.primitive.Fold;
+import tessera.core.kernel.view.KernelRun;
+import tessera.core.table.NumberTable;
+import tessera.core.table.dense.DensePartition;
+import tessera.core.table.primitive.Fold;
 
 /** One partition of a table on vertices, as a kernel reads and updates it by vertex index. */
 final class VertexColumn {

@@ -5,7 +5,7 @@ import tessera.api.DoubleTable;
 import tessera.api.Keys;
 import tessera.api.LongTable;
 import tessera.api.Table;
-import tessera.engine.kernel.view.KernelRun;
+import tessera.core.kernel.view.KernelRun;
 import tessera.graph.Graph;
 import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.Vertices;

@@ -12,7 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tessera.engine.step.Placement;
+import tessera.core.step.Placement;
 import tessera.graph.ids.Bits;
 
 /** Who reads what of 600 sorted files, each written on its own host, and who then owns it. */

@@ -20,14 +20,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
-import tessera.engine.step.Aborted;
-import tessera.engine.wire.Wire;
+import tessera.core.step.Aborted;
+import tessera.core.wire.Wire;
+import tessera.formats.edges.EdgeReader;
+import tessera.formats.edges.ReadSummary;
+import tessera.formats.edges.TextEdges;
+import tessera.formats.records.Split;
 import tessera.graph.GraphInput;
 import tessera.graph.view.FakeSteps;
-import tessera.storage.links.LinkSource;
-import tessera.storage.links.ReadSummary;
-import tessera.storage.links.TextEdges;
-import tessera.storage.records.Split;
 
 /** The dictionary's protocol, on workers that take turns on one thread. */
 class DictionaryLoaderTest {
@@ -39,7 +39,7 @@ class DictionaryLoaderTest {
 
   private final Random random = new Random(1);
   private final List<Edge> edges = new ArrayList<>();
-  private final LinkSource source = new ListedText();
+  private final EdgeReader source = new ListedText();
   private final List<DictionaryWorker> workers = new ArrayList<>();
   private long heapBytes = 1L << 32;
   private long itemsLeft = Long.MAX_VALUE;
@@ -217,7 +217,7 @@ class DictionaryLoaderTest {
     }
   }
 
-  private final class ListedText implements LinkSource {
+  private final class ListedText implements EdgeReader {
     private static final int BATCH = 100;
 
     @Override

@@ -40,7 +40,7 @@ class ShardTest {
   @Test
   void namesWithEqualHashesStayApart() {
     List<String> names = Names.awkward(600, random);
-    NameTable table = new NameTable();
+    NameInterner table = new NameInterner();
     for (int pass = 0; pass < 2; pass++) {
       for (int index = 0; index < names.size(); index++) {
         assertThat(add(table, names.get(index), true)).isEqualTo(index);
@@ -52,7 +52,7 @@ class ShardTest {
   void aShardFindsExactlyItsKeysByRankAndByKey() {
     List<String> names = Names.awkward(40_000, random);
     List<String> present = names.subList(0, 30_000);
-    NameTable table = new NameTable();
+    NameInterner table = new NameInterner();
     add(table, "forgotten", false);
     table.clear();
     present.forEach(name -> add(table, name, false));
@@ -101,7 +101,7 @@ class ShardTest {
                 i ->
                     new Edge(anyId(), anyId(), i % 3 == 0 ? random.nextDouble() : (double) (i % 2)))
             .toList();
-    EdgeBuffer buffer = new EdgeBuffer();
+    EncodedEdges buffer = new EncodedEdges();
     edges.forEach(edge -> buffer.add(edge.source, edge.target, edge.weight));
     List<Edge> read = new ArrayList<>();
     buffer.forEachBatch(
@@ -115,7 +115,7 @@ class ShardTest {
     return random.nextLong(1L << random.nextInt(56));
   }
 
-  private static int add(NameTable table, String name, boolean collide) {
+  private static int add(NameInterner table, String name, boolean collide) {
     ByteString bytes = bytes(name);
     NameBatch batch = new NameBatch(7);
     batch.add(bytes.array(), 0, bytes.length());

@@ -12,25 +12,26 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import tessera.engine.step.Aborted;
-import tessera.engine.step.Lane;
-import tessera.engine.step.Lanes;
-import tessera.engine.step.Placement;
-import tessera.engine.step.Step;
-import tessera.engine.step.Steps;
+import tessera.core.step.Aborted;
+import tessera.core.step.Placement;
+import tessera.core.step.Step;
+import tessera.core.step.Steps;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
 
 /**
- * One epoch on one thread: parcels pass relays in random order, and it can end after any work item.
+ * One epoch on one thread: messages pass relays in random order, and it can end after any work
+ * item.
  */
 public final class FakeSteps implements Steps {
-  static final int LANES = 3;
+  static final int THREADS = 3;
 
   /** Makes a worker's part in a step. */
   public interface Participant {
     Step step(Placement placement, int worker, byte[] common, byte[] own);
   }
 
-  private record Parcel(int sender, int worker, ByteBuffer bytes) {}
+  private record Message(int sender, int worker, ByteBuffer bytes) {}
 
   final List<GraphTable> workers;
   public long heapBytes = 1L << 32;
@@ -46,7 +47,7 @@ public final class FakeSteps implements Steps {
   private final List<Participant> participants;
   private final int[] owners;
   private final Random random;
-  private final List<Parcel> inFlight = new ArrayList<>();
+  private final List<Message> inFlight = new ArrayList<>();
 
   FakeSteps(List<GraphTable> workers, int[] owners, Random random) {
     this(workers, workers.stream().<Participant>map(table -> table::step).toList(), owners, random);
@@ -67,7 +68,7 @@ public final class FakeSteps implements Steps {
 
   @Override
   public Placement placement() {
-    Placement.Machine machine = new Placement.Machine("host", LANES, heapBytes);
+    Placement.Machine machine = new Placement.Machine("host", THREADS, heapBytes);
     return new Placement(owners, Collections.nCopies(participants.size(), machine));
   }
 
@@ -84,21 +85,21 @@ public final class FakeSteps implements Steps {
     List<Step> steps = IntStream.range(0, participants.size()).mapToObj(make).toList();
     try {
       for (int worker = 0; worker < steps.size(); worker++) {
-        steps.get(worker).send(new FakeLanes(worker));
+        steps.get(worker).send(new FakeThreads(worker));
       }
       Collections.shuffle(inFlight, random);
-      inFlight.removeIf(parcel -> isHeld(parcel, steps));
+      inFlight.removeIf(message -> isHeld(message, steps));
       long sentBytes = remoteBytes;
       for (int worker = 0; worker < steps.size(); worker++) {
-        steps.get(worker).release(new FakeLanes(worker));
+        steps.get(worker).release(new FakeThreads(worker));
       }
       releasedBytes += remoteBytes - sentBytes;
-      inFlight.forEach(parcel -> steps.get(parcel.worker()).receive(parcel.bytes()));
+      inFlight.forEach(message -> steps.get(message.worker()).receive(message.bytes()));
       inFlight.clear();
-      byte[] report = steps.getFirst().finish(new FakeLanes(0));
+      byte[] report = steps.getFirst().finish(new FakeThreads(0));
       for (int worker = 1; worker < steps.size(); worker++) {
         Step step = steps.get(worker);
-        report = step.combine(step.finish(new FakeLanes(worker)), report);
+        report = step.combine(step.finish(new FakeThreads(worker)), report);
       }
       return report;
     } catch (IOException e) {
@@ -106,28 +107,28 @@ public final class FakeSteps implements Steps {
     }
   }
 
-  private boolean isHeld(Parcel parcel, List<Step> steps) {
-    int relay = parcel.sender() / rowLength * rowLength + parcel.worker() % rowLength;
-    if (relay >= steps.size() || relay == parcel.sender() || relay == parcel.worker()) {
+  private boolean isHeld(Message message, List<Step> steps) {
+    int relay = message.sender() / rowLength * rowLength + message.worker() % rowLength;
+    if (relay >= steps.size() || relay == message.sender() || relay == message.worker()) {
       return false;
     }
-    ByteBuffer offered = parcel.bytes().duplicate().order(ByteOrder.LITTLE_ENDIAN);
-    boolean held = steps.get(relay).hold(offered, random.nextInt(LANES));
-    heldBytes += held ? parcel.bytes().remaining() : 0;
+    ByteBuffer offered = message.bytes().duplicate().order(ByteOrder.LITTLE_ENDIAN);
+    boolean held = steps.get(relay).hold(offered, random.nextInt(THREADS));
+    heldBytes += held ? message.bytes().remaining() : 0;
     return held;
   }
 
-  private final class FakeLanes implements Lanes, Lane {
+  private final class FakeThreads implements TaskThreads, TaskThread {
     private final int worker;
     private int index;
 
-    FakeLanes(int worker) {
+    FakeThreads(int worker) {
       this.worker = worker;
     }
 
     @Override
     public int count() {
-      return LANES;
+      return THREADS;
     }
 
     @Override
@@ -136,7 +137,7 @@ public final class FakeSteps implements Steps {
         if (itemsLeft-- <= 0) {
           throw new Aborted();
         }
-        index = random.nextInt(LANES);
+        index = random.nextInt(THREADS);
         work.run(this, item);
       }
     }
@@ -147,12 +148,12 @@ public final class FakeSteps implements Steps {
     }
 
     @Override
-    public ByteBuffer parcel(int to, int maxBytes) {
-      if (maxBytes > MAX_PARCEL_BYTES) {
-        throw new AssertionError("a parcel of " + maxBytes + " bytes");
+    public ByteBuffer message(int to, int maxBytes) {
+      if (maxBytes > MAX_MESSAGE_BYTES) {
+        throw new AssertionError("a message of " + maxBytes + " bytes");
       }
       inFlight.add(
-          new Parcel(worker, to, ByteBuffer.allocate(maxBytes).order(ByteOrder.LITTLE_ENDIAN)));
+          new Message(worker, to, ByteBuffer.allocate(maxBytes).order(ByteOrder.LITTLE_ENDIAN)));
       return inFlight.getLast().bytes();
     }
 

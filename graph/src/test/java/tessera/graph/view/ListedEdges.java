@@ -4,12 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import tessera.api.FileInput;
-import tessera.storage.links.LinkSource;
-import tessera.storage.links.ReadSummary;
-import tessera.storage.records.Split;
+import tessera.formats.edges.EdgeReader;
+import tessera.formats.edges.ReadSummary;
+import tessera.formats.records.Split;
 
 /** Edges in memory, in a fixed number of splits. Counts how many it is asked to read. */
-final class ListedEdges implements LinkSource {
+final class ListedEdges implements EdgeReader {
   record Edge(long source, long target, double weight) {}
 
   static final String VERTICES = "vertices";

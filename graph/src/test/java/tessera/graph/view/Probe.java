@@ -15,17 +15,17 @@ import tessera.api.Lifetime;
 import tessera.api.LongTable;
 import tessera.api.Merge;
 import tessera.api.Table;
-import tessera.engine.kernel.KernelInput;
-import tessera.engine.kernel.PreparedExchange;
-import tessera.engine.kernel.view.KernelRun;
-import tessera.engine.kernel.view.Misuse;
-import tessera.engine.step.Lane;
-import tessera.engine.step.Lanes;
-import tessera.engine.step.Placement;
-import tessera.engine.step.Step;
-import tessera.engine.table.HeldTables;
-import tessera.engine.table.Parcels;
-import tessera.engine.table.access.Workbench;
+import tessera.core.kernel.KernelInput;
+import tessera.core.kernel.PreparedExchange;
+import tessera.core.kernel.view.IllegalCall;
+import tessera.core.kernel.view.KernelRun;
+import tessera.core.step.Placement;
+import tessera.core.step.Step;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
+import tessera.core.table.OwnedTables;
+import tessera.core.table.ShuffleMessages;
+import tessera.core.table.access.ThreadContext;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.ids.Bits;
@@ -93,11 +93,11 @@ final class Probe {
    */
   void check(FakeSteps steps) {
     Placement placement = steps.placement();
-    List<HeldTables> tables = new ArrayList<>();
+    List<OwnedTables> tables = new ArrayList<>();
     List<KernelInput.Views> views = new ArrayList<>();
     for (int worker = 0; worker < placement.workers(); worker++) {
       GraphTable graph = steps.workers.get(worker);
-      tables.add(new HeldTables(List.of(sums, exact, least), placement, worker, _ -> graph));
+      tables.add(new OwnedTables(List.of(sums, exact, least), placement, worker, _ -> graph));
       views.add(graph.attach(tables.getLast(), placement, worker));
     }
     for (int round = 1; round <= 2; round++) {
@@ -114,7 +114,7 @@ final class Probe {
     }
   }
 
-  private int check(GraphTable graph, int partition, HeldTables tables, Map<Long, Received> all) {
+  private int check(GraphTable graph, int partition, OwnedTables tables, Map<Long, Received> all) {
     Vertices vertices = graph.keysOf(partition);
     for (int index = 0; index < vertices.count(); index++) {
       long id = vertices.id(index);
@@ -142,7 +142,7 @@ final class Probe {
     return vertices.count();
   }
 
-  private static long bits(HeldTables tables, Table table, int partition, int index) {
+  private static long bits(OwnedTables tables, Table table, int partition, int index) {
     return tables.numbers(table).dense(partition).frozen()[index];
   }
 
@@ -181,11 +181,12 @@ final class Probe {
     private final int number;
     private final Placement placement;
     private final int worker;
-    private final HeldTables tables;
+    private final OwnedTables tables;
     private final KernelInput.Views views;
     private final PreparedExchange exchange;
 
-    Round(int number, Placement placement, int worker, HeldTables tables, KernelInput.Views views) {
+    Round(
+        int number, Placement placement, int worker, OwnedTables tables, KernelInput.Views views) {
       this.number = number;
       this.placement = placement;
       this.worker = worker;
@@ -195,17 +196,19 @@ final class Probe {
     }
 
     @Override
-    public void send(Lanes lanes) throws IOException {
+    public void send(TaskThreads threads) throws IOException {
       int[] partitions = placement.partitionsOf(worker);
-      lanes.forEach(partitions.length, (lane, item) -> runKernel(partitions[item], lane));
-      exchange.send(lanes);
+      threads.forEach(partitions.length, (thread, item) -> runKernel(partitions[item], thread));
+      exchange.send(threads);
     }
 
-    private void runKernel(int partition, Lane lane) {
+    private void runKernel(int partition, TaskThread thread) {
       if (input.use() != GraphInput.Use.FOLLOW && sends(partition, number)) {
-        Workbench bench = new Workbench(tables, placement, worker, lane.index());
+        ThreadContext threadContext = new ThreadContext(tables, placement, worker, thread.index());
         Graph.View view =
-            (Graph.View) views.view(new KernelRun(partition, lane, tables, bench, new Misuse()));
+            (Graph.View)
+                views.view(
+                    new KernelRun(partition, thread, tables, threadContext, new IllegalCall()));
         view.sendAlong(sums, vertex -> Bits.fold(number, vertex.id()));
         view.sendAlong(exact, vertex -> fraction(vertex.id(), number));
         view.sendAlong(least, vertex -> fraction(vertex.id(), number));
@@ -223,12 +226,12 @@ final class Probe {
     }
 
     @Override
-    public void release(Lanes lanes) throws IOException {
-      exchange.release(lanes);
+    public void release(TaskThreads threads) throws IOException {
+      exchange.release(threads);
     }
 
     @Override
-    public byte[] finish(Lanes lanes) {
+    public byte[] finish(TaskThreads threads) {
       for (int partition : placement.partitionsOf(worker)) {
         exchange.finish(partition);
         tables.all().forEach(table -> table.commit(partition));
@@ -242,7 +245,7 @@ final class Probe {
     }
 
     private static ByteBuffer afterHeader(ByteBuffer message) {
-      return message.position(message.position() + Parcels.HEADER_BYTES);
+      return message.position(message.position() + ShuffleMessages.HEADER_BYTES);
     }
   }
 }

@@ -18,10 +18,10 @@ import tessera.graph.VertexIds;
 /**
  * Labels every page with the smallest id in its weak component.
  *
- * <p>Each partition first joins its own pages into {@link Islands}, whose roots hold their labels.
- * Then, until no label falls, a root whose label fell offers it to the pages across its shore, and
- * such a page passes it to its own root. Only islands with no smaller neighbour start with a label,
- * which the one with a component's smallest page always does.
+ * <p>Each partition first joins its own pages into {@link LocalComponents}, whose roots hold their
+ * labels. Then, until no label falls, a root whose label fell offers it to the pages across its
+ * shore, and such a page passes it to its own root. Only islands with no smaller neighbour start
+ * with a label, which the one with a component's smallest page always does.
  */
 public final class Components implements Job {
   private static final int LABELS_PER_BATCH = 1 << 14;
@@ -31,8 +31,8 @@ public final class Components implements Job {
     Graph links =
         Graph.declare(tables, "links", GraphInput.from(options, GraphInput.Use.FOLLOW).bothWays());
     LongTable labels = tables.longs("labels", links.vertices(), Merge.min());
-    Derived<Islands> local =
-        tables.derived("islands", partition -> new Islands(partition.of(links)));
+    Derived<LocalComponents> localComponents =
+        tables.derived("islands", partition -> new LocalComponents(partition.of(links)));
     LongAggregate changed = tables.longAggregate("changed", Merge.sum());
     Output output = tables.output();
 
@@ -41,12 +41,12 @@ public final class Components implements Job {
             "seed",
             partition -> {
               Graph.View own = partition.of(links);
-              Islands islands = partition.get(local);
+              LocalComponents local = partition.get(localComponents);
               for (int place = 0; place < own.size(); place++) {
-                int root = islands.rootOf(place);
-                long key = islands.keyOf(own.idAt(place));
+                int root = local.rootOf(place);
+                long key = local.keyOf(own.idAt(place));
                 // Negative ids come after the others, so the root's need not be the smallest.
-                if (islands.mayHoldMinimum(root) && key <= islands.keyOf(own.idAt(root))) {
+                if (local.mayHoldMinimum(root) && key <= local.keyOf(own.idAt(root))) {
                   partition.of(labels).update(own.idAt(root), key);
                 }
               }
@@ -56,12 +56,12 @@ public final class Components implements Job {
             "spread",
             partition -> {
               Graph.View own = partition.of(links);
-              Islands islands = partition.get(local);
+              LocalComponents local = partition.get(localComponents);
               LongTable.View table = partition.of(labels);
               table.forEachChanged(
                   (page, label) -> {
                     partition.update(changed, 1);
-                    offer(own, islands, table, own.indexOf(page), label);
+                    offer(own, local, table, own.indexOf(page), label);
                   });
             });
     Kernel<Codec.Nothing> write =
@@ -70,7 +70,7 @@ public final class Components implements Job {
             partition ->
                 write(
                     partition.of(links),
-                    partition.get(local),
+                    partition.get(localComponents),
                     partition.of(labels),
                     partition.of(output)));
 
@@ -89,30 +89,30 @@ public final class Components implements Job {
   }
 
   private static void offer(
-      Graph.View own, Islands islands, LongTable.View labels, int place, long label) {
-    int root = islands.rootOf(place);
+      Graph.View own, LocalComponents local, LongTable.View labels, int place, long label) {
+    int root = local.rootOf(place);
     if (root != place) {
       labels.update(own.idAt(root), label);
       return;
     }
-    islands.forEachShoreLink(
+    local.forEachShoreLink(
         own,
         root,
         (neighbour, _) -> {
-          if (label < islands.keyOf(neighbour) && !islands.isInside(neighbour)) {
+          if (label < local.keyOf(neighbour) && !local.isInside(neighbour)) {
             labels.update(neighbour, label);
           }
         });
   }
 
   private static void write(
-      Graph.View own, Islands islands, LongTable.View labels, Output.Lines lines) {
+      Graph.View own, LocalComponents local, LongTable.View labels, Output.Lines lines) {
     VertexIds ids = own.ids();
     long[] batch = new long[Math.min(own.size(), LABELS_PER_BATCH)];
     for (int first = 0; first < own.size(); first += batch.length) {
       int count = Math.min(batch.length, own.size() - first);
       for (int i = 0; i < count; i++) {
-        batch[i] = islands.idOf(labels.get(own.idAt(islands.rootOf(first + i))));
+        batch[i] = local.idOf(labels.get(own.idAt(local.rootOf(first + i))));
       }
       ids.prefetch(batch, count);
       for (int i = 0; i < count; i++) {

@@ -4,10 +4,10 @@ import java.util.Arrays;
 import tessera.api.Points;
 
 /**
- * One partition's clusters and their sums. Each point has a bound for each of the {@link Screen}'s
- * groups, as in Yinyang k-means (Ding and others, 2015): no centroid of the group, its own aside,
- * is nearer than this. A group whose bound is beyond the point's own centroid needs no search.
- * Starting afresh, as after a recovery, costs a full search and changes no answer.
+ * One partition's clusters and their sums. Each point has a bound for each of the {@link
+ * DistanceBounds}'s groups, as in Yinyang k-means (Ding and others, 2015): no centroid of the
+ * group, its own aside, is nearer than this. A group whose bound is beyond the point's own centroid
+ * needs no search. Starting afresh, as after a recovery, costs a full search and changes no answer.
  *
  * <p>A bound is kept as its <em>lead</em> over the distance to the point's own centroid, for which
  * the upper half of a float is precise enough.
@@ -28,7 +28,7 @@ final class Assignments {
   Assignments(int size, Scale scale, Centroids first) {
     clusters = new int[size];
     Arrays.fill(clusters, UNASSIGNED);
-    leads = new char[Math.multiplyExact(first.screen().groups(), size)];
+    leads = new char[Math.multiplyExact(first.bounds().groups(), size)];
     sums = new ClusterSums(scale, first.count());
     previous = first;
     distances = new float[size];
@@ -93,9 +93,9 @@ final class Assignments {
   /** For each group, the most that any of its centroids can have come closer to a point. */
   private static float[] closingSince(Centroids earlier, Centroids now) {
     double[] moved = now.distancesFrom(earlier);
-    float[] closing = new float[now.screen().groups()];
+    float[] closing = new float[now.bounds().groups()];
     for (int index = 0; index < moved.length; index++) {
-      int group = index / now.screen().groupWidth();
+      int group = index / now.bounds().groupWidth();
       closing[group] = Math.max(closing[group], Math.nextUp((float) moved[index] * (1 + MARGIN)));
     }
     return closing;

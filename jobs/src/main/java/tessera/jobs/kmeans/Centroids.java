@@ -17,7 +17,7 @@ final class Centroids {
           .as(Centroids::new, centroids -> List.of(centroids.rows));
 
   private final double[][] rows;
-  private @Nullable Screen screen;
+  private @Nullable DistanceBounds bounds;
 
   Centroids(List<double[]> rows) {
     this.rows = rows.toArray(double[][]::new);
@@ -36,15 +36,15 @@ final class Centroids {
   }
 
   /** Built on first use, and shared by all of a worker's kernels. */
-  synchronized Screen screen() {
-    if (screen == null) {
+  synchronized DistanceBounds bounds() {
+    if (bounds == null) {
       if (ModuleLayer.boot().findModule("jdk.incubator.vector").isEmpty()) {
         throw new IllegalStateException(
             "k-means needs the Vector API: start this JVM with --add-modules=jdk.incubator.vector");
       }
-      screen = new Screen(this);
+      bounds = new DistanceBounds(this);
     }
-    return screen;
+    return bounds;
   }
 
   /** How far each centroid is from its counterpart. */

@@ -6,7 +6,8 @@ import tessera.api.Points;
 
 /**
  * Finds points' nearest centroids, a batch at a time. The answer is always the lowest index with
- * the least {@link Simd#squaredDistance}: the {@link Screen} only spares most of those distances.
+ * the least {@link Simd#squaredDistance}: the {@link DistanceBounds} only spares most of those
+ * distances.
  */
 final class Nearest {
   /** Large enough that a group which few points need still gets whole tiles. */
@@ -15,7 +16,7 @@ final class Nearest {
   private static final float NONE = Float.POSITIVE_INFINITY;
 
   private final Centroids centroids;
-  private final Screen screen;
+  private final DistanceBounds bounds;
   private final Consumer<Candidate> sink;
   private final Candidate[] batch = new Candidate[BATCH];
   private final float[] terms = new float[BATCH];
@@ -61,13 +62,13 @@ final class Nearest {
   Nearest(Centroids centroids, Consumer<Candidate> sink) {
     this.centroids = centroids;
     this.sink = sink;
-    screen = centroids.screen();
-    Arrays.setAll(batch, _ -> new Candidate(screen.groups()));
+    bounds = centroids.bounds();
+    Arrays.setAll(batch, _ -> new Candidate(bounds.groups()));
     rows = new float[BATCH][centroids.dimensions()];
-    floors = new float[BATCH][screen.groups() * screen.groupWidth()];
-    needing = new int[screen.groups()][BATCH];
-    needed = new int[screen.groups()];
-    untried = new float[screen.groups()];
+    floors = new float[BATCH][bounds.groups() * bounds.groupWidth()];
+    needing = new int[bounds.groups()][BATCH];
+    needed = new int[bounds.groups()];
+    untried = new float[bounds.groups()];
   }
 
   static void findAll(Points.View points, Centroids centroids, Visitor visitor) {
@@ -113,7 +114,7 @@ final class Nearest {
     }
     point.doubted = doubted;
     if (doubted != 0) {
-      terms[waiting] = screen.prepare(values, offset, rows[waiting]);
+      terms[waiting] = bounds.prepare(values, offset, rows[waiting]);
     }
     if (++waiting == BATCH) {
       flush();
@@ -122,7 +123,7 @@ final class Nearest {
 
   void flush() {
     for (int group = 0; group < needed.length; group++) {
-      screen.floors(group, needing[group], needed[group], rows, terms, floors);
+      bounds.floors(group, needing[group], needed[group], rows, terms, floors);
       needed[group] = 0;
     }
     for (int row = 0; row < waiting; row++) {
@@ -134,7 +135,7 @@ final class Nearest {
 
   /** Tries centroids from the lowest floor up, until the floors rule out all that are left. */
   private void settle(Candidate point, float[] floors) {
-    int width = screen.groupWidth();
+    int width = bounds.groupWidth();
     floors[point.nearest] = NONE;
     for (int left = point.doubted; left != 0; left &= left - 1) {
       int group = Integer.numberOfTrailingZeros(left);
@@ -182,7 +183,7 @@ final class Nearest {
   }
 
   private void lost(Candidate point, int index, double distance) {
-    lower(point, index / screen.groupWidth(), Math.nextDown((float) Math.sqrt(distance)));
+    lower(point, index / bounds.groupWidth(), Math.nextDown((float) Math.sqrt(distance)));
   }
 
   private static void lower(Candidate point, int group, float bound) {

@@ -22,9 +22,9 @@ final class Audit {
   /** About how many partitions read the hot keys in one round, so as not to swamp their owners. */
   private static final int HOT_READERS = 64;
 
-  private final List<Column> columns;
+  private final List<LedgerColumn> columns;
 
-  Audit(List<Column> columns) {
+  Audit(List<LedgerColumn> columns) {
     this.columns = columns;
   }
 

@@ -37,7 +37,7 @@ public final class Ledger implements Job {
   public Program declare(Tables tables, Options options) {
     Workload workload = Workload.from(options);
     Output output = tables.output();
-    List<Column> columns = Column.declareAll(tables);
+    List<LedgerColumn> columns = LedgerColumn.declareAll(tables);
     Audit audit = new Audit(columns);
     Shared<long[]> watched = tables.shared("watched", Codec.LONGS);
     Aggregate<long[]> sent = tables.aggregate("sent", Codec.LONGS, audit::merge);
@@ -54,7 +54,7 @@ public final class Ledger implements Job {
                 for (long update = 0; update < workload.updates(); update++) {
                   long value = workload.value(state.round(), s, update);
                   long key = workload.key(update, value);
-                  for (Column column : columns) {
+                  for (LedgerColumn column : columns) {
                     partition.of(column.table()).update(key, column.entry(value));
                   }
                   audit.add(totals, Arrays.binarySearch(keys, key), value);
@@ -90,7 +90,8 @@ public final class Ledger implements Job {
     };
   }
 
-  private static void writeLines(Partition partition, List<Column> columns, Output.Lines lines) {
+  private static void writeLines(
+      Partition partition, List<LedgerColumn> columns, Output.Lines lines) {
     partition
         .of(columns.getFirst().table())
         .forEach(

@@ -38,7 +38,7 @@ class AuditTest {
                   (Keys) with[1],
                   (Merge.OfLongs) with[2],
                   Lifetime.JOB));
-  private final Audit audit = new Audit(Column.declareAll(tables));
+  private final Audit audit = new Audit(LedgerColumn.declareAll(tables));
   private final Set<Long> keysRead = new HashSet<>();
 
   private static <T> T fake(Class<T> type, InvocationHandler handler) {

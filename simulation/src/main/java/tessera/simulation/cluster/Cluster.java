@@ -10,24 +10,24 @@ import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.Job;
 import tessera.api.Kernel;
-import tessera.engine.node.controller.ControllerNode;
-import tessera.engine.node.controller.ControllerSettings;
-import tessera.engine.node.driver.DriverNode;
-import tessera.engine.node.executor.ExecutorNode;
-import tessera.engine.node.worker.WorkerNode;
-import tessera.engine.node.worker.WorkerSettings;
-import tessera.engine.port.JobLoader;
-import tessera.engine.port.Launcher;
-import tessera.engine.port.Parent;
-import tessera.engine.port.Ports;
-import tessera.engine.wire.JobState;
-import tessera.engine.wire.Member;
-import tessera.simulation.world.Ensemble;
-import tessera.simulation.world.Life;
+import tessera.core.coordinator.ControllerNode;
+import tessera.core.coordinator.ControllerSettings;
+import tessera.core.driver.DriverNode;
+import tessera.core.spi.Environment;
+import tessera.core.spi.JobLoader;
+import tessera.core.spi.Launcher;
+import tessera.core.spi.ParentChannel;
+import tessera.core.wire.JobState;
+import tessera.core.wire.Member;
+import tessera.core.worker.WorkerNode;
+import tessera.core.worker.WorkerSettings;
+import tessera.core.worker.executor.ExecutorNode;
+import tessera.formats.Storage;
 import tessera.simulation.world.Machine;
+import tessera.simulation.world.SimulatedEnsemble;
 import tessera.simulation.world.SimulatedLauncher;
+import tessera.simulation.world.SimulatedProcess;
 import tessera.simulation.world.World;
-import tessera.storage.Storage;
 
 /** Controllers and workers, each on a machine of its own, and the code that they can load. */
 public final class Cluster {
@@ -41,8 +41,8 @@ public final class Cluster {
   public static final long MEMORY_BYTES = 5L << 30;
 
   private final World world;
-  private final Shape shape;
-  private final Ensemble ensemble;
+  private final ClusterShape shape;
+  private final SimulatedEnsemble ensemble;
   private final List<Machine> controllers = new ArrayList<>();
   private final Map<Machine, Identity> workers = new LinkedHashMap<>();
   private final Map<String, Supplier<Job>> jobs = new HashMap<>();
@@ -50,13 +50,13 @@ public final class Cluster {
   private int names;
   private long controllersStarted;
 
-  private record Identity(String name, String rack, int lanes) {}
+  private record Identity(String name, String rack, int threads) {}
 
   /** Starts every node. */
-  public Cluster(World world, Shape shape) {
+  public Cluster(World world, ClusterShape shape) {
     this.world = world;
     this.shape = shape;
-    ensemble = new Ensemble(world, shape.sessionNanos());
+    ensemble = new SimulatedEnsemble(world, shape.sessionNanos());
     for (int i = 0; i < shape.controllers(); i++) {
       controllers.add(world.addMachine("controller-" + i));
     }
@@ -70,11 +70,11 @@ public final class Cluster {
     return world;
   }
 
-  public Shape shape() {
+  public ClusterShape shape() {
     return shape;
   }
 
-  public Ensemble ensemble() {
+  public SimulatedEnsemble ensemble() {
     return ensemble;
   }
 
@@ -135,14 +135,14 @@ public final class Cluster {
     String name = "worker-" + names++;
     String rack = shape.racks() == 0 ? "" : "rack-" + names % shape.racks();
     Machine machine = world.addMachine(name);
-    workers.put(machine, new Identity(name, rack, world.chance().between(1, shape.mostLanes())));
+    workers.put(machine, new Identity(name, rack, world.random().between(1, shape.mostThreads())));
     start(machine);
   }
 
   /** Gives the machine's next worker a new name, as an empty disk does unless one is configured. */
   public void rename(Machine worker) {
     Identity old = identityOf(worker);
-    workers.put(worker, new Identity("worker-" + names++, old.rack(), old.lanes()));
+    workers.put(worker, new Identity("worker-" + names++, old.rack(), old.threads()));
   }
 
   private Identity identityOf(Machine worker) {
@@ -156,51 +156,57 @@ public final class Cluster {
   /** Starts the node that belongs on a machine. */
   public void start(Machine machine) {
     machine.disk().makeDirectory(STATE);
-    Life life = machine.boot();
-    Ports ports =
+    SimulatedProcess process = machine.boot();
+    Environment environment =
         portsOf(
-            life,
+            process,
             (code, _) -> {
               throw new AssertionError("a node loaded the code of " + code);
             });
     List<String> addresses = controllers.stream().map(Machine::address).toList();
     Launcher launcher =
         new SimulatedLauncher(
-            world, life, (options, child, parent) -> startChild(options, child, parent, addresses));
+            world,
+            process,
+            (options, child, parent) -> startChild(options, child, parent, addresses));
     if (isWorker(machine)) {
       Identity identity = identityOf(machine);
       Member member =
           new Member(
               identity.name(),
-              world.chance().bits(),
+              world.random().bits(),
               machine.address(),
               identity.rack(),
-              identity.lanes(),
+              identity.threads(),
               4L << 30);
       WorkerSettings settings = new WorkerSettings(member, 1, STATE, MEMORY_BYTES, addresses);
-      life.post(() -> new WorkerNode(ports, launcher, settings).start());
+      process.post(() -> new WorkerNode(environment, launcher, settings).start());
     } else {
       ControllerSettings settings =
           new ControllerSettings(
               machine.name(), ++controllersStarted << 32, 1, STATE, "", addresses);
-      life.post(
+      process.post(
           () -> {
             ControllerNode node =
-                new ControllerNode(ports, launcher, settings, shape.tuning(), () -> true);
+                new ControllerNode(
+                    environment, launcher, settings, shape.shuffleSettings(), () -> true);
             node.start();
-            ensemble.stand(life, node::lead, node::standBy);
+            ensemble.stand(process, node::lead, node::standBy);
           });
     }
   }
 
   private void startChild(
-      Launcher.Options options, Life life, Parent parent, List<String> controllerAddresses) {
-    Ports ports = portsOf(life, this::load);
+      Launcher.Options options,
+      SimulatedProcess process,
+      ParentChannel parent,
+      List<String> controllerAddresses) {
+    Environment environment = portsOf(process, this::load);
     switch (options.role()) {
-      case DRIVER -> new DriverNode(ports, parent).start();
+      case DRIVER -> new DriverNode(environment, parent).start();
       case EXECUTOR ->
           new ExecutorNode(
-                  ports,
+                  environment,
                   parent,
                   new ExecutorNode.Settings(STATE, controllerAddresses, options.heapBytes()))
               .start();
@@ -208,8 +214,8 @@ public final class Cluster {
     }
   }
 
-  private static Ports portsOf(Life life, JobLoader loader) {
-    return new Ports(life, life.network(), life.files(), Storage.output(), loader);
+  private static Environment portsOf(SimulatedProcess process, JobLoader loader) {
+    return new Environment(process, process.network(), process.files(), Storage.output(), loader);
   }
 
   private Job load(String code, byte[] jar) {

@@ -8,13 +8,13 @@ import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import tessera.api.Job;
-import tessera.engine.wire.Event;
-import tessera.engine.wire.Failure;
-import tessera.engine.wire.JobSpec;
-import tessera.engine.wire.JobState;
-import tessera.simulation.world.Chance;
-import tessera.simulation.world.Pace;
-import tessera.simulation.world.Timeline;
+import tessera.core.wire.Event;
+import tessera.core.wire.Failure;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.JobState;
+import tessera.simulation.world.EventQueue;
+import tessera.simulation.world.Latencies;
+import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.World;
 
 /**
@@ -27,7 +27,7 @@ public record SoleJob(Supplier<Job> job, List<String> options, Map<String, byte[
   public static final String OUTPUT = World.SHARED + "/output";
 
   /** How long the job may go without an event. */
-  private static final long PATIENCE = 600 * Timeline.SECOND;
+  private static final long PATIENCE = 600 * EventQueue.SECOND;
 
   /** How the job ended, and what it wrote. */
   public record Ending(
@@ -59,12 +59,12 @@ public record SoleJob(Supplier<Job> job, List<String> options, Map<String, byte[
 
   /** Runs the job until it stops or is stuck. */
   public Ending run(int workers, int partitions, long seed, Consumer<Stage> prepare) {
-    return run(Shape.plain(workers), partitions, seed, prepare);
+    return run(ClusterShape.plain(workers), partitions, seed, prepare);
   }
 
   /** The same, on a cluster of any shape. */
-  public Ending run(Shape shape, int partitions, long seed, Consumer<Stage> prepare) {
-    try (World world = new World(new Chance(seed), Pace.USUAL)) {
+  public Ending run(ClusterShape shape, int partitions, long seed, Consumer<Stage> prepare) {
+    try (World world = new World(new SeededRandom(seed), Latencies.USUAL)) {
       Cluster cluster = new Cluster(world, shape);
       inputs.forEach(world.shared()::put);
       cluster.offer("job", () -> mayIgnoreOutput(job.get()));
@@ -98,7 +98,7 @@ public record SoleJob(Supplier<Job> job, List<String> options, Map<String, byte[
     int seen = -1;
     while (!submission.state().stopped() && submission.events().size() > seen) {
       seen = submission.events().size();
-      world.timeline().runUntil(() -> submission.state().stopped(), PATIENCE);
+      world.eventQueue().runUntil(() -> submission.state().stopped(), PATIENCE);
     }
     return new Ending(
         submission.state(),

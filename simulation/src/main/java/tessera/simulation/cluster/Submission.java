@@ -4,19 +4,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import tessera.engine.wire.Event;
-import tessera.engine.wire.Failure;
-import tessera.engine.wire.JobSpec;
-import tessera.engine.wire.JobState;
-import tessera.engine.wire.Reply;
-import tessera.engine.wire.Request;
-import tessera.simulation.world.Timeline;
+import tessera.core.wire.Event;
+import tessera.core.wire.Failure;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.JobState;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+import tessera.simulation.world.EventQueue;
 import tessera.simulation.world.World;
 
 /** A job as {@code tessera run} sees it: submitted, and then watched until it stops. */
 public final class Submission {
   private final World world;
-  private final Client client;
+  private final SimulatedClient client;
   private JobSpec spec;
   private final List<Event> events = new ArrayList<>();
   private final List<Consumer<Event>> listeners = new ArrayList<>();
@@ -28,7 +28,7 @@ public final class Submission {
   public Submission(Cluster cluster, JobSpec spec) {
     this.spec = spec;
     world = cluster.world();
-    client = new Client(cluster, "client-of-" + spec.name(), 2 * Timeline.SECOND);
+    client = new SimulatedClient(cluster, "client-of-" + spec.name(), 2 * EventQueue.SECOND);
     cluster.expect(this);
   }
 
@@ -89,7 +89,7 @@ public final class Submission {
     state = accepted ? JobState.RECOVERING : JobState.WAITING;
     failure = Optional.empty();
     Request request = accepted ? new Request.Resume(spec.name()) : new Request.Submit(spec);
-    world.timeline().after(Timeline.SECOND, () -> client.ask(request, this::handle));
+    world.eventQueue().after(EventQueue.SECOND, () -> client.ask(request, this::handle));
   }
 
   public void cancel() {

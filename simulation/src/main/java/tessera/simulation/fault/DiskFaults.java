@@ -24,56 +24,56 @@ final class DiskFaults {
 
   private DiskFaults() {}
 
-  private static DiskHealth anyDisk(Strike strike) {
+  private static DiskHealth anyDisk(FaultInstance strike) {
     strike.damage().answersDelayed = true;
     // A stall ends by itself, but the faults are not over until it has.
     strike.afterwards(() -> {});
-    Disk disk = strike.chance().oneIn(3) ? strike.world().shared() : strike.worker().disk();
+    Disk disk = strike.random().oneIn(3) ? strike.world().shared() : strike.worker().disk();
     return disk.health();
   }
 
-  private static void failStore(Strike strike, Function<DiskHealth, Runnable> failure) {
+  private static void failStore(FaultInstance strike, Function<DiskHealth, Runnable> failure) {
     strike.damage().storeFailed = true;
     strike.afterwards(failure.apply(strike.world().shared().health()));
   }
 
-  private static void slowDown(Strike strike) {
+  private static void slowDown(FaultInstance strike) {
     DiskHealth disk = anyDisk(strike);
-    disk.setSlowness(strike.chance().between(10, 200));
+    disk.setSlowness(strike.random().between(10, 200));
     strike.afterwards(() -> disk.setSlowness(1));
   }
 
   /** A crash follows, or nothing would ever read the files. */
-  private static void corrupt(Strike strike) {
+  private static void corrupt(FaultInstance strike) {
     Machine worker = strike.worker();
     strike.world().log("  the disk of " + worker + " is corrupt");
     worker.disk().filesUnder(Cluster.STATE).forEach(worker.disk()::corrupt);
-    strike.restart(strike.chance().among(strike.cluster().workers()), Machine::kill);
+    strike.restart(strike.random().among(strike.cluster().workers()), Machine::kill);
   }
 
-  private static void corruptStore(Strike strike) {
+  private static void corruptStore(FaultInstance strike) {
     Disk store = strike.world().shared();
-    List<String> pieces = store.filesUnder(Cluster.CHECKPOINTS);
-    if (!pieces.isEmpty()) {
-      store.corrupt(strike.chance().among(pieces));
+    List<String> checkpointFiles = store.filesUnder(Cluster.CHECKPOINTS);
+    if (!checkpointFiles.isEmpty()) {
+      store.corrupt(strike.random().among(checkpointFiles));
       strike.restart(strike.worker(), Machine::kill);
     }
   }
 
-  private static void empty(Strike strike) {
+  private static void empty(FaultInstance strike) {
     Machine worker = strike.worker();
     strike.restart(
         worker,
-        strike.chance().oneIn(2) ? Machine::kill : Machine::cutPower,
+        strike.random().oneIn(2) ? Machine::kill : Machine::cutPower,
         () -> {
           worker.disk().erase();
-          if (strike.chance().oneIn(2)) {
+          if (strike.random().oneIn(2)) {
             strike.cluster().rename(worker);
           }
         });
   }
 
-  private static void rewind(Strike strike) {
+  private static void rewind(FaultInstance strike) {
     Machine worker = strike.worker();
     strike.restart(worker, Machine::cutPower, strike.nemesis().backupOf(worker));
   }

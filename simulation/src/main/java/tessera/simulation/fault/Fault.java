@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** One kind of thing that goes wrong. Unless its name says "for good", it also undoes itself. */
-public record Fault(String name, Consumer<Strike> effect) {
+public record Fault(String name, Consumer<FaultInstance> effect) {
   /** Everything that the promises cover. */
   public static List<Fault> all() {
     return Stream.of(ProcessFaults.ALL, NetworkFaults.ALL, DiskFaults.ALL)

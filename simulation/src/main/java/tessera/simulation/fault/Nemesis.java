@@ -1,18 +1,18 @@
 package tessera.simulation.fault;
 
-import static tessera.simulation.world.Timeline.MICROSECOND;
-import static tessera.simulation.world.Timeline.MILLISECOND;
-import static tessera.simulation.world.Timeline.SECOND;
+import static tessera.simulation.world.EventQueue.MICROSECOND;
+import static tessera.simulation.world.EventQueue.MILLISECOND;
+import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import tessera.simulation.cluster.Cluster;
-import tessera.simulation.world.Chance;
 import tessera.simulation.world.Disk;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
+import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.World;
 
 /**
@@ -24,7 +24,7 @@ import tessera.simulation.world.World;
 public final class Nemesis implements Observer {
   private final Cluster cluster;
   private final World world;
-  private final Chance chance;
+  private final SeededRandom random;
   private final List<Fault> faults;
   private final Damage damage = new Damage();
   private final Map<Machine, Runnable> backups = new HashMap<>();
@@ -51,7 +51,7 @@ public final class Nemesis implements Observer {
     this.cluster = cluster;
     this.faults = faults;
     world = cluster.world();
-    chance = world.chance();
+    random = world.random();
     strikesLeft = strikes;
     world.addObserver(this);
     arm();
@@ -73,14 +73,14 @@ public final class Nemesis implements Observer {
 
   /** Deals out the next fault at once. */
   public void strikeNow() {
-    strike(chance.among(cluster.machines()));
+    strike(random.among(cluster.machines()));
   }
 
   /** Drains a worker or kills it for good, in addition to the run's other faults. */
   public void removeAWorker() {
     apply(
-        chance.oneIn(2) ? ProcessFaults.DRAIN : ProcessFaults.SILENT_DEATH,
-        chance.among(cluster.workers()));
+        random.oneIn(2) ? ProcessFaults.DRAIN : ProcessFaults.SILENT_DEATH,
+        random.among(cluster.workers()));
   }
 
   /** What puts a worker's disk back to some earlier time. */
@@ -91,7 +91,7 @@ public final class Nemesis implements Observer {
   void later(long nanos, Runnable undo) {
     undosLeft++;
     world
-        .timeline()
+        .eventQueue()
         .after(
             nanos,
             () -> {
@@ -101,24 +101,24 @@ public final class Nemesis implements Observer {
   }
 
   private void arm() {
-    awaited = chance.among(List.of(Moment.TASK, Moment.TASK, Moment.FILE, Moment.RECORD));
-    countdown = 1L + chance.below((chance.oneIn(3) ? 1 : 4) * awaited.often);
+    awaited = random.among(List.of(Moment.TASK, Moment.TASK, Moment.FILE, Moment.RECORD));
+    countdown = 1L + random.below((random.oneIn(3) ? 1 : 4) * awaited.often);
     int arming = ++armings;
     world
-        .timeline()
+        .eventQueue()
         .after(
-            chance.span(SECOND, 15 * SECOND),
+            random.span(SECOND, 15 * SECOND),
             () -> {
               if (arming == armings) {
-                strike(chance.among(cluster.machines()));
+                strike(random.among(cluster.machines()));
               }
             });
   }
 
   private void count(Moment moment, Machine machine) {
     if (moment == awaited && strikesLeft > 0 && --countdown == 0) {
-      Machine victim = chance.oneIn(2) ? machine : chance.among(cluster.machines());
-      world.timeline().after(chance.span(MICROSECOND, 10 * MILLISECOND), () -> strike(victim));
+      Machine victim = random.oneIn(2) ? machine : random.among(cluster.machines());
+      world.eventQueue().after(random.span(MICROSECOND, 10 * MILLISECOND), () -> strike(victim));
     }
   }
 
@@ -127,12 +127,12 @@ public final class Nemesis implements Observer {
       return;
     }
     strikesLeft--;
-    apply(chance.among(faults), victim);
+    apply(random.among(faults), victim);
     arm();
   }
 
   private void apply(Fault fault, Machine victim) {
-    long nanos = Strike.anyLength(chance);
+    long nanos = FaultInstance.anyLength(random);
     world.log("FAULT " + fault.name() + " (" + victim + ", " + nanos / MILLISECOND + " ms)");
     world.reach("fault: " + fault.name());
     world.reach("faults during a recovery", cluster.isRecovering() ? 1 : 0);
@@ -141,7 +141,7 @@ public final class Nemesis implements Observer {
             .anyMatch(key -> key.startsWith("publication-"));
     world.reach("faults while output was published", publishing ? 1 : 0);
     damage.answersDelayed |= NetworkFaults.ALL.contains(fault);
-    fault.effect().accept(new Strike(this, cluster, victim, nanos));
+    fault.effect().accept(new FaultInstance(this, cluster, victim, nanos));
   }
 
   @Override
@@ -156,7 +156,7 @@ public final class Nemesis implements Observer {
 
   @Override
   public void committed(Machine machine, Disk disk, String location) {
-    if (strikesLeft > 0 && disk.equals(machine.disk()) && chance.oneIn(5)) {
+    if (strikesLeft > 0 && disk.equals(machine.disk()) && random.oneIn(5)) {
       backups.put(machine, disk.backUp());
     }
   }

@@ -1,7 +1,7 @@
 package tessera.simulation.fault;
 
-import static tessera.simulation.world.Timeline.MILLISECOND;
-import static tessera.simulation.world.Timeline.SECOND;
+import static tessera.simulation.world.EventQueue.MILLISECOND;
+import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.util.HashSet;
 import java.util.List;
@@ -28,32 +28,32 @@ final class NetworkFaults {
   private NetworkFaults() {}
 
   /** Several waves, so that some hit connections that are resending. */
-  private static void reset(Strike strike) {
+  private static void reset(FaultInstance strike) {
     befall(strike, Socket::close);
-    for (int wave = strike.chance().below(6); wave > 0; wave--) {
-      long delay = strike.chance().span(MILLISECOND, SECOND);
+    for (int wave = strike.random().below(6); wave > 0; wave--) {
+      long delay = strike.random().span(MILLISECOND, SECOND);
       strike.nemesis().later(delay, () -> befall(strike, Socket::close));
     }
   }
 
-  private static void befall(Strike strike, Consumer<Socket> fate) {
-    int oneIn = strike.chance().between(1, 3);
+  private static void befall(FaultInstance strike, Consumer<Socket> fate) {
+    int oneIn = strike.random().between(1, 3);
     for (Socket socket :
-        strike.victim().life().stream()
+        strike.victim().process().stream()
             .flatMap(node -> node.withChildren().stream())
-            .flatMap(life -> life.network().sockets().stream())
+            .flatMap(process -> process.network().sockets().stream())
             .toList()) {
-      if (strike.chance().oneIn(oneIn)) {
+      if (strike.random().oneIn(oneIn)) {
         fate.accept(socket);
       }
     }
   }
 
-  private static BiPredicate<Machine, Machine> anyPaths(Strike strike) {
+  private static BiPredicate<Machine, Machine> anyPaths(FaultInstance strike) {
     Machine victim = strike.victim();
-    Machine other = strike.chance().among(strike.cluster().machines());
-    boolean toAll = strike.chance().oneIn(2);
-    int direction = strike.chance().below(3);
+    Machine other = strike.random().among(strike.cluster().machines());
+    boolean toAll = strike.random().oneIn(2);
+    int direction = strike.random().below(3);
     strike
         .world()
         .log(
@@ -67,25 +67,25 @@ final class NetworkFaults {
     return List.of(outward.or(inward), outward, inward).get(direction);
   }
 
-  private static void cut(Strike strike, BiPredicate<Machine, Machine> paths) {
+  private static void cut(FaultInstance strike, BiPredicate<Machine, Machine> paths) {
     strike.afterwards(strike.world().cut(paths));
   }
 
-  private static void flap(Strike strike) {
+  private static void flap(FaultInstance strike) {
     BiPredicate<Machine, Machine> paths = anyPaths(strike);
-    long period = strike.chance().span(50 * MILLISECOND, 5 * SECOND);
-    for (int flap = strike.chance().between(2, 6); flap > 0; flap--) {
-      long down = period * strike.chance().between(3, 9) / 10;
+    long period = strike.random().span(50 * MILLISECOND, 5 * SECOND);
+    for (int flap = strike.random().between(2, 6); flap > 0; flap--) {
+      long down = period * strike.random().between(3, 9) / 10;
       Nemesis nemesis = strike.nemesis();
       nemesis.later((flap - 1) * period, () -> nemesis.later(down, strike.world().cut(paths)));
     }
   }
 
   /** Clients and the ensemble take sides too. */
-  private static void partition(Strike strike) {
+  private static void partition(FaultInstance strike) {
     Set<Machine> side = new HashSet<>();
     for (Machine machine : strike.world().machines()) {
-      if (strike.chance().oneIn(2)) {
+      if (strike.random().oneIn(2)) {
         side.add(machine);
       }
     }
@@ -93,9 +93,9 @@ final class NetworkFaults {
     cut(strike, (from, to) -> side.contains(from) != side.contains(to));
   }
 
-  private static void breakPath(Strike strike) {
+  private static void breakPath(FaultInstance strike) {
     Machine one = strike.worker();
-    Machine other = strike.chance().among(strike.cluster().workers());
+    Machine other = strike.random().among(strike.cluster().workers());
     if (!strike.damage().pathBrokenForGood && strike.canSpare(one) && strike.canSpare(other)) {
       strike.damage().pathBrokenForGood = true;
       strike.world().log("  " + one + " <-> " + other);
@@ -104,22 +104,22 @@ final class NetworkFaults {
   }
 
   /** The workers still hear a leader that can record nothing. */
-  private static void isolateRecord(Strike strike) {
+  private static void isolateRecord(FaultInstance strike) {
     Machine ensemble = strike.cluster().ensemble().machine();
     Machine leader = strike.leader();
-    boolean fromAll = strike.chance().oneIn(3);
+    boolean fromAll = strike.random().oneIn(3);
     cut(strike, (from, to) -> to.equals(ensemble) && (fromAll || from.equals(leader)));
   }
 
-  private static void throttle(Strike strike) {
+  private static void throttle(FaultInstance strike) {
     Machine machine = strike.worker();
-    machine.setBandwidth(strike.chance().span(1_000, 100_000));
+    machine.setBandwidth(strike.random().span(1_000, 100_000));
     strike.afterwards(() -> machine.setBandwidth(0));
   }
 
-  private static void lag(Strike strike) {
+  private static void lag(FaultInstance strike) {
     Machine machine = strike.victim();
-    machine.setLag(strike.chance().span(5 * MILLISECOND, 2 * SECOND));
+    machine.setLag(strike.random().span(5 * MILLISECOND, 2 * SECOND));
     strike.afterwards(() -> machine.setLag(0));
   }
 }

@@ -1,17 +1,17 @@
 package tessera.simulation.fault;
 
-import static tessera.simulation.world.Timeline.SECOND;
+import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.util.List;
 import java.util.function.Consumer;
-import tessera.engine.wire.ProcessExit;
-import tessera.engine.wire.ProcessExit.Cause;
-import tessera.engine.wire.Reply;
-import tessera.engine.wire.Request;
-import tessera.simulation.cluster.Client;
-import tessera.simulation.world.Life;
+import tessera.core.wire.ProcessExit;
+import tessera.core.wire.ProcessExit.Cause;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+import tessera.simulation.cluster.SimulatedClient;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.SimulatedLauncher.SimulatedChild;
+import tessera.simulation.world.SimulatedProcess;
 
 /** Deaths, pauses, slow machines, changes of leader, and workers that come and go. */
 final class ProcessFaults {
@@ -40,7 +40,7 @@ final class ProcessFaults {
           new Fault("pause of a node without its children", ProcessFaults::pauseNodeAlone),
           new Fault(
               "pause of a child",
-              strike -> strikeChild(strike, child -> pauseAlone(strike, child.life()))),
+              strike -> strikeChild(strike, child -> pauseAlone(strike, child.process()))),
           new Fault("death of a child", strike -> strikeChild(strike, child -> end(strike, child))),
           new Fault("restart at once", ProcessFaults::restartAtOnce),
           new Fault("power loss everywhere", ProcessFaults::blackOut),
@@ -54,63 +54,64 @@ final class ProcessFaults {
   private ProcessFaults() {}
 
   /** A stopped process sees its clock run on; a suspended virtual machine may not. */
-  private static void pause(Strike strike, List<Machine> machines) {
-    boolean clocksStop = strike.chance().oneIn(4);
+  private static void pause(FaultInstance strike, List<Machine> machines) {
+    boolean clocksStop = strike.random().oneIn(4);
     strike.damage().stopped.addAll(machines);
     for (Machine machine : machines) {
       machine
-          .life()
+          .process()
           .ifPresent(
-              life -> {
-                boolean hidden = clocksStop && life.running();
-                life.pause();
+              process -> {
+                boolean hidden = clocksStop && process.running();
+                process.pause();
                 strike.afterwards(
                     () -> {
                       if (hidden) {
-                        life.hide(strike.nanos());
+                        process.hide(strike.nanos());
                       }
-                      life.resume();
+                      process.resume();
                     });
               });
     }
   }
 
-  private static void pauseNodeAlone(Strike strike) {
+  private static void pauseNodeAlone(FaultInstance strike) {
     strike.damage().stopped.add(strike.victim());
-    strike.victim().life().ifPresent(life -> pauseAlone(strike, life));
+    strike.victim().process().ifPresent(process -> pauseAlone(strike, process));
   }
 
-  private static void pauseAlone(Strike strike, Life life) {
-    life.pauseAlone();
-    strike.afterwards(life::resumeAlone);
+  private static void pauseAlone(FaultInstance strike, SimulatedProcess process) {
+    process.pauseAlone();
+    strike.afterwards(process::resumeAlone);
   }
 
   /** Picks a driver or an executor, busy or idle. A standby's driver is of little interest. */
-  private static void strikeChild(Strike strike, Consumer<SimulatedChild> fate) {
+  private static void strikeChild(FaultInstance strike, Consumer<SimulatedChild> fate) {
     Machine machine =
         strike.cluster().isWorker(strike.victim()) ? strike.victim() : strike.leader();
-    List<SimulatedChild> children = machine.life().map(Life::children).orElse(List.of());
+    List<SimulatedChild> children =
+        machine.process().map(SimulatedProcess::children).orElse(List.of());
     if (!children.isEmpty() && strike.damage().childrenStruck++ < MOST_CHILDREN_STRUCK) {
-      SimulatedChild child = strike.chance().among(children);
+      SimulatedChild child = strike.random().among(children);
       strike.world().log("  the " + child.role() + " of \"" + child.job() + "\" on " + machine);
       strike.damage().stopped.add(machine);
       fate.accept(child);
     }
   }
 
-  private static void end(Strike strike, SimulatedChild child) {
+  private static void end(FaultInstance strike, SimulatedChild child) {
     boolean crash =
-        strike.chance().oneIn(2) && strike.damage().childrenCrashed++ < MOST_CHILDREN_CRASHED;
+        strike.random().oneIn(2) && strike.damage().childrenCrashed++ < MOST_CHILDREN_CRASHED;
     child.end(
         crash
             ? new ProcessExit(Cause.CRASHED, "crashed")
             : new ProcessExit(Cause.KILLED, "was killed"));
   }
 
-  private static void restartAtOnce(Strike strike) {
+  private static void restartAtOnce(FaultInstance strike) {
     Machine machine = strike.victim();
-    if (machine.life().isPresent()) {
-      if (strike.chance().oneIn(2)) {
+    if (machine.process().isPresent()) {
+      if (strike.random().oneIn(2)) {
         machine.kill();
       } else {
         machine.cutPower();
@@ -120,16 +121,16 @@ final class ProcessFaults {
     }
   }
 
-  private static void blackOut(Strike strike) {
+  private static void blackOut(FaultInstance strike) {
     for (Machine machine : strike.cluster().machines()) {
       strike.restart(machine, Machine::cutPower);
     }
     strike.world().shared().losePower();
   }
 
-  private static void vanish(Strike strike) {
+  private static void vanish(FaultInstance strike) {
     Machine worker = strike.worker();
-    if (worker.life().isPresent()) {
+    if (worker.process().isPresent()) {
       if (!strike.canSpare(worker)) {
         strike.afterwards(strike.cluster()::addWorker);
       }
@@ -140,13 +141,13 @@ final class ProcessFaults {
   }
 
   /** The engine is handed monotonic time only, which a resumed or migrated machine can step on. */
-  private static void jumpClock(Strike strike) {
-    strike.victim().stepClock(strike.chance().span(SECOND / 10, 100_000 * SECOND));
+  private static void jumpClock(FaultInstance strike) {
+    strike.victim().stepClock(strike.random().span(SECOND / 10, 100_000 * SECOND));
   }
 
-  private static void slowDown(Strike strike) {
+  private static void slowDown(FaultInstance strike) {
     Machine machine = strike.victim();
-    machine.setSlowness(strike.chance().between(4, 50));
+    machine.setSlowness(strike.random().between(4, 50));
     strike.afterwards(() -> machine.setSlowness(1));
   }
 
@@ -154,21 +155,22 @@ final class ProcessFaults {
    * An operator drains a worker and, told that nothing needs it, throws its disk away, or else
    * leaves it running through a change of leader.
    */
-  private static void drain(Strike strike) {
+  private static void drain(FaultInstance strike) {
     Machine worker = strike.worker();
     if (!strike.canSpare(worker) || !strike.damage().drained.add(worker)) {
       return;
     }
     String name = strike.cluster().nameOf(worker);
-    Client operator = new Client(strike.cluster(), "operator-of-" + worker, 2 * SECOND);
+    SimulatedClient operator =
+        new SimulatedClient(strike.cluster(), "operator-of-" + worker, 2 * SECOND);
     operator.ask(
         new Request.Drain(name),
         reply -> {
           strike.world().log("  the drain of " + name + " ends with " + reply);
-          if (!(reply instanceof Reply.Accepted) || worker.life().isEmpty()) {
+          if (!(reply instanceof Reply.Accepted) || worker.process().isEmpty()) {
             return;
           }
-          if (strike.chance().oneIn(2)) {
+          if (strike.random().oneIn(2)) {
             strike.world().reach("a drained worker was taken away");
             strike.damage().goneForGood.add(worker);
             worker.cutPower();

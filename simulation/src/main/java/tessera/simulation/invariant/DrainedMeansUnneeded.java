@@ -6,22 +6,22 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import tessera.engine.checkpoint.Manifest;
-import tessera.engine.wire.Frames;
-import tessera.engine.wire.Message;
-import tessera.engine.wire.Reply;
-import tessera.engine.wire.Request;
-import tessera.engine.wire.Wire;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.wire.Frames;
+import tessera.core.wire.Message;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+import tessera.core.wire.Wire;
 import tessera.simulation.cluster.Cluster;
-import tessera.simulation.world.Life;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
+import tessera.simulation.world.SimulatedProcess;
 
 /**
  * From when a drain is confirmed until that worker's process ends, no recorded checkpoint or
- * published table has a piece on it, whoever leads and whatever state the checkpoint's job is in.
- * The process is the one that ran when the operator asked, whether or not the leader had heard of
- * it.
+ * published table has a checkpoint file on it, whoever leads and whatever state the checkpoint's
+ * job is in. The process is the one that ran when the operator asked, whether or not the leader had
+ * heard of it.
  */
 public final class DrainedMeansUnneeded extends Invariant implements Observer {
   private final Cluster cluster;
@@ -34,7 +34,7 @@ public final class DrainedMeansUnneeded extends Invariant implements Observer {
   /** {@code boot} numbers the process that ran at the time, or else the next to start. */
   private record Asked(String name, Machine worker, int boot) {}
 
-  private record Drain(String name, Machine worker, Life process) {}
+  private record Drain(String name, Machine worker, SimulatedProcess process) {}
 
   public DrainedMeansUnneeded(Cluster cluster) {
     super(cluster.world());
@@ -47,14 +47,15 @@ public final class DrainedMeansUnneeded extends Invariant implements Observer {
       return;
     }
     Message message = Frames.decode(frame).message();
-    if (message instanceof Message.Ask ask && ask.request() instanceof Request.Drain(String name)) {
+    if (message instanceof Message.ClientRequest ask
+        && ask.request() instanceof Request.Drain(String name)) {
       for (Machine worker : cluster.workers()) {
         if (cluster.nameOf(worker).equals(name)) {
-          int boot = worker.boots() + (worker.life().isPresent() ? 0 : 1);
+          int boot = worker.boots() + (worker.process().isPresent() ? 0 : 1);
           attempts.put(new Attempt(from, ask.id()), new Asked(name, worker, boot));
         }
       }
-    } else if (message instanceof Message.Answer answer) {
+    } else if (message instanceof Message.ClientReply answer) {
       Asked asked = attempts.remove(new Attempt(to, answer.id()));
       if (asked != null && answer.reply() instanceof Reply.Accepted) {
         confirm(asked);
@@ -68,7 +69,7 @@ public final class DrainedMeansUnneeded extends Invariant implements Observer {
       broken("%s was drained, but has not run since that was asked for", asked.name);
     } else if (worker.boots() == asked.boot) {
       world.reach("a restarted worker was drained", asked.boot > 1 ? 1 : 0);
-      worker.life().ifPresent(life -> confirmed.add(new Drain(asked.name, worker, life)));
+      worker.process().ifPresent(process -> confirmed.add(new Drain(asked.name, worker, process)));
       check(cluster.ensemble().record());
     }
   }
@@ -79,21 +80,21 @@ public final class DrainedMeansUnneeded extends Invariant implements Observer {
   }
 
   private void check(Map<String, byte[]> entries) {
-    confirmed.removeIf(drain -> drain.worker.life().filter(drain.process::equals).isEmpty());
+    confirmed.removeIf(drain -> drain.worker.process().filter(drain.process::equals).isEmpty());
     for (Drain drain : confirmed) {
       entries.forEach(
           (key, value) -> {
             if ((key.startsWith("checkpoint-") || key.startsWith(PublishedMeansDurable.MANIFEST))
                 && holdersOf(value).contains(drain.name)) {
-              broken("%s was drained, but %s has a piece on it", drain.name, key);
+              broken("%s was drained, but %s has a checkpoint file on it", drain.name, key);
             }
           });
     }
   }
 
   private static List<String> holdersOf(byte[] manifest) {
-    return Wire.decode(Manifest.class, manifest).pieces().stream()
-        .flatMap(piece -> piece.holders().stream())
+    return Wire.decode(Manifest.class, manifest).checkpointFiles().stream()
+        .flatMap(checkpointFile -> checkpointFile.holders().stream())
         .toList();
   }
 }

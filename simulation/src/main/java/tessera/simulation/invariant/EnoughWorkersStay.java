@@ -2,8 +2,8 @@ package tessera.simulation.invariant;
 
 import java.util.Map;
 import java.util.Set;
-import tessera.engine.record.JobRecord;
-import tessera.engine.wire.Wire;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.wire.Wire;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
@@ -29,13 +29,13 @@ public final class EnoughWorkersStay extends Invariant implements Observer {
           byte[] submitted = cluster.ensemble().record().get(key.replace(OWNERS, "job-"));
           if (key.startsWith(OWNERS) && submitted != null) {
             check(
-                Wire.decode(JobRecord.Submitted.class, submitted),
-                Wire.decode(JobRecord.Owners.class, value));
+                Wire.decode(JobMetadata.Submitted.class, submitted),
+                Wire.decode(JobMetadata.Owners.class, value));
           }
         });
   }
 
-  private void check(JobRecord.Submitted job, JobRecord.Owners owners) {
+  private void check(JobMetadata.Submitted job, JobMetadata.Owners owners) {
     int fewest = Math.min(owners.mostWorkers(), SavedMeansDurable.COPIES - (job.serves() ? 0 : 1));
     if (owners.members().size() < fewest) {
       broken("%s went down to %d workers", job.spec().name(), owners.members().size());

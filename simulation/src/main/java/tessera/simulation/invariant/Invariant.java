@@ -33,7 +33,7 @@ public abstract class Invariant {
     Broken broken = new Broken(getClass().getSimpleName(), how.formatted(details));
     world.log("BROKEN " + broken.getMessage());
     world
-        .timeline()
+        .eventQueue()
         .after(
             0,
             () -> {

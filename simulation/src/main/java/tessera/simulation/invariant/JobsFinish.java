@@ -1,14 +1,14 @@
 package tessera.simulation.invariant;
 
-import tessera.engine.wire.Failure;
+import tessera.core.wire.Failure;
 import tessera.simulation.cluster.Submission;
-import tessera.simulation.world.Timeline;
+import tessera.simulation.world.EventQueue;
 import tessera.simulation.world.World;
 
 /** Faults cost only time: none fails a job, and once they end every job goes on to its end. */
 public final class JobsFinish extends Invariant {
   /** How long a job may take once the faults have ended. */
-  public static final long PATIENCE = 300 * Timeline.SECOND;
+  public static final long PATIENCE = 300 * EventQueue.SECOND;
 
   public JobsFinish(World world) {
     super(world);

@@ -1,18 +1,18 @@
 package tessera.simulation.invariant;
 
-import static tessera.simulation.world.Timeline.SECOND;
+import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import tessera.engine.wire.Frames;
-import tessera.engine.wire.Message;
+import tessera.core.wire.Frames;
+import tessera.core.wire.Message;
 import tessera.simulation.cluster.Cluster;
-import tessera.simulation.world.Life;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
+import tessera.simulation.world.SimulatedProcess;
 
 /** Which workers a leader must know to be alive, because it keeps answering their heartbeats. */
 final class LeaderContacts implements Observer {
@@ -21,7 +21,8 @@ final class LeaderContacts implements Observer {
 
   private record Pair(Machine leader, String worker) {}
 
-  private record Contact(long incarnation, Optional<Life> process, long since, long last) {}
+  private record Contact(
+      long incarnation, Optional<SimulatedProcess> process, long since, long last) {}
 
   private final Cluster cluster;
   private final Map<Pair, Contact> contacts = new HashMap<>();
@@ -36,8 +37,8 @@ final class LeaderContacts implements Observer {
     return contact != null
         && contact.since <= nanos
         && now() - contact.last <= LONGEST_GAP
-        && worker.life().isPresent()
-        && worker.life().equals(contact.process);
+        && worker.process().isPresent()
+        && worker.process().equals(contact.process);
   }
 
   @Override
@@ -60,16 +61,16 @@ final class LeaderContacts implements Observer {
     if (before != null && before.incarnation == incarnation && now() - before.last <= LONGEST_GAP) {
       contacts.put(pair, new Contact(incarnation, before.process, before.since, now()));
     } else {
-      Optional<Life> process =
+      Optional<SimulatedProcess> process =
           cluster.workers().stream()
               .filter(worker -> cluster.nameOf(worker).equals(name))
-              .flatMap(worker -> worker.life().stream())
+              .flatMap(worker -> worker.process().stream())
               .findFirst();
       contacts.put(pair, new Contact(incarnation, process, now(), now()));
     }
   }
 
   private long now() {
-    return cluster.world().timeline().now();
+    return cluster.world().eventQueue().now();
   }
 }

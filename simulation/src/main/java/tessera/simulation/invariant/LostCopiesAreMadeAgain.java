@@ -14,10 +14,11 @@ public final class LostCopiesAreMadeAgain extends Invariant {
   public void await(SavedMeansDurable saved, String job, int workers) {
     int due = Math.min(workers, SavedMeansDurable.COPIES);
     if (!world
-        .timeline()
+        .eventQueue()
         .poll(() -> saved.fewestCopies(job) >= due || saved.isRuined(job), JobsFinish.PATIENCE)) {
       broken(
-          "a piece of %s still has %d copies on %d workers", job, saved.fewestCopies(job), workers);
+          "a checkpoint file of %s still has %d copies on %d workers",
+          job, saved.fewestCopies(job), workers);
     }
   }
 }

@@ -5,35 +5,35 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import tessera.engine.checkpoint.Manifest;
-import tessera.engine.wire.Wire;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.wire.Wire;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.fault.Damage;
-import tessera.simulation.invariant.Copies.Place;
+import tessera.simulation.invariant.DurableCopies.Place;
 import tessera.simulation.world.Disk;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
 
 /**
  * A version of a table is recorded only once every copy of it is durable. No node removes a copy
- * that the record names, and copies that faults destroy are made again with no job running.
+ * that the metadata store names, and copies that faults destroy are made again with no job running.
  */
 public final class PublishedMeansDurable extends Invariant implements Observer {
   static final String MANIFEST = "table-manifest-";
 
   private final Cluster cluster;
   private final Damage damage;
-  private final Copies copies;
+  private final DurableCopies copies;
   private final Map<Long, Manifest> versions = new TreeMap<>();
 
-  /** Versions that at some time had a piece with no intact copy. */
+  /** Versions that at some time had a checkpoint file with no intact copy. */
   private final Set<Long> ruined = new HashSet<>();
 
   public PublishedMeansDurable(Cluster cluster, Damage damage) {
     super(cluster.world());
     this.cluster = cluster;
     this.damage = damage;
-    copies = new Copies(cluster, damage);
+    copies = new DurableCopies(cluster, damage);
     world.addObserver(this);
     world.addObserver(copies);
   }
@@ -42,8 +42,10 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
   public boolean isRuined(long version) {
     Manifest manifest = versions.get(version);
     if (manifest != null
-        && manifest.pieces().stream()
-            .anyMatch(piece -> placesOf(manifest, piece).stream().noneMatch(copies::isIntact))) {
+        && manifest.checkpointFiles().stream()
+            .anyMatch(
+                checkpointFile ->
+                    placesOf(manifest, checkpointFile).stream().noneMatch(copies::isIntact))) {
       ruined.add(version);
     }
     return ruined.contains(version);
@@ -54,20 +56,22 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
     long usable = cluster.workers().stream().filter(damage::isUsable).count();
     long due = Math.min(SavedMeansDurable.COPIES, usable - (damage.pathBrokenForGood() ? 1 : 0));
     if (!world
-        .timeline()
+        .eventQueue()
         .poll(() -> isRuined(version) || fewestCopies(version) >= due, JobsFinish.PATIENCE)) {
       broken(
           "version %d still has %d copies on %d workers", version, fewestCopies(version), usable);
     }
-    world.timeline().runFor(0);
+    world.eventQueue().runFor(0);
   }
 
   private long fewestCopies(long version) {
     Manifest manifest = versions.get(version);
     return manifest == null
         ? 0
-        : manifest.pieces().stream()
-            .mapToLong(piece -> placesOf(manifest, piece).stream().filter(copies::exists).count())
+        : manifest.checkpointFiles().stream()
+            .mapToLong(
+                checkpointFile ->
+                    placesOf(manifest, checkpointFile).stream().filter(copies::exists).count())
             .min()
             .orElseThrow();
   }
@@ -93,10 +97,12 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
       world.reach("a published table was repaired");
       due = published == SavedMeansDurable.COPIES ? 2 : 1;
     }
-    for (Manifest.Piece piece : manifest.pieces()) {
-      List<Place> places = placesOf(manifest, piece);
+    for (Manifest.CheckpointFile checkpointFile : manifest.checkpointFiles()) {
+      List<Place> places = placesOf(manifest, checkpointFile);
       if (Set.copyOf(places).size() < due) {
-        broken("version %d needs %d copies, and has a piece only at %s", version, due, places);
+        broken(
+            "version %d needs %d copies, and has a checkpoint file only at %s",
+            version, due, places);
       }
       places.stream()
           .filter(place -> !copies.wasCommitted(place))
@@ -114,21 +120,21 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
     String holder = copies.holderOf(machine, disk);
     versions.forEach(
         (version, manifest) -> {
-          if (manifest.pieces().stream()
-              .flatMap(piece -> placesOf(manifest, piece).stream())
-              .anyMatch(place -> Copies.covers(holder, location, place))) {
+          if (manifest.checkpointFiles().stream()
+              .flatMap(checkpointFile -> placesOf(manifest, checkpointFile).stream())
+              .anyMatch(place -> DurableCopies.covers(holder, location, place))) {
             broken("%s destroyed %s, which version %d needs", machine, location, version);
           }
         });
   }
 
-  private static List<Place> placesOf(Manifest manifest, Manifest.Piece piece) {
+  private static List<Place> placesOf(Manifest manifest, Manifest.CheckpointFile checkpointFile) {
     String location =
         Cluster.STATE
-            + "/pieces/"
+            + "/checkpoint-files/"
             + Long.toHexString(manifest.id())
             + "/"
-            + piece.name().fileName();
-    return piece.holders().stream().map(holder -> new Place(holder, location)).toList();
+            + checkpointFile.name().fileName();
+    return checkpointFile.holders().stream().map(holder -> new Place(holder, location)).toList();
   }
 }

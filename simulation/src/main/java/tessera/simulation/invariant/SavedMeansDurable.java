@@ -7,23 +7,23 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
-import tessera.engine.checkpoint.Manifest;
-import tessera.engine.record.JobRecord;
-import tessera.engine.wire.Event;
-import tessera.engine.wire.JobSpec;
-import tessera.engine.wire.PieceName;
-import tessera.engine.wire.Wire;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.wire.CheckpointFileName;
+import tessera.core.wire.Event;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.Wire;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.fault.Damage;
-import tessera.simulation.invariant.Copies.Place;
+import tessera.simulation.invariant.DurableCopies.Place;
 import tessera.simulation.world.Disk;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
 
 /**
- * Promise 3: a checkpoint is saved only once every partition is durable and the record says so, and
- * recovery resumes from the last such checkpoint. It looks at the disks at the instant of each
- * write to the record, so a mistake shows even if no fault comes to exploit it.
+ * Promise 3: a checkpoint is saved only once every partition is durable and the metadata store says
+ * so, and recovery resumes from the last such checkpoint. It looks at the disks at the instant of
+ * each write to the metadata store, so a mistake shows even if no fault comes to exploit it.
  */
 public final class SavedMeansDurable extends Invariant implements Observer {
   /** Enough to survive two lost disks. */
@@ -33,16 +33,20 @@ public final class SavedMeansDurable extends Invariant implements Observer {
 
   private final Cluster cluster;
   private final Damage damage;
-  private final Copies copies;
+  private final DurableCopies copies;
   private final LeaderContacts contacts;
   private final Map<String, Saved> byJob = new TreeMap<>();
   private final Map<String, Set<Long>> roundsRecorded = new HashMap<>();
   private final Map<String, Long> roundsAnnounced = new HashMap<>();
 
-  /** Pieces that at some time had no intact copy. They excuse only checkpoints that need them. */
-  private final Set<SavedPiece> ruined = new HashSet<>();
+  /**
+   * Checkpoint files that at some time had no intact copy. They excuse only checkpoints that need
+   * them.
+   */
+  private final Set<SavedCheckpointFile> ruined = new HashSet<>();
 
-  private record Saved(long job, JobSpec spec, Manifest manifest, List<SavedPiece> pieces) {
+  private record Saved(
+      long job, JobSpec spec, Manifest manifest, List<SavedCheckpointFile> checkpointFiles) {
     long round() {
       return manifest.round();
     }
@@ -52,7 +56,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     super(cluster.world());
     this.cluster = cluster;
     this.damage = damage;
-    copies = new Copies(cluster, damage);
+    copies = new DurableCopies(cluster, damage);
     contacts = new LeaderContacts(cluster);
     world.addObserver(contacts);
     world.addObserver(this);
@@ -67,16 +71,16 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   }
 
   private boolean isRuined(Saved saved) {
-    return saved.pieces.stream().anyMatch(ruined::contains);
+    return saved.checkpointFiles.stream().anyMatch(ruined::contains);
   }
 
-  /** How many copies the least copied piece has on the disks that remain. */
+  /** How many copies the least copied checkpoint file has on the disks that remain. */
   public int fewestCopies(String job) {
     Saved saved = byJob.get(job);
     return saved == null || !saved.spec.checkpoints().isEmpty()
         ? COPIES
-        : saved.pieces.stream()
-            .mapToInt(piece -> piece.lossesThatDestroyIt(copies::exists))
+        : saved.checkpointFiles.stream()
+            .mapToInt(checkpointFile -> checkpointFile.lossesThatDestroyIt(copies::exists))
             .min()
             .orElse(COPIES);
   }
@@ -128,32 +132,38 @@ public final class SavedMeansDurable extends Invariant implements Observer {
 
   private void checkSaved(Machine leader, long job, byte[] encoded) {
     Manifest manifest = Wire.decode(Manifest.class, encoded);
-    JobSpec spec = read(JobRecord.Submitted.class, "job-" + job).spec();
-    int workers = read(JobRecord.Owners.class, "owners-" + job).members().size();
-    List<SavedPiece> pieces =
-        manifest.pieces().stream()
-            .map(piece -> new SavedPiece(Copies.placesOf(job, spec, piece), piece.cellBytes()))
+    JobSpec spec = read(JobMetadata.Submitted.class, "job-" + job).spec();
+    int workers = read(JobMetadata.Owners.class, "owners-" + job).members().size();
+    List<SavedCheckpointFile> checkpointFiles =
+        manifest.checkpointFiles().stream()
+            .map(
+                checkpointFile ->
+                    new SavedCheckpointFile(
+                        DurableCopies.placesOf(job, spec, checkpointFile),
+                        checkpointFile.cellBytes()))
             .toList();
-    Saved before = byJob.put(spec.name(), new Saved(job, spec, manifest, pieces));
+    Saved before = byJob.put(spec.name(), new Saved(job, spec, manifest, checkpointFiles));
     int due = Math.min(COPIES, workers);
     if (before != null && before.manifest.id() == manifest.id()) {
       checkRelocation(before, manifest);
       checkRelocatedCopies(leader, before, manifest);
-      // The least for any piece, however few workers are left.
+      // The least for any checkpoint file, however few workers are left.
       due = mayHaveOneCopy(job) ? 1 : 2;
     }
-    for (SavedPiece piece : pieces) {
-      List<Place> places = piece.places();
+    for (SavedCheckpointFile checkpointFile : checkpointFiles) {
+      List<Place> places = checkpointFile.places();
       if (spec.checkpoints().isEmpty()
           && (Set.copyOf(places).size() < places.size()
-              || piece.lossesThatDestroyIt(_ -> true) < due)) {
-        broken("%s has %d workers, but saved a piece only at %s", spec.name(), workers, places);
+              || checkpointFile.lossesThatDestroyIt(_ -> true) < due)) {
+        broken(
+            "%s has %d workers, but saved a checkpoint file only at %s",
+            spec.name(), workers, places);
       }
       places.stream()
           .filter(place -> !copies.wasCommitted(place))
           .forEach(place -> broken("round %d was recorded without %s", manifest.round(), place));
-      if (piece.isStriped()) {
-        checkStripes(job, piece);
+      if (checkpointFile.isStriped()) {
+        checkStripes(job, checkpointFile);
       }
     }
     if (before != null && before.round() > manifest.round()) {
@@ -162,24 +172,29 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     roundsRecorded.computeIfAbsent(spec.name(), _ -> new HashSet<>()).add(manifest.round());
     world.reach(
         "checkpoints built on earlier ones",
-        manifest.pieces().stream().anyMatch(piece -> piece.name().checkpoint() != manifest.id())
+        manifest.checkpointFiles().stream()
+                .anyMatch(checkpointFile -> checkpointFile.name().checkpoint() != manifest.id())
             ? 1
             : 0);
   }
 
   /** Re-replication must leave the same chains of the same bytes. */
   private void checkRelocation(Saved before, Manifest after) {
-    world.reach("pieces were re-replicated");
+    world.reach("checkpoint files were re-replicated");
     if (!contentsOf(before.manifest).equals(contentsOf(after))) {
       broken("re-replication changed the chains of %s", before.spec.name());
     }
-    Map<PieceName, List<Place>> moved = new HashMap<>();
-    after.pieces().stream()
-        .filter(piece -> !before.manifest.pieces().contains(piece))
-        .forEach(piece -> moved.put(piece.name(), Copies.placesOf(before.job, before.spec, piece)));
+    Map<CheckpointFileName, List<Place>> moved = new HashMap<>();
+    after.checkpointFiles().stream()
+        .filter(checkpointFile -> !before.manifest.checkpointFiles().contains(checkpointFile))
+        .forEach(
+            checkpointFile ->
+                moved.put(
+                    checkpointFile.name(),
+                    DurableCopies.placesOf(before.job, before.spec, checkpointFile)));
     for (Manifest.Chain chain : after.chains()) {
       for (Manifest.Segment segment : chain.segments()) {
-        for (Place place : moved.getOrDefault(segment.piece(), List.of())) {
+        for (Place place : moved.getOrDefault(segment.checkpointFile(), List.of())) {
           if (copies.contentOf(place).filter(content -> holds(content, segment)).isEmpty()) {
             broken("re-replication was recorded without a good copy at %s", place);
           }
@@ -189,26 +204,27 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   }
 
   /**
-   * A re-replicated piece has a copy for each available worker, up to three. Some disks may refuse
-   * writes, so it may have fewer if that is more than the available workers had before.
+   * A re-replicated checkpoint file has a copy for each available worker, up to three. Some disks
+   * may refuse writes, so it may have fewer if that is more than the available workers had before.
    */
   private void checkRelocatedCopies(Machine leader, Saved before, Manifest after) {
     for (int i = 0; i < after.chains().size(); i++) {
       List<Manifest.Segment> old = before.manifest.chains().get(i).segments();
       List<Manifest.Segment> moved = after.chains().get(i).segments();
       for (int j = 0; j < moved.size(); j++) {
-        if (!old.get(j).piece().equals(moved.get(j).piece())) {
+        if (!old.get(j).checkpointFile().equals(moved.get(j).checkpointFile())) {
           checkMove(
               leader,
               before,
-              pieceOf(before, before.manifest, old.get(j).piece()),
-              pieceOf(before, after, moved.get(j).piece()));
+              checkpointFileOf(before, before.manifest, old.get(j).checkpointFile()),
+              checkpointFileOf(before, after, moved.get(j).checkpointFile()));
         }
       }
     }
   }
 
-  private void checkMove(Machine leader, Saved saved, SavedPiece from, SavedPiece to) {
+  private void checkMove(
+      Machine leader, Saved saved, SavedCheckpointFile from, SavedCheckpointFile to) {
     long durableNanos = to.places().stream().mapToLong(copies::committedNanos).max().orElse(0);
     List<String> available =
         cluster.workers().stream()
@@ -217,10 +233,10 @@ public final class SavedMeansDurable extends Invariant implements Observer {
             .map(cluster::nameOf)
             .toList();
     int due = Math.min(COPIES, available.size());
-    if (read(JobRecord.Submitted.class, "job-" + saved.job).serves()
+    if (read(JobMetadata.Submitted.class, "job-" + saved.job).serves()
         && !cluster.ensemble().record().containsKey("ending-" + saved.job)) {
       // While it runs, its copies stay on its own workers.
-      due = Math.min(due, read(JobRecord.Owners.class, "owners-" + saved.job).members().size());
+      due = Math.min(due, read(JobMetadata.Owners.class, "owners-" + saved.job).members().size());
     }
     int had =
         from.lossesThatDestroyIt(
@@ -228,15 +244,20 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     int has = to.lossesThatDestroyIt(_ -> true);
     if (has < due && has <= had) {
       broken(
-          "re-replication moved a piece from %s to %s, though %s were available",
+          "re-replication moved a checkpoint file from %s to %s, though %s were available",
           from.places(), to.places(), available);
     }
   }
 
-  private static SavedPiece pieceOf(Saved saved, Manifest manifest, PieceName name) {
-    Manifest.Piece piece =
-        manifest.pieces().stream().filter(each -> each.name().equals(name)).findAny().orElseThrow();
-    return new SavedPiece(Copies.placesOf(saved.job, saved.spec, piece), piece.cellBytes());
+  private static SavedCheckpointFile checkpointFileOf(
+      Saved saved, Manifest manifest, CheckpointFileName name) {
+    Manifest.CheckpointFile checkpointFile =
+        manifest.checkpointFiles().stream()
+            .filter(each -> each.name().equals(name))
+            .findAny()
+            .orElseThrow();
+    return new SavedCheckpointFile(
+        DurableCopies.placesOf(saved.job, saved.spec, checkpointFile), checkpointFile.cellBytes());
   }
 
   private static List<String> contentsOf(Manifest manifest) {
@@ -262,17 +283,18 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   }
 
   private boolean mayHaveOneCopy(long job) {
-    return !read(JobRecord.Submitted.class, "job-" + job).serves()
-        || read(JobRecord.Owners.class, "owners-" + job).mostWorkers() < COPIES;
+    return !read(JobMetadata.Submitted.class, "job-" + job).serves()
+        || read(JobMetadata.Owners.class, "owners-" + job).mostWorkers() < COPIES;
   }
 
-  private void checkStripes(long job, SavedPiece piece) {
-    world.reach("a piece was saved as stripes");
-    if (read(JobRecord.Submitted.class, "job-" + job).serves()) {
-      broken("outside updates were saved as stripes at %s", piece.places());
+  private void checkStripes(long job, SavedCheckpointFile checkpointFile) {
+    world.reach("a checkpoint file was saved as stripes");
+    if (read(JobMetadata.Submitted.class, "job-" + job).serves()) {
+      broken("outside updates were saved as stripes at %s", checkpointFile.places());
     }
-    if (!piece.stripesMatchTheWhole(place -> copies.contentOf(place).orElse(new byte[0]))) {
-      broken("the stripes at %s would not give their piece", piece.places());
+    if (!checkpointFile.stripesMatchTheWhole(
+        place -> copies.contentOf(place).orElse(new byte[0]))) {
+      broken("the stripes at %s would not give their checkpoint file", checkpointFile.places());
     }
   }
 
@@ -280,13 +302,16 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     return Wire.decode(type, cluster.ensemble().record().getOrDefault(key, new byte[0]));
   }
 
-  /** What can be recomputed need not be waited for, but one sound copy of each piece is enough. */
+  /**
+   * What can be recomputed need not be waited for, but one sound copy of each checkpoint file is
+   * enough.
+   */
   private void checkGivingUp(Saved saved) {
     boolean excused =
-        saved.pieces.stream()
+        saved.checkpointFiles.stream()
             .anyMatch(
-                piece ->
-                    piece.lossesThatDestroyIt(
+                checkpointFile ->
+                    checkpointFile.lossesThatDestroyIt(
                             place -> copies.isIntact(place) && !copies.mayHaveBeenSilent(place))
                         == 0);
     if (!excused && !isRuined(saved)) {
@@ -296,8 +321,8 @@ public final class SavedMeansDurable extends Invariant implements Observer {
 
   private void noteRuins() {
     byJob.values().stream()
-        .flatMap(saved -> saved.pieces.stream())
-        .filter(piece -> piece.lossesThatDestroyIt(copies::isIntact) == 0)
+        .flatMap(saved -> saved.checkpointFiles.stream())
+        .filter(checkpointFile -> checkpointFile.lossesThatDestroyIt(copies::isIntact) == 0)
         .forEach(ruined::add);
   }
 
@@ -310,8 +335,9 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   public void deleting(Machine machine, Disk disk, String location) {
     String holder = copies.holderOf(machine, disk);
     for (Saved saved : byJob.values()) {
-      for (SavedPiece piece : saved.pieces) {
-        if (piece.places().stream().anyMatch(place -> Copies.covers(holder, location, place))) {
+      for (SavedCheckpointFile checkpointFile : saved.checkpointFiles) {
+        if (checkpointFile.places().stream()
+            .anyMatch(place -> DurableCopies.covers(holder, location, place))) {
           broken("%s destroyed %s, which saved round %d needs", machine, location, saved.round());
         }
       }

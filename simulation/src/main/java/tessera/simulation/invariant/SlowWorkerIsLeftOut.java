@@ -1,13 +1,13 @@
 package tessera.simulation.invariant;
 
-import static tessera.simulation.world.Timeline.SECOND;
+import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.util.List;
 import java.util.Map;
-import tessera.engine.port.MachineCounters;
-import tessera.engine.record.JobRecord;
-import tessera.engine.wire.JobSpec;
-import tessera.engine.wire.Wire;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.spi.MachineCounters;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.Wire;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.world.Machine;
 
@@ -40,12 +40,13 @@ public final class SlowWorkerIsLeftOut extends Invariant {
     return record.entrySet().stream()
         .filter(entry -> entry.getKey().startsWith("owners-"))
         .filter(entry -> !record.containsKey(entry.getKey().replace("owners-", "ending-")))
-        .flatMap(entry -> Wire.decode(JobRecord.Owners.class, entry.getValue()).members().stream())
+        .flatMap(
+            entry -> Wire.decode(JobMetadata.Owners.class, entry.getValue()).members().stream())
         .anyMatch(member -> member.name().equals(cluster.nameOf(worker)));
   }
 
   private void check(Machine worker, MachineCounters before, int starvedSeconds) {
-    MachineCounters now = worker.life().orElseThrow().counters(1);
+    MachineCounters now = worker.process().orElseThrow().counters(1);
     long runnable = now.runnableNanos() - before.runnableNanos();
     boolean starved =
         isInAJob(worker)
@@ -55,7 +56,7 @@ public final class SlowWorkerIsLeftOut extends Invariant {
       broken("%s has been short of processor time for %d s", worker, starvedSeconds);
     }
     world
-        .timeline()
+        .eventQueue()
         .after(
             SECOND,
             () ->

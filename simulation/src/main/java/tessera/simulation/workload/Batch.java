@@ -6,8 +6,8 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.api.Job;
-import tessera.engine.wire.JobSpec;
-import tessera.engine.wire.JobState;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.JobState;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.Submission;
 import tessera.simulation.invariant.OutputIsWholeAndFinal;
@@ -27,7 +27,7 @@ abstract class Batch implements Workload {
     world.shared().makeDirectory(World.SHARED + "/output");
     List<String> arguments = new ArrayList<>(options);
     arguments.addAll(List.of("--output", output));
-    if (world.chance().oneIn(5)) {
+    if (world.random().oneIn(5)) {
       world.shared().put(output + "/part-99999", new byte[] {'o', 'l', 'd', '\n'});
       world.shared().put(output + "/_SUCCESS", new byte[0]);
       arguments.add("--overwrite");
@@ -35,7 +35,7 @@ abstract class Batch implements Workload {
     cluster.offer(name, job);
     outputIsFinal = new OutputIsWholeAndFinal(world, output);
     submission = Workload.submissionOf(cluster, name, arguments, partitions);
-    runsAgain = world.chance().oneIn(6);
+    runsAgain = world.random().oneIn(6);
     submission.onStop(this::runAgainIfDue);
   }
 
@@ -53,7 +53,7 @@ abstract class Batch implements Workload {
     submission.replace(
         new JobSpec(
             last.name(),
-            world.chance().bits(),
+            world.random().bits(),
             last.code(),
             last.jar(),
             arguments,

@@ -11,7 +11,7 @@ import tessera.jobs.components.Components;
 import tessera.jobs.kmeans.KMeans;
 import tessera.jobs.pagerank.PageRank;
 import tessera.simulation.cluster.SoleJob;
-import tessera.simulation.world.Chance;
+import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.World;
 
 /** PageRank, components and k-means on small inputs. There are few, so each has one clean run. */
@@ -21,45 +21,45 @@ final class BundledJobs {
   private BundledJobs() {}
 
   private static SoleJob numbered(int number) {
-    Chance chance = new Chance(number);
+    SeededRandom random = new SeededRandom(number);
     String input = World.SHARED + "/input-" + number;
-    String iterations = "--iterations=" + chance.between(4, 12);
+    String iterations = "--iterations=" + random.between(4, 12);
     return switch (number % 6) {
-      case 0 -> new SoleJob(Components::new, List.of("--input", input), links(input, chance));
+      case 0 -> new SoleJob(Components::new, List.of("--input", input), links(input, random));
       case 1 ->
           new SoleJob(
-              KMeans::new, List.of("--input", input, "--k=3", iterations), vectors(input, chance));
+              KMeans::new, List.of("--input", input, "--k=3", iterations), vectors(input, random));
       default ->
-          new SoleJob(PageRank::new, List.of("--input", input, iterations), links(input, chance));
+          new SoleJob(PageRank::new, List.of("--input", input, iterations), links(input, random));
     };
   }
 
   /** Skewed links in a few uneven files, among pages whose ids are dense or spread over 64 bits. */
-  private static Map<String, byte[]> links(String directory, Chance chance) {
-    int pages = (int) chance.span(3, 300);
-    long stride = chance.oneIn(2) ? 1 : Long.divideUnsigned(-1, pages);
+  private static Map<String, byte[]> links(String directory, SeededRandom random) {
+    int pages = (int) random.span(3, 300);
+    long stride = random.oneIn(2) ? 1 : Long.divideUnsigned(-1, pages);
     Map<String, byte[]> files = new TreeMap<>();
-    for (int file = chance.between(1, 5); file > 0; file--) {
+    for (int file = random.between(1, 5); file > 0; file--) {
       StringBuilder text = new StringBuilder();
-      for (long link = chance.span(2, 4L * pages); link > 0; link--) {
-        text.append(Long.toUnsignedString(stride * chance.below(pages))).append(' ');
-        text.append(Long.toUnsignedString(stride * (chance.span(1, pages) - 1))).append('\n');
+      for (long link = random.span(2, 4L * pages); link > 0; link--) {
+        text.append(Long.toUnsignedString(stride * random.below(pages))).append(' ');
+        text.append(Long.toUnsignedString(stride * (random.span(1, pages) - 1))).append('\n');
       }
       files.put(directory + "/part-" + file, text.toString().getBytes(StandardCharsets.UTF_8));
     }
     return files;
   }
 
-  private static Map<String, byte[]> vectors(String directory, Chance chance) {
-    int dimensions = chance.between(1, 5);
+  private static Map<String, byte[]> vectors(String directory, SeededRandom random) {
+    int dimensions = random.between(1, 5);
     Map<String, byte[]> files = new TreeMap<>();
-    for (int file = chance.between(1, 3); file > 0; file--) {
+    for (int file = random.between(1, 3); file > 0; file--) {
       ByteBuffer bytes =
-          ByteBuffer.allocate(chance.between(10, 60) * (1 + dimensions) * Float.BYTES);
+          ByteBuffer.allocate(random.between(10, 60) * (1 + dimensions) * Float.BYTES);
       bytes.order(ByteOrder.LITTLE_ENDIAN);
       while (bytes.hasRemaining()) {
         bytes.putInt(dimensions);
-        IntStream.range(0, dimensions).forEach(_ -> bytes.putFloat(chance.below(1000) / 7f));
+        IntStream.range(0, dimensions).forEach(_ -> bytes.putFloat(random.below(1000) / 7f));
       }
       files.put(directory + "/" + file + ".fvecs", bytes.array());
     }

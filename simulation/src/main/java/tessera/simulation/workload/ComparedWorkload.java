@@ -18,12 +18,12 @@ public final class ComparedWorkload extends Batch {
   private final SoleJob job;
 
   public static ComparedWorkload random(Cluster cluster, String name) {
-    int number = cluster.world().chance().below(BundledJobs.ALL.size());
+    int number = cluster.world().random().below(BundledJobs.ALL.size());
     return new ComparedWorkload(cluster, name, number, BundledJobs.ALL.get(number));
   }
 
   public static ComparedWorkload withTextIds(Cluster cluster, String name) {
-    int index = cluster.world().chance().below(TextIdJobs.ALL.size());
+    int index = cluster.world().random().below(TextIdJobs.ALL.size());
     return new ComparedWorkload(
         cluster, name, BundledJobs.ALL.size() + index, TextIdJobs.ALL.get(index));
   }

@@ -1,7 +1,7 @@
 package tessera.simulation.workload;
 
-import static tessera.simulation.world.Timeline.MILLISECOND;
-import static tessera.simulation.world.Timeline.SECOND;
+import static tessera.simulation.world.EventQueue.MILLISECOND;
+import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -9,15 +9,15 @@ import java.util.function.Consumer;
 import tessera.api.ServedTable;
 import tessera.api.TableReply;
 import tessera.api.TableRequest;
-import tessera.engine.wire.JobState;
-import tessera.engine.wire.Reply;
-import tessera.engine.wire.Request;
+import tessera.core.wire.JobState;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
 import tessera.jobs.counters.Counters;
-import tessera.simulation.cluster.Client;
 import tessera.simulation.cluster.Cluster;
+import tessera.simulation.cluster.SimulatedClient;
 import tessera.simulation.cluster.Submission;
 import tessera.simulation.invariant.NeverServedStale;
-import tessera.simulation.world.Chance;
+import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.World;
 
 /**
@@ -30,10 +30,10 @@ public final class CountersWorkload implements Workload {
   private final BreakableService counters = new BreakableService(Counters::new);
   private final int callsLeftAtFailure;
   private final World world;
-  private final Chance chance;
+  private final SeededRandom random;
   private final Submission submission;
   private final NeverServedStale history;
-  private final List<Client> clients = new ArrayList<>();
+  private final List<SimulatedClient> clients = new ArrayList<>();
   private final int[] updates;
   private final long thinkingNanos;
   private int callsLeft;
@@ -45,29 +45,29 @@ public final class CountersWorkload implements Workload {
 
   public CountersWorkload(Cluster cluster, String name) {
     world = cluster.world();
-    chance = world.chance();
+    random = world.random();
     history = new NeverServedStale(world);
-    updates = new int[chance.between(1, 6)];
-    thinkingNanos = chance.span(MILLISECOND, SECOND);
-    callsLeft = chance.between(10, 50);
+    updates = new int[random.between(1, 6)];
+    thinkingNanos = random.span(MILLISECOND, SECOND);
+    callsLeft = random.between(10, 50);
     cluster.offer(name, counters);
-    callsLeftAtFailure = chance.oneIn(2) ? chance.below(callsLeft) : NEVER;
+    callsLeftAtFailure = random.oneIn(2) ? random.below(callsLeft) : NEVER;
     submission = Workload.submissionOf(cluster, name, List.of(), Workload.anyPartitions(cluster));
     for (busyClients = 0;
-        busyClients == 0 || (busyClients < 4 && !chance.oneIn(3));
+        busyClients == 0 || (busyClients < 4 && !random.oneIn(3));
         busyClients++) {
-      long patience = chance.span(20 * MILLISECOND, 3 * SECOND);
-      clients.add(new Client(cluster, "client-" + busyClients + "-of-" + name, patience));
+      long patience = random.span(20 * MILLISECOND, 3 * SECOND);
+      clients.add(new SimulatedClient(cluster, "client-" + busyClients + "-of-" + name, patience));
     }
     clients.forEach(this::think);
   }
 
-  private void think(Client client) {
-    long pause = submission.accepted() ? chance.around(thinkingNanos) : SECOND / 4;
-    world.timeline().after(pause, () -> act(client));
+  private void think(SimulatedClient client) {
+    long pause = submission.accepted() ? random.around(thinkingNanos) : SECOND / 4;
+    world.eventQueue().after(pause, () -> act(client));
   }
 
-  private void act(Client client) {
+  private void act(SimulatedClient client) {
     if (!submission.accepted()) {
       think(client);
     } else if (callsLeft-- > 0) {
@@ -75,9 +75,9 @@ public final class CountersWorkload implements Workload {
         counters.setBroken(true);
       }
       List<Operation> operations = new ArrayList<>();
-      for (int left = chance.between(1, 3); left > 0; left--) {
-        int key = chance.below(updates.length);
-        boolean updating = chance.oneIn(2) && updates[key] < NeverServedStale.MOST_UPDATES;
+      for (int left = random.between(1, 3); left > 0; left--) {
+        int key = random.below(updates.length);
+        boolean updating = random.oneIn(2) && updates[key] < NeverServedStale.MOST_UPDATES;
         operations.add(updating ? update(key) : read(key));
       }
       call(client, operations, () -> think(client));
@@ -91,9 +91,9 @@ public final class CountersWorkload implements Workload {
     updates[key]++;
     long amount = history.beginUpdate(key);
     TableRequest.Id id =
-        chance.oneIn(2)
+        random.oneIn(2)
             ? new TableRequest.NamedId(key + "-" + amount)
-            : new TableRequest.StampedId(world.timeline().now() / MILLISECOND, chance.bits());
+            : new TableRequest.StampedId(world.eventQueue().now() / MILLISECOND, random.bits());
     return new Operation(
         new TableRequest.Update(key, amount, id),
         reply -> {
@@ -118,7 +118,7 @@ public final class CountersWorkload implements Workload {
   /**
    * A job that refuses has stopped, and may be resumed. The referee judges whether it had reason.
    */
-  private void call(Client client, List<Operation> operations, Runnable then) {
+  private void call(SimulatedClient client, List<Operation> operations, Runnable then) {
     List<byte[]> requests =
         operations.stream().map(each -> TableRequest.CODEC.encode(each.request)).toList();
     client.ask(
@@ -130,7 +130,7 @@ public final class CountersWorkload implements Workload {
             }
             then.run();
           } else if (submission.state() != JobState.CANCELLED) {
-            world.timeline().after(SECOND, () -> call(client, operations, then));
+            world.eventQueue().after(SECOND, () -> call(client, operations, then));
           }
         });
   }

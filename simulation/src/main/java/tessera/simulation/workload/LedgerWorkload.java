@@ -7,7 +7,7 @@ import tessera.jobs.ledger.LedgerReference;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.invariant.Lines;
 import tessera.simulation.invariant.MergedExactlyOnce;
-import tessera.simulation.world.Chance;
+import tessera.simulation.world.SeededRandom;
 
 /** The bundled ledger, against its definition. */
 public final class LedgerWorkload extends Batch {
@@ -15,12 +15,12 @@ public final class LedgerWorkload extends Batch {
 
   /** The ledger's options. */
   public record Size(int rounds, int senders, int updates, int keys) {
-    public static Size random(Chance chance) {
+    public static Size random(SeededRandom random) {
       return new Size(
-          chance.between(3, 14),
-          chance.between(1, 12),
-          (int) chance.span(4, 150),
-          (int) chance.span(4, 500));
+          random.between(3, 14),
+          random.between(1, 12),
+          (int) random.span(4, 150),
+          (int) random.span(4, 500));
     }
 
     public List<String> options() {
@@ -35,7 +35,7 @@ public final class LedgerWorkload extends Batch {
   }
 
   public LedgerWorkload(Cluster cluster, String name) {
-    this(cluster, name, Size.random(cluster.world().chance()));
+    this(cluster, name, Size.random(cluster.world().random()));
   }
 
   private LedgerWorkload(Cluster cluster, String name, Size size) {

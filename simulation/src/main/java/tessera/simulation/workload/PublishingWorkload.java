@@ -1,7 +1,7 @@
 package tessera.simulation.workload;
 
-import static tessera.simulation.world.Timeline.MILLISECOND;
-import static tessera.simulation.world.Timeline.SECOND;
+import static tessera.simulation.world.EventQueue.MILLISECOND;
+import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -10,15 +10,15 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Row;
-import tessera.engine.published.EncodedRow;
-import tessera.engine.published.KeyList;
-import tessera.engine.wire.JobSpec;
-import tessera.engine.wire.JobState;
-import tessera.engine.wire.Reply;
-import tessera.engine.wire.Request;
-import tessera.engine.wire.TableInfo;
-import tessera.simulation.cluster.Client;
+import tessera.core.published.EncodedRow;
+import tessera.core.published.KeyList;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.JobState;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+import tessera.core.wire.TableInfo;
 import tessera.simulation.cluster.Cluster;
+import tessera.simulation.cluster.SimulatedClient;
 import tessera.simulation.cluster.Submission;
 import tessera.simulation.fault.Damage;
 import tessera.simulation.invariant.JobsFinish;
@@ -26,7 +26,7 @@ import tessera.simulation.invariant.LatestIsNeverStale;
 import tessera.simulation.invariant.Lines;
 import tessera.simulation.invariant.PublishedMeansDurable;
 import tessera.simulation.invariant.PublishedRowsAreExact;
-import tessera.simulation.world.Chance;
+import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.World;
 
 /**
@@ -36,13 +36,13 @@ import tessera.simulation.world.World;
 public final class PublishingWorkload implements Workload {
   private final Cluster cluster;
   private final World world;
-  private final Chance chance;
+  private final SeededRandom random;
   private final String name;
   private final NightlyTable job;
   private final Submission submission;
   private final PublishedRowsAreExact exact;
   private final LatestIsNeverStale latest;
-  private final Client operator;
+  private final SimulatedClient operator;
   private final Optional<String> output;
   private final List<Long> versions = new ArrayList<>();
   private @Nullable PublishedMeansDurable durable;
@@ -54,23 +54,23 @@ public final class PublishingWorkload implements Workload {
     this.cluster = cluster;
     this.name = name;
     world = cluster.world();
-    chance = world.chance();
+    random = world.random();
     exact = new PublishedRowsAreExact(world);
     latest = new LatestIsNeverStale(world);
-    job = new NightlyTable((int) chance.span(2, 300), chance.oneIn(2), exact, this::isRuined);
-    nights = chance.between(1, 5);
-    output = Optional.of(World.SHARED + "/output/" + name).filter(_ -> chance.oneIn(3));
+    job = new NightlyTable((int) random.span(2, 300), random.oneIn(2), exact, this::isRuined);
+    nights = random.between(1, 5);
+    output = Optional.of(World.SHARED + "/output/" + name).filter(_ -> random.oneIn(3));
     world.shared().makeDirectory(World.SHARED + "/output");
     cluster.offer(name, () -> job);
     submission = Workload.submissionOf(cluster, name, arguments(), Workload.anyPartitions(cluster));
     submission.onEvent(
         event -> event.get("version").map(Long::parseLong).ifPresent(this::published));
     submission.onStop(this::runNextNight);
-    operator = new Client(cluster, "operator-of-" + name, SECOND);
-    for (int reader = chance.between(1, 3); reader > 0; reader--) {
+    operator = new SimulatedClient(cluster, "operator-of-" + name, SECOND);
+    for (int reader = random.between(1, 3); reader > 0; reader--) {
       describe(
-          new Client(
-              cluster, "reader-" + reader + "-of-" + name, chance.span(SECOND / 10, 3 * SECOND)));
+          new SimulatedClient(
+              cluster, "reader-" + reader + "-of-" + name, random.span(SECOND / 10, 3 * SECOND)));
     }
   }
 
@@ -93,7 +93,7 @@ public final class PublishingWorkload implements Workload {
       submission.replace(
           new JobSpec(
               name,
-              chance.bits(),
+              random.bits(),
               name,
               last.jar(),
               arguments(),
@@ -112,11 +112,11 @@ public final class PublishingWorkload implements Workload {
 
   private void later(Runnable action) {
     if (!over) {
-      world.timeline().after(chance.span(20 * MILLISECOND, 2 * SECOND), action);
+      world.eventQueue().after(random.span(20 * MILLISECOND, 2 * SECOND), action);
     }
   }
 
-  private void describe(Client reader) {
+  private void describe(SimulatedClient reader) {
     long known = latest.known();
     reader.ask(
         new Request.DescribeTable(name),
@@ -131,14 +131,14 @@ public final class PublishingWorkload implements Workload {
         });
   }
 
-  private void lookUp(Client reader, TableInfo table) {
+  private void lookUp(SimulatedClient reader, TableInfo table) {
     List<Long> keys =
-        LongStream.range(0, chance.between(1, 6))
-            .map(_ -> chance.below(job.keys()))
+        LongStream.range(0, random.between(1, 6))
+            .map(_ -> random.below(job.keys()))
             .boxed()
             .toList();
     KeyList list = KeyList.split(table, keys.stream().map(job::keyOf).toList()).getFirst();
-    boolean latestOnly = !chance.oneIn(3);
+    boolean latestOnly = !random.oneIn(3);
     long known = latestOnly ? latest.known() : 0;
     reader.ask(
         list.request(latestOnly),
@@ -199,7 +199,7 @@ public final class PublishingWorkload implements Workload {
                 "the output",
                 Lines.ofParts(world.shared().filesIn(location)),
                 job.sortedLines(night)));
-    world.timeline().runFor(0);
+    world.eventQueue().runFor(0);
     long version = versions.getLast();
     Objects.requireNonNull(durable).awaitRepair(version);
     if (ask(new Request.DescribeTable(name)).orElseThrow()
@@ -235,7 +235,7 @@ public final class PublishingWorkload implements Workload {
   private Optional<Reply> ask(Request request) {
     List<Reply> replies = new ArrayList<>();
     operator.ask(request, replies::add);
-    world.timeline().runUntil(() -> !replies.isEmpty(), JobsFinish.PATIENCE);
+    world.eventQueue().runUntil(() -> !replies.isEmpty(), JobsFinish.PATIENCE);
     return replies.stream().findFirst();
   }
 }

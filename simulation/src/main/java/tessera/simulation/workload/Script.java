@@ -6,9 +6,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import tessera.simulation.world.Chance;
+import tessera.simulation.world.SeededRandom;
 
-/** What {@link Witness} does in each round, and what every barrier must leave, in plain Java. */
+/**
+ * What {@link InstrumentedJob} does in each round, and what every barrier must leave, in plain
+ * Java.
+ */
 final class Script {
   /** The witness's tables: kept longs, longs of one round, vectors and objects. */
   static final List<String> TABLES = List.of("kept", "fresh", "vectors", "objects");
@@ -28,15 +31,16 @@ final class Script {
   /** An update, or with a value of 0 a removal. */
   record Change(int table, long key, long value) {}
 
-  Script(Chance chance, int partitions) {
+  Script(SeededRandom random, int partitions) {
     this.partitions = partitions;
-    // Long vectors fill batches and windows, and make a piece of many appends. They are costly.
-    boolean bulky = chance.oneIn(25);
-    rounds = chance.between(5, bulky ? 6 : 14);
-    keys = bulky ? 24 : (int) chance.span(2, 300);
-    changes = bulky ? 400 / partitions : (int) chance.span(1, 100);
-    vectorLength = bulky ? chance.between(4000, 7000) : 3;
-    seed = chance.bits();
+    // Long vectors fill batches and windows, and make a checkpoint file of many appends. They are
+    // costly.
+    boolean bulky = random.oneIn(25);
+    rounds = random.between(5, bulky ? 6 : 14);
+    keys = bulky ? 24 : (int) random.span(2, 300);
+    changes = bulky ? 400 / partitions : (int) random.span(1, 100);
+    vectorLength = bulky ? random.between(4000, 7000) : 3;
+    seed = random.bits();
     states.add(TABLES.stream().map(_ -> Map.<Long, Long>of()).toList());
     for (int round = 1; round <= rounds; round++) {
       states.add(next(round));
@@ -62,11 +66,11 @@ final class Script {
 
   /** In some rounds a partition sends little or nothing, so that checkpoints become deltas. */
   List<Change> changes(int round, int partition, long salt) {
-    Chance chance = new Chance(mix(seed + salt) + 1000L * round + partition);
+    SeededRandom random = new SeededRandom(mix(seed + salt) + 1000L * round + partition);
     List<Change> list = new ArrayList<>();
-    for (int left = mix(seed + round) % 3 == 0 ? changes : chance.below(3); left > 0; left--) {
-      long value = chance.oneIn(6) ? 0 : chance.between(1, 1 << 20);
-      list.add(new Change(chance.below(TABLES.size()), chance.below(keys), value));
+    for (int left = mix(seed + round) % 3 == 0 ? changes : random.below(3); left > 0; left--) {
+      long value = random.oneIn(6) ? 0 : random.between(1, 1 << 20);
+      list.add(new Change(random.below(TABLES.size()), random.below(keys), value));
     }
     return list;
   }

@@ -10,7 +10,7 @@ import tessera.jobs.components.Components;
 import tessera.jobs.pagerank.PageRank;
 import tessera.jobs.paths.Paths;
 import tessera.simulation.cluster.SoleJob;
-import tessera.simulation.world.Chance;
+import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.World;
 
 /** Graph jobs on small inputs with text ids, which use every part of the dictionary. */
@@ -20,16 +20,16 @@ final class TextIdJobs {
   private TextIdJobs() {}
 
   private static SoleJob numbered(int number) {
-    Chance chance = new Chance(number);
+    SeededRandom random = new SeededRandom(number);
     String directory = World.SHARED + "/text-" + number;
-    int vertices = (int) chance.span(3, 300);
+    int vertices = (int) random.span(3, 300);
     Map<String, byte[]> files = new TreeMap<>();
-    for (int file = chance.between(1, 8); file > 0; file--) {
+    for (int file = random.between(1, 8); file > 0; file--) {
       StringBuilder edges = new StringBuilder(name(0) + " " + name(1) + "\n");
-      for (long edge = chance.span(1, vertices); edge > 0; edge--) {
-        edges.append(name(chance.below(vertices))).append(' ');
-        edges.append(name(chance.below(vertices))).append(' ');
-        edges.append(chance.between(1, 9)).append('\n');
+      for (long edge = random.span(1, vertices); edge > 0; edge--) {
+        edges.append(name(random.below(vertices))).append(' ');
+        edges.append(name(random.below(vertices))).append(' ');
+        edges.append(random.between(1, 9)).append('\n');
       }
       files.put(directory + "/edges/part-" + file, bytes(edges.toString()));
     }
@@ -52,7 +52,7 @@ final class TextIdJobs {
       case 2 -> options.add("--start=" + directory + "/ranks");
       default -> options.add("--undirected");
     }
-    options.add("--iterations=" + chance.between(4, 12));
+    options.add("--iterations=" + random.between(4, 12));
     return new SoleJob(PageRank::new, options, files);
   }
 

@@ -1,11 +1,11 @@
 package tessera.simulation.workload;
 
 import java.util.List;
-import tessera.engine.wire.JobSpec;
+import tessera.core.wire.JobSpec;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.Submission;
 import tessera.simulation.fault.Damage;
-import tessera.simulation.world.Chance;
+import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.World;
 
 /** One job of a run, with whatever clients it has. */
@@ -39,27 +39,27 @@ public interface Workload {
   /** A job whose code was offered under its own name, with any settings. */
   static Submission submissionOf(
       Cluster cluster, String name, List<String> arguments, int partitions) {
-    Chance chance = cluster.world().chance();
+    SeededRandom random = cluster.world().random();
     int checkpointEvery =
-        chance.among(List.of(1, 1, 1, 2, 2, 3, 5, JobSpec.AUTOMATIC, JobSpec.NEVER));
+        random.among(List.of(1, 1, 1, 2, 2, 3, 5, JobSpec.AUTOMATIC, JobSpec.NEVER));
     return new Submission(
         cluster,
         new JobSpec(
             name,
-            chance.bits(),
+            random.bits(),
             name,
             new byte[0],
             arguments,
             World.SHARED,
-            chance.oneIn(4) ? 1 : cluster.shape().workers(),
+            random.oneIn(4) ? 1 : cluster.shape().workers(),
             checkpointEvery,
-            chance.oneIn(3) ? Cluster.CHECKPOINTS : "",
+            random.oneIn(3) ? Cluster.CHECKPOINTS : "",
             partitions));
   }
 
   /** Any number, fewer than the workers included; or 0, which leaves it to the engine. */
   static int anyPartitions(Cluster cluster) {
-    Chance chance = cluster.world().chance();
-    return chance.oneIn(4) ? 0 : chance.between(1, 3 * cluster.shape().workers());
+    SeededRandom random = cluster.world().random();
+    return random.oneIn(4) ? 0 : random.between(1, 3 * cluster.shape().workers());
   }
 }

@@ -59,9 +59,9 @@ final class Content {
   }
 
   /** Loses a tail that never reached the disk. Returns false if the whole file is to go instead. */
-  boolean tear(Chance chance) {
-    int kept = chance.below(length + 1);
-    switch (chance.below(3)) {
+  boolean tear(SeededRandom random) {
+    int kept = random.below(length + 1);
+    switch (random.below(3)) {
       case 0 -> {
         return false;
       }
@@ -71,16 +71,16 @@ final class Content {
     return true;
   }
 
-  void corrupt(Chance chance) {
+  void corrupt(SeededRandom random) {
     if (length == 0) {
       return;
     }
     corrupted = true;
-    int at = chance.below(length);
-    if (chance.oneIn(4)) {
+    int at = random.below(length);
+    if (random.oneIn(4)) {
       length = at;
     } else {
-      bytes[at] ^= (byte) (1 << chance.below(Byte.SIZE));
+      bytes[at] ^= (byte) (1 << random.below(Byte.SIZE));
     }
   }
 }

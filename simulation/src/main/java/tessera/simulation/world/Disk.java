@@ -10,11 +10,11 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import tessera.engine.port.FileStore.Entry;
+import tessera.core.spi.FileStore.Entry;
 
 /** What one disk or store holds, and what damage does to that. Nothing here takes time. */
 public final class Disk {
-  private static final long DELETES_SETTLE = 5 * Timeline.SECOND;
+  private static final long DELETES_SETTLE = 5 * EventQueue.SECOND;
 
   private final World world;
   private final DiskHealth health;
@@ -136,10 +136,10 @@ public final class Disk {
   }
 
   void delete(String location) {
-    if (world.timeline().now() - lastDelete > DELETES_SETTLE) {
+    if (world.eventQueue().now() - lastDelete > DELETES_SETTLE) {
       justDeleted.clear();
     }
-    lastDelete = world.timeline().now();
+    lastDelete = world.eventQueue().now();
     Content removed = entries.remove(location);
     if (removed != null && !removed.directory) {
       justDeleted.put(location, removed);
@@ -175,11 +175,11 @@ public final class Disk {
 
   /** A file that was not committed goes, is cut short, or keeps its length but not its bytes. */
   public void losePower() {
-    Chance chance = world.chance();
-    if (world.timeline().now() - lastDelete <= DELETES_SETTLE) {
+    SeededRandom random = world.random();
+    if (world.eventQueue().now() - lastDelete <= DELETES_SETTLE) {
       justDeleted.forEach(
           (location, file) -> {
-            if (hasDirectoryOf(location) && chance.oneIn(2)) {
+            if (hasDirectoryOf(location) && random.oneIn(2)) {
               entries.putIfAbsent(location, file);
             }
           });
@@ -189,7 +189,7 @@ public final class Disk {
       Content file = entries.get(location);
       if (file != null && !file.durable) {
         world.reach("a write that was not durable was lost");
-        if (!file.tear(chance)) {
+        if (!file.tear(random)) {
           entries.remove(location);
         }
       }
@@ -200,7 +200,7 @@ public final class Disk {
   public void corrupt(String location) {
     Content file = entries.get(location);
     if (file != null) {
-      file.corrupt(world.chance());
+      file.corrupt(world.random());
     }
   }
 

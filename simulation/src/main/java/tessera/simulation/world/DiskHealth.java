@@ -33,7 +33,7 @@ public final class DiskHealth {
 
   /** Makes every operation that starts from now on hang until this much time has passed. */
   public void stall(long nanos) {
-    stalledUntil = Math.max(stalledUntil, world.timeline().now() + nanos);
+    stalledUntil = Math.max(stalledUntil, world.eventQueue().now() + nanos);
   }
 
   void requireUp(String location) throws IOException {
@@ -51,7 +51,7 @@ public final class DiskHealth {
   }
 
   long operationNanos() {
-    return Math.max(0, stalledUntil - world.timeline().now())
-        + slowness * world.chance().around(world.pace().disk());
+    return Math.max(0, stalledUntil - world.eventQueue().now())
+        + slowness * world.random().around(world.latencies().disk());
   }
 }

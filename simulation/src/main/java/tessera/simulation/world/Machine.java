@@ -7,13 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A host with a disk and a clock, on which one node runs at a time, with its children. */
 public final class Machine {
-  private static final long LONGEST_QUEUE = Timeline.SECOND;
+  private static final long LONGEST_QUEUE = EventQueue.SECOND;
   static final int NODE_PORT = 7000;
 
   private final World world;
   private final String name;
   private final Disk disk;
-  private @Nullable Life life;
+  private @Nullable SimulatedProcess process;
   private boolean powered = true;
   private long clockOffset;
   private int slowness = 1;
@@ -45,20 +45,20 @@ public final class Machine {
   }
 
   /** The process, if one is running or paused. */
-  public Optional<Life> life() {
-    return Optional.ofNullable(life);
+  public Optional<SimulatedProcess> process() {
+    return Optional.ofNullable(process);
   }
 
   /** Turns the machine on if need be, and starts a process with a clock of any origin. */
-  public Life boot() {
-    if (life != null) {
+  public SimulatedProcess boot() {
+    if (process != null) {
       throw new IllegalStateException(name + " is running already");
     }
     powered = true;
     boots++;
-    clockOffset = world.chance().bits() >> 2;
-    life = new Life(world, this, NODE_PORT);
-    return life;
+    clockOffset = world.random().bits() >> 2;
+    process = new SimulatedProcess(world, this, NODE_PORT);
+    return process;
   }
 
   /** How many processes it has started. */
@@ -68,17 +68,17 @@ public final class Machine {
 
   /** Kills the process. The operating system closes its connections and keeps what it wrote. */
   public void kill() {
-    if (life != null) {
-      life.end(true);
-      life = null;
+    if (process != null) {
+      process.end(true);
+      process = null;
     }
   }
 
   /** Stops the machine without a word to anyone, and loses writes that were not made durable. */
   public void cutPower() {
-    if (life != null) {
-      life.end(false);
-      life = null;
+    if (process != null) {
+      process.end(false);
+      process = null;
     }
     powered = false;
     disk.losePower();
@@ -93,8 +93,8 @@ public final class Machine {
     return port;
   }
 
-  Optional<Life> processAt(int port) {
-    return life().stream()
+  Optional<SimulatedProcess> processAt(int port) {
+    return process().stream()
         .flatMap(node -> node.withChildren().stream())
         .filter(each -> each.port() == port)
         .findFirst();
@@ -105,7 +105,7 @@ public final class Machine {
   }
 
   long clock() {
-    return world.timeline().now() + clockOffset;
+    return world.eventQueue().now() + clockOffset;
   }
 
   /** Moves the clock; backwards only to take back time that a pause hid from the process. */
@@ -148,13 +148,13 @@ public final class Machine {
 
   /** Limits what the machine sends and receives together; 0 lifts the limit. */
   public void setBandwidth(long bytesASecond) {
-    nanosAByte = bytesASecond == 0 ? 0 : Timeline.SECOND / bytesASecond;
+    nanosAByte = bytesASecond == 0 ? 0 : EventQueue.SECOND / bytesASecond;
     linkFreeAt = 0;
   }
 
   /** Queues a frame on the machine's link, and returns how long it takes to get through. */
   long transmit(int bytes) {
-    long now = world.timeline().now();
+    long now = world.eventQueue().now();
     // Flow control keeps a real queue from growing without bound.
     linkFreeAt = Math.min(Math.max(linkFreeAt, now) + bytes * nanosAByte, now + LONGEST_QUEUE);
     return linkFreeAt - now;

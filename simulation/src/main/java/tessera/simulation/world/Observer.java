@@ -19,6 +19,6 @@ public interface Observer {
   /** A machine is about to remove a file or directory. */
   default void deleting(Machine machine, Disk disk, String location) {}
 
-  /** A write to the record took effect; its leader does not know yet. */
+  /** A write to the metadata store took effect; its leader does not know yet. */
   default void recorded(Machine leader, Map<String, byte[]> puts, Set<String> deletes) {}
 }

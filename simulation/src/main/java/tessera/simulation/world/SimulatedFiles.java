@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import tessera.engine.port.FileStore;
+import tessera.core.spi.FileStore;
 
 /**
  * One machine's files: its own disk and the shared store. An operation takes effect after its time
@@ -35,7 +35,7 @@ final class SimulatedFiles implements FileStore {
 
   /** Lets a fault come between a change and its maker's knowing of it. */
   private void returnSlowly() throws IOException {
-    world.running().block(world.chance().around(world.pace().disk() / 4));
+    world.running().block(world.random().around(world.latencies().disk() / 4));
   }
 
   @Override

@@ -4,26 +4,29 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tessera.engine.port.Launcher;
-import tessera.engine.port.Parent;
-import tessera.engine.wire.ProcessExit;
-import tessera.engine.wire.ProcessExit.Cause;
+import tessera.core.spi.Launcher;
+import tessera.core.spi.ParentChannel;
+import tessera.core.wire.ProcessExit;
+import tessera.core.wire.ProcessExit.Cause;
 
-/** Starts one node's child processes, each a {@link Life} of its own on the node's machine. */
+/**
+ * Starts one node's child processes, each a {@link SimulatedProcess} of its own on the node's
+ * machine.
+ */
 public final class SimulatedLauncher implements Launcher {
-  private static final long START = 200 * Timeline.MILLISECOND;
+  private static final long START = 200 * EventQueue.MILLISECOND;
 
   /** What a child process runs, on its loop. */
   @FunctionalInterface
   public interface Main {
-    void run(Options options, Life process, Parent parent);
+    void run(Options options, SimulatedProcess process, ParentChannel parent);
   }
 
   private final World world;
-  private final Life node;
+  private final SimulatedProcess node;
   private final Main main;
 
-  public SimulatedLauncher(World world, Life node, Main main) {
+  public SimulatedLauncher(World world, SimulatedProcess node, Main main) {
     this.world = world;
     this.node = node;
     this.main = main;
@@ -33,8 +36,9 @@ public final class SimulatedLauncher implements Launcher {
   public Child launch(Options options, Listener listener) {
     SimulatedChild child = new SimulatedChild(options.role(), listener);
     node.children().add(child);
-    child.life.after(
-        world.chance().around(START), () -> main.run(options, child.life, child.new ParentEnd()));
+    child.process.after(
+        world.random().around(START),
+        () -> main.run(options, child.process, child.new ParentEnd()));
     return child;
   }
 
@@ -42,7 +46,8 @@ public final class SimulatedLauncher implements Launcher {
   public final class SimulatedChild implements Child {
     private final Role role;
     private final Listener listener;
-    private final Life life = new Life(world, node.machine(), node.machine().nextPort());
+    private final SimulatedProcess process =
+        new SimulatedProcess(world, node.machine(), node.machine().nextPort());
     private final Queue<byte[]> unread = new ArrayDeque<>();
     private @Nullable Consumer<byte[]> receiver;
     private String job = "";
@@ -57,8 +62,8 @@ public final class SimulatedLauncher implements Launcher {
       return role;
     }
 
-    public Life life() {
-      return life;
+    public SimulatedProcess process() {
+      return process;
     }
 
     /** The job that it was last given, or empty. */
@@ -73,14 +78,14 @@ public final class SimulatedLauncher implements Launcher {
     /** Ends the process, and tells its node. */
     public void end(ProcessExit exit) {
       if (node.children().remove(this)) {
-        life.end(true);
+        process.end(true);
         node.post(() -> listener.exited(exit));
       }
     }
 
     @Override
     public long pid() {
-      return life.port();
+      return process.port();
     }
 
     @Override
@@ -89,7 +94,7 @@ public final class SimulatedLauncher implements Launcher {
       if (to == null) {
         unread.add(message);
       } else {
-        life.post(() -> to.accept(message));
+        process.post(() -> to.accept(message));
       }
     }
 
@@ -113,7 +118,7 @@ public final class SimulatedLauncher implements Launcher {
       end(new ProcessExit(Cause.KILLED, "was killed"));
     }
 
-    private final class ParentEnd implements Parent {
+    private final class ParentEnd implements ParentChannel {
       @Override
       public void listen(Consumer<byte[]> to) {
         receiver = to;

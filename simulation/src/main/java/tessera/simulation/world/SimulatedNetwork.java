@@ -4,26 +4,26 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tessera.engine.port.Network;
+import tessera.core.spi.Network;
 
 /** One process's sockets. */
 public final class SimulatedNetwork implements Network {
-  private static final long CONNECT_RETRY = Timeline.SECOND;
+  private static final long CONNECT_RETRY = EventQueue.SECOND;
   private static final int CONNECT_TRIES = 4;
 
   private final World world;
-  private final Life life;
+  private final SimulatedProcess process;
   private final Set<Socket> sockets = new LinkedHashSet<>();
   private @Nullable Receiver listener;
 
-  SimulatedNetwork(World world, Life life) {
+  SimulatedNetwork(World world, SimulatedProcess process) {
     this.world = world;
-    this.life = life;
+    this.process = process;
   }
 
   @Override
   public String address() {
-    return life.machine().name() + ":" + life.port();
+    return process.machine().name() + ":" + process.port();
   }
 
   @Override
@@ -42,8 +42,8 @@ public final class SimulatedNetwork implements Network {
     }
     int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
     Socket socket = open(target, receiver);
-    life.after(
-        life.machine().handshakeNanos() + world.chance().around(3 * world.pace().network()),
+    process.after(
+        process.machine().handshakeNanos() + world.random().around(3 * world.latencies().network()),
         () -> handshake(socket, target, port, CONNECT_TRIES));
     return socket;
   }
@@ -52,24 +52,24 @@ public final class SimulatedNetwork implements Network {
     if (!sockets.contains(socket)) {
       return;
     }
-    if (world.carries(life.machine(), target) && world.carries(target, life.machine())) {
-      SimulatedNetwork other = target.processAt(port).map(Life::network).orElse(null);
+    if (world.carries(process.machine(), target) && world.carries(target, process.machine())) {
+      SimulatedNetwork other = target.processAt(port).map(SimulatedProcess::network).orElse(null);
       if (other == null || other.listener == null) {
         socket.drop();
       } else {
-        Socket.join(socket, other.open(life.machine(), other.listener));
+        Socket.join(socket, other.open(process.machine(), other.listener));
       }
     } else if (tries > 1) {
-      life.after(CONNECT_RETRY, () -> handshake(socket, target, port, tries - 1));
+      process.after(CONNECT_RETRY, () -> handshake(socket, target, port, tries - 1));
     } else {
       socket.drop();
     }
   }
 
   private Socket open(Machine remote, Receiver receiver) {
-    Socket socket = new Socket(world, life, remote, receiver);
+    Socket socket = new Socket(world, process, remote, receiver);
     sockets.add(socket);
-    life.machine().noteConnections(sockets.size());
+    process.machine().noteConnections(sockets.size());
     return socket;
   }
 

@@ -3,12 +3,12 @@ package tessera.simulation.world;
 import java.io.InterruptedIOException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import tessera.engine.port.Scheduler;
+import tessera.core.spi.Scheduler;
 
 /** A task that gives way to the rest of the world whenever it waits, computes or uses a file. */
 final class SimulatedTask implements Scheduler.Task {
   private final World world;
-  private final Life life;
+  private final SimulatedProcess process;
   private final String name;
   private final Coroutine coroutine;
   private @Nullable Throwable escaped;
@@ -18,9 +18,9 @@ final class SimulatedTask implements Scheduler.Task {
   /** How often the task has been resumed, which tells a wake-up that an interrupt overtook. */
   private long turn;
 
-  SimulatedTask(World world, Life life, String name, Runnable body) {
+  SimulatedTask(World world, SimulatedProcess process, String name, Runnable body) {
     this.world = world;
-    this.life = life;
+    this.process = process;
     this.name = name;
     coroutine = Coroutine.of(() -> run(body));
     world.unfinished().add(this);
@@ -28,7 +28,7 @@ final class SimulatedTask implements Scheduler.Task {
   }
 
   Machine machine() {
-    return life.machine();
+    return process.machine();
   }
 
   private void run(Runnable body) {
@@ -41,19 +41,19 @@ final class SimulatedTask implements Scheduler.Task {
   }
 
   private void wakeSoon() {
-    long usual = world.chance().around(world.pace().task());
+    long usual = world.random().around(world.latencies().task());
     long nanos = machine().slowed(usual);
     if (nanos > usual) {
       // The task is ready to run, and waits for the processor.
-      life.computing(1);
-      world.timeline().after(nanos, () -> life.computing(-1));
+      process.computing(1);
+      world.eventQueue().after(nanos, () -> process.computing(-1));
     }
     wakeAfter(nanos);
   }
 
   private void wakeAfter(long nanos) {
     long expected = turn;
-    life.after(
+    process.after(
         nanos,
         () -> {
           if (turn == expected) {
@@ -79,18 +79,18 @@ final class SimulatedTask implements Scheduler.Task {
 
   /** Spends time on the processor, more of it on a slow machine. */
   void compute(long nanos) {
-    life.computing(1);
+    process.computing(1);
     sleep(machine().slowed(nanos));
-    life.computing(-1);
+    process.computing(-1);
   }
 
   /** Spends time on the machine's own disk. */
   void blockOnDisk(long nanos) throws InterruptedIOException {
-    life.awaitingDisk(1);
+    process.awaitingDisk(1);
     try {
       block(nanos);
     } finally {
-      life.awaitingDisk(-1);
+      process.awaitingDisk(-1);
     }
   }
 

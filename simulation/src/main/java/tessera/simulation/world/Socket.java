@@ -6,19 +6,19 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import tessera.engine.port.Network;
-import tessera.engine.wire.Identity;
+import tessera.core.spi.Network;
+import tessera.core.wire.Identity;
 
 /**
  * One end of a connection, with the frames on their way to the other. As in TCP, a cut path holds
  * frames up rather than losing them, so they can arrive very late, until the sender gives up.
  */
 public final class Socket implements Network.Connection {
-  private static final long FIRST_RETRY = 200 * Timeline.MILLISECOND;
-  private static final long LAST_RETRY = 7 * Timeline.SECOND;
+  private static final long FIRST_RETRY = 200 * EventQueue.MILLISECOND;
+  private static final long LAST_RETRY = 7 * EventQueue.SECOND;
 
   private final World world;
-  private final Life life;
+  private final SimulatedProcess process;
   private final Machine remote;
   private final Network.Receiver receiver;
   private final Deque<InFlight> inFlight = new ArrayDeque<>();
@@ -32,9 +32,9 @@ public final class Socket implements Network.Connection {
   @SuppressWarnings("ArrayRecordComponent")
   private record InFlight(long arrival, byte @Nullable [] bytes) {}
 
-  Socket(World world, Life life, Machine remote, Network.Receiver receiver) {
+  Socket(World world, SimulatedProcess process, Machine remote, Network.Receiver receiver) {
     this.world = world;
-    this.life = life;
+    this.process = process;
     this.remote = remote;
     this.receiver = receiver;
   }
@@ -62,7 +62,7 @@ public final class Socket implements Network.Connection {
     head.get(head.position(), bytes, 0, head.remaining());
     body.get(body.position(), bytes, head.remaining(), body.remaining());
     for (Observer observer : world.observers()) {
-      observer.sent(life.machine(), remote, ByteBuffer.wrap(bytes));
+      observer.sent(process.machine(), remote, ByteBuffer.wrap(bytes));
     }
     dispatch(bytes);
   }
@@ -77,9 +77,9 @@ public final class Socket implements Network.Connection {
 
   /** Closes this end and loses some of what it sent, telling the other end nothing. */
   void vanish() {
-    if (!inFlight.isEmpty() && world.chance().oneIn(2)) {
+    if (!inFlight.isEmpty() && world.random().oneIn(2)) {
       world.reach("a closed connection lost frames");
-      for (int lost = 1 + world.chance().below(inFlight.size()); lost > 0; lost--) {
+      for (int lost = 1 + world.random().below(inFlight.size()); lost > 0; lost--) {
         inFlight.removeLast();
       }
     }
@@ -97,17 +97,17 @@ public final class Socket implements Network.Connection {
   void drop() {
     if (open) {
       open = false;
-      life.network().forget(this);
-      life.after(world.chance().around(world.pace().loop()), () -> receiver.closed(this));
+      process.network().forget(this);
+      process.after(world.random().around(world.latencies().loop()), () -> receiver.closed(this));
     }
   }
 
   private void dispatch(byte @Nullable [] bytes) {
-    long usual = world.pace().network() + life.machine().lagNanos() + remote.lagNanos();
+    long usual = world.latencies().network() + process.machine().lagNanos() + remote.lagNanos();
     int length = bytes == null ? 0 : bytes.length;
-    long queued = Math.max(life.machine().transmit(length), remote.transmit(length));
-    long delay = life.machine().delayNanosTo(remote) + world.chance().around(usual);
-    inFlight.add(new InFlight(world.timeline().now() + queued + delay, bytes));
+    long queued = Math.max(process.machine().transmit(length), remote.transmit(length));
+    long delay = process.machine().delayNanosTo(remote) + world.random().around(usual);
+    inFlight.add(new InFlight(world.eventQueue().now() + queued + delay, bytes));
     carry();
   }
 
@@ -115,8 +115,8 @@ public final class Socket implements Network.Connection {
     Socket to = peer;
     if (!carrying && to != null && !inFlight.isEmpty()) {
       carrying = true;
-      long wait = inFlight.element().arrival - world.timeline().now();
-      world.timeline().after(wait, () -> arrive(to));
+      long wait = inFlight.element().arrival - world.eventQueue().now();
+      world.eventQueue().after(wait, () -> arrive(to));
     }
   }
 
@@ -124,20 +124,20 @@ public final class Socket implements Network.Connection {
     if (silent) {
       inFlight.clear();
       carrying = false;
-    } else if (!world.carries(life.machine(), remote)) {
+    } else if (!world.carries(process.machine(), remote)) {
       retry(to);
     } else if (!to.open) {
       // The other machine knows nothing of this connection any more, and says so if it can.
       inFlight.clear();
       carrying = false;
-      if (to.inFlight.isEmpty() && world.carries(remote, life.machine())) {
+      if (to.inFlight.isEmpty() && world.carries(remote, process.machine())) {
         drop();
       }
-    } else if (to.life.running()) {
+    } else if (to.process.running()) {
       retryNanos = FIRST_RETRY;
       deliver(to);
     } else {
-      to.life.whenRunning(() -> arrive(to));
+      to.process.whenRunning(() -> arrive(to));
     }
   }
 
@@ -146,7 +146,7 @@ public final class Socket implements Network.Connection {
       inFlight.clear();
       drop();
     } else {
-      world.timeline().after(retryNanos, () -> arrive(to));
+      world.eventQueue().after(retryNanos, () -> arrive(to));
       retryNanos *= 2;
     }
   }

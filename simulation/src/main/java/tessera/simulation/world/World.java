@@ -16,9 +16,9 @@ public final class World implements AutoCloseable {
   /** Locations under this one are in the shared store; all others are on a machine's own disk. */
   public static final String SHARED = "/shared";
 
-  private final Timeline timeline = new Timeline();
-  private final Chance chance;
-  private final Pace pace;
+  private final EventQueue eventQueue = new EventQueue();
+  private final SeededRandom random;
+  private final Latencies latencies;
   private final Disk shared;
   private final Map<String, Machine> machines = new LinkedHashMap<>();
   private final List<BiPredicate<Machine, Machine>> cuts = new ArrayList<>();
@@ -29,23 +29,23 @@ public final class World implements AutoCloseable {
   private @Nullable SimulatedTask running;
   private boolean steady;
 
-  public World(Chance chance, Pace pace) {
-    this.chance = chance;
-    this.pace = pace;
+  public World(SeededRandom random, Latencies latencies) {
+    this.random = random;
+    this.latencies = latencies;
     shared = new Disk(this);
     shared.makeDirectory(SHARED);
   }
 
-  public Timeline timeline() {
-    return timeline;
+  public EventQueue eventQueue() {
+    return eventQueue;
   }
 
-  public Chance chance() {
-    return chance;
+  public SeededRandom random() {
+    return random;
   }
 
-  public Pace pace() {
-    return pace;
+  public Latencies latencies() {
+    return latencies;
   }
 
   public Disk shared() {
@@ -91,8 +91,8 @@ public final class World implements AutoCloseable {
   /** From a task: lets the time pass that one kernel takes on its machine. */
   public void compute() {
     SimulatedTask task = running();
-    long nanos = chance.around(pace.kernel());
-    task.compute(steady ? Math.min(nanos, 2 * pace.kernel()) : nanos);
+    long nanos = random.around(latencies.kernel());
+    task.compute(steady ? Math.min(nanos, 2 * latencies.kernel()) : nanos);
   }
 
   /** Ends the rare kernels that take ten times as long, a run of which makes a real straggler. */
@@ -144,7 +144,7 @@ public final class World implements AutoCloseable {
 
   /** Adds a line to the story of the run. */
   public void log(String line) {
-    long micros = timeline.now() / Timeline.MICROSECOND;
+    long micros = eventQueue.now() / EventQueue.MICROSECOND;
     String fraction = Long.toString(1_000_000 + micros % 1_000_000).substring(1);
     log.accept(micros / 1_000_000 + "." + fraction + " " + line);
   }

@@ -8,14 +8,14 @@ import tessera.api.Codec;
 import tessera.api.Lifetime;
 import tessera.api.Merge;
 import tessera.api.Partitioner;
-import tessera.engine.job.Arguments;
-import tessera.engine.job.Declarations;
-import tessera.engine.step.Placement;
-import tessera.engine.step.Snapshot;
-import tessera.engine.table.HeldTable;
-import tessera.engine.table.HeldTables;
-import tessera.engine.table.KeyRanges;
-import tessera.engine.table.partition.TablePartition;
+import tessera.core.job.Arguments;
+import tessera.core.job.Declarations;
+import tessera.core.step.Placement;
+import tessera.core.step.Snapshot;
+import tessera.core.table.KeyRanges;
+import tessera.core.table.OwnedTable;
+import tessera.core.table.OwnedTables;
+import tessera.core.table.partition.TablePartition;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.layout.Vertices;
@@ -41,7 +41,7 @@ public final class EveryTable {
   private EveryTable() {}
 
   /** The pages have the ids from 0. */
-  public static List<HeldTable<?>> empty(int pages) {
+  public static List<OwnedTable<?>> empty(int pages) {
     KeyRanges ranges =
         new KeyRanges() {
           @Override
@@ -54,7 +54,7 @@ public final class EveryTable {
             return new Vertices(LongStream.range(0, pages).toArray(), new int[pages], pages, null);
           }
         };
-    return new HeldTables(JOB.allTables(), PLACEMENT, 0, _ -> ranges).all();
+    return new OwnedTables(JOB.allTables(), PLACEMENT, 0, _ -> ranges).all();
   }
 
   /** The partition's next segment. */

@@ -18,21 +18,22 @@ import org.junit.jupiter.api.Test;
 import tessera.api.Codec;
 import tessera.api.ObjectTable;
 import tessera.api.Partitioner;
-import tessera.engine.record.JobRecord;
-import tessera.engine.record.Slot;
-import tessera.engine.record.Term;
-import tessera.engine.table.EncodedTable;
-import tessera.engine.table.HeldTable;
-import tessera.engine.table.NumberTable;
-import tessera.engine.table.Packing;
-import tessera.engine.table.Parcels;
-import tessera.engine.table.log.WriteBuffer;
-import tessera.engine.wire.PieceName;
-import tessera.engine.wire.Wire;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.MetadataEntry;
+import tessera.core.metadata.Term;
+import tessera.core.table.EncodedTable;
+import tessera.core.table.EntryPacking;
+import tessera.core.table.NumberTable;
+import tessera.core.table.OwnedTable;
+import tessera.core.table.ShuffleMessages;
+import tessera.core.table.log.WriteBuffer;
+import tessera.core.wire.CheckpointFileName;
+import tessera.core.wire.Wire;
 
 /**
- * What the record and checkpoints hold, against the file that was made when {@link Term#FORMAT} got
- * its number. Other tests show that a release reads what it writes, so it reads those bytes too.
+ * What the metadata store and checkpoints hold, against the file that was made when {@link
+ * Term#FORMAT} got its number. Other tests show that a release reads what it writes, so it reads
+ * those bytes too.
  */
 class StoredFormatsTest {
   private static final int PAGES = 70;
@@ -40,22 +41,26 @@ class StoredFormatsTest {
   /** Besides a job's slots. Some of these lie in a slot as bytes. */
   private static final List<String> RECORDED =
       List.of(
-          "engine.record.Term$Head",
-          "engine.record.EventLog$Page",
-          "engine.recovery.Leftovers$Listed",
-          "engine.node.controller.Drains$Listed",
-          "engine.catalog.Catalog$Names",
-          "engine.catalog.TableVersion$Contents",
-          "engine.program.History$Entries",
-          "graph.load.Layout",
-          "storage.vectors.PointTable$Layout",
-          "storage.parsed.RecordTable$Layout",
-          "engine.membership.HighWaterMark$Stored");
+          "core.metadata.Term$Head",
+          "core.metadata.EventLog$Page",
+          "core.coordinator.job.StorageCleanup$Listed",
+          "core.coordinator.Drains$Listed",
+          "core.coordinator.catalog.Catalog$Names",
+          "core.coordinator.catalog.TableVersion$Contents",
+          "core.driver.program.History$Entries",
+          "graph.load.LoadLayout",
+          "formats.vectors.PointTable$Layout",
+          "formats.parsed.RecordTable$Layout",
+          "core.worker.HighWaterMark$Stored");
 
   /** The frontier cannot be computed again, so its tables must outlast an upgrade. */
   private static final List<String> FRONTIER =
       List.of(
-          "StoredUrl", "Leases$Saved", "Queue$Saved", "FrontierTables$Settings", "Receipts$Saved");
+          "StoredUrl",
+          "Leases$Saved",
+          "Queue$Saved",
+          "FrontierTables$Settings",
+          "DeduplicationLog$Saved");
 
   private final List<String> lines = new ArrayList<>();
 
@@ -64,7 +69,9 @@ class StoredFormatsTest {
     describeRecord();
     describeFrontier();
     describeSegments();
-    lines.add("a piece's name: " + ((PieceName) new Specimens().make(PieceName.class)).fileName());
+    lines.add(
+        "a checkpoint file's name: "
+            + ((CheckpointFileName) new Specimens().make(CheckpointFileName.class)).fileName());
     lines.add("a key's partition: " + Partitioner.hash().partitionOf(7, 1 << 16));
 
     Path golden = Path.of("src/test/formats", Term.FORMAT + ".txt");
@@ -78,8 +85,8 @@ class StoredFormatsTest {
 
   private void describeRecord() throws ClassNotFoundException {
     List<Class<?>> types = new ArrayList<>();
-    Stream.of(JobRecord.class.getDeclaredFields())
-        .filter(field -> field.getType() == Slot.class)
+    Stream.of(JobMetadata.class.getDeclaredFields())
+        .filter(field -> field.getType() == MetadataEntry.class)
         .map(field -> ((ParameterizedType) field.getGenericType()).getActualTypeArguments()[0])
         .forEach(type -> types.add((Class<?>) type));
     for (String name : RECORDED) {
@@ -94,7 +101,7 @@ class StoredFormatsTest {
 
   private void describeFrontier() throws ClassNotFoundException {
     for (String name : FRONTIER) {
-      describeInTable(Class.forName("tessera.jobs.frontier." + name).asSubclass(Record.class));
+      describeInTable(Class.forName("tessera.frontier." + name).asSubclass(Record.class));
     }
   }
 
@@ -109,26 +116,27 @@ class StoredFormatsTest {
 
   /** Values that lie close together, then some with a heavy tail, then a removal. */
   private void describeSegments() throws IOException {
-    for (HeldTable<?> table : EveryTable.empty(PAGES)) {
+    for (OwnedTable<?> table : EveryTable.empty(PAGES)) {
       lines.add("segments of " + table.name());
       int keys = table.name().endsWith("pages") ? PAGES : 2;
-      send(table, Parcels.Kind.UPDATES, keys, key -> (1L << 50) + 4 * key);
-      send(table, Parcels.Kind.UPDATES, Math.min(keys, 9), key -> 3L << 5 * key);
-      send(table, Parcels.Kind.REMOVALS, 1, _ -> 0);
+      send(table, ShuffleMessages.Kind.UPDATES, keys, key -> (1L << 50) + 4 * key);
+      send(table, ShuffleMessages.Kind.UPDATES, Math.min(keys, 9), key -> 3L << 5 * key);
+      send(table, ShuffleMessages.Kind.REMOVALS, 1, _ -> 0);
     }
   }
 
-  private void send(HeldTable<?> table, Parcels.Kind kind, int keys, LongUnaryOperator values)
+  private void send(
+      OwnedTable<?> table, ShuffleMessages.Kind kind, int keys, LongUnaryOperator values)
       throws IOException {
-    boolean updates = kind == Parcels.Kind.UPDATES;
-    ByteBuffer parcel = ByteBuffer.allocate(8 << 10).order(ByteOrder.LITTLE_ENDIAN);
+    boolean updates = kind == ShuffleMessages.Kind.UPDATES;
+    ByteBuffer message = ByteBuffer.allocate(8 << 10).order(ByteOrder.LITTLE_ENDIAN);
     if (table instanceof NumberTable numbers) {
-      new Packing(numbers.strideOf(kind), 0, Long.BYTES, 0, Long.BYTES).write(parcel);
-      parcel.putInt(0).putInt(keys);
+      new EntryPacking(numbers.strideOf(kind), 0, Long.BYTES, 0, Long.BYTES).write(message);
+      message.putInt(0).putInt(keys);
       for (long key = 0; key < keys; key++) {
-        parcel.putLong(key);
+        message.putLong(key);
         for (int element = 0; updates && element < numbers.width(); element++) {
-          parcel.putLong(values.applyAsLong(key));
+          message.putLong(values.applyAsLong(key));
         }
       }
     } else {
@@ -139,9 +147,9 @@ class StoredFormatsTest {
         int operation = updates ? WriteBuffer.UPDATE : WriteBuffer.REMOVE;
         writes.add(objects, operation, "key " + key, values.applyAsLong(key));
       }
-      parcel.putInt(0).put(writes.array(), 0, writes.length());
+      message.putInt(0).put(writes.array(), 0, writes.length());
     }
-    table.receive(kind, parcel.flip());
+    table.receive(kind, message.flip());
     table.commit(0);
     addBytes(EveryTable.save(table.partition(0)));
   }

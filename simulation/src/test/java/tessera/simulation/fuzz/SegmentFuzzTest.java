@@ -12,11 +12,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.params.provider.MethodSource;
-import tessera.engine.checkpoint.Manifest;
-import tessera.engine.table.HeldTable;
-import tessera.engine.table.partition.TablePartition;
-import tessera.engine.wire.Wire;
-import tessera.engine.wire.WireException;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.table.OwnedTable;
+import tessera.core.table.partition.TablePartition;
+import tessera.core.wire.Wire;
+import tessera.core.wire.WireException;
 import tessera.simulation.Simulation;
 import tessera.simulation.formats.EveryTable;
 import tessera.simulation.world.Disk;
@@ -38,7 +38,7 @@ class SegmentFuzzTest {
       Simulation.run(seed, world -> world.addObserver(specimens));
     }
     List<byte[]> segments = new ArrayList<>(specimens.byLength.values());
-    for (HeldTable<?> table : EveryTable.empty(PAGES)) {
+    for (OwnedTable<?> table : EveryTable.empty(PAGES)) {
       segments.add(EveryTable.save(table.partition(0)));
     }
     return segments;
@@ -47,7 +47,7 @@ class SegmentFuzzTest {
   @MethodSource("segments")
   @FuzzTest(maxDuration = "1m")
   void aSegmentIsRefusedOrLeavesAPartitionThatCanBeSaved(byte[] bytes) throws IOException {
-    for (HeldTable<?> table : EveryTable.empty(PAGES)) {
+    for (OwnedTable<?> table : EveryTable.empty(PAGES)) {
       TablePartition partition = table.partition(0);
       try {
         partition.restore(new ByteArrayInputStream(bytes == null ? new byte[0] : bytes));
@@ -61,12 +61,12 @@ class SegmentFuzzTest {
 
   private static final class Specimens implements Observer {
     final Map<Long, byte[]> byLength = new TreeMap<>();
-    private final Map<String, byte[]> pieces = new TreeMap<>();
+    private final Map<String, byte[]> checkpointFiles = new TreeMap<>();
 
     @Override
     public void committed(Machine machine, Disk disk, String location) {
       String name = location.substring(location.lastIndexOf('/') + 1);
-      disk.read(location).ifPresent(content -> pieces.put(name, content));
+      disk.read(location).ifPresent(content -> checkpointFiles.put(name, content));
     }
 
     @Override
@@ -81,7 +81,8 @@ class SegmentFuzzTest {
 
     private void keep(Manifest.Segment segment) {
       byte[] bytes = new byte[(int) segment.bytes()];
-      ByteBuffer.wrap(pieces.get(segment.piece().fileName())).get((int) segment.offset(), bytes);
+      ByteBuffer.wrap(checkpointFiles.get(segment.checkpointFile().fileName()))
+          .get((int) segment.offset(), bytes);
       byLength.putIfAbsent(segment.bytes() / 8, bytes);
     }
   }

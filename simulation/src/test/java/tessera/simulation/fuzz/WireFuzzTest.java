@@ -11,14 +11,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
-import tessera.engine.checkpoint.Manifest;
-import tessera.engine.output.Publication;
-import tessera.engine.program.History;
-import tessera.engine.record.JobRecord;
-import tessera.engine.wire.Frames;
-import tessera.engine.wire.Message;
-import tessera.engine.wire.Wire;
-import tessera.engine.wire.WireException;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.driver.program.History;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.output.Publication;
+import tessera.core.wire.Frames;
+import tessera.core.wire.Message;
+import tessera.core.wire.Wire;
+import tessera.core.wire.WireException;
 import tessera.simulation.Simulation;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
@@ -33,10 +33,10 @@ class WireFuzzTest {
       List.of(
           Manifest.class,
           Publication.class,
-          JobRecord.Submitted.class,
-          JobRecord.Owners.class,
-          JobRecord.Inputs.class,
-          JobRecord.Ending.class);
+          JobMetadata.Submitted.class,
+          JobMetadata.Owners.class,
+          JobMetadata.Inputs.class,
+          JobMetadata.Ending.class);
 
   /** One frame of each kind, and one value for each kind of key. */
   private static final class Specimens implements Observer {
@@ -57,8 +57,8 @@ class WireFuzzTest {
           switch (Frames.decode(frame).message()) {
             case Message.Envelope envelope when envelope.body().isPresent() ->
                 envelope.body().get();
-            case Message.Ask ask -> ask.request();
-            case Message.Answer answer -> answer.reply();
+            case Message.ClientRequest ask -> ask.request();
+            case Message.ClientReply answer -> answer.reply();
             case Message other -> other;
           };
       frames.computeIfAbsent(kind.getClass().getName(), _ -> frame.array().clone());

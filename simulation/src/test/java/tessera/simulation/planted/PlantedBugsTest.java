@@ -31,19 +31,19 @@ class PlantedBugsTest {
       List.of(
           new PlantedBug(
               "no deduplication of resent messages",
-              "engine/transport/Streams",
+              "core/rpc/Streams",
               "stream.sawResend = true;",
               "receiver.receive(sender, envelope.body().get(), payload);",
               "NothingReportsAViolation"),
           new PlantedBug(
               "no epoch check",
-              "engine/transport/Streams",
+              "core/rpc/Streams",
               "envelope.epoch() != epoch ||",
               "",
               "NothingReportsAViolation"),
           new PlantedBug(
               "a barrier that does not wait for merging",
-              "engine/exchange/Inlet",
+              "core/shuffle/InputChannel",
               "&& unhandled == 0",
               "",
               "MergedExactlyOnce"),
@@ -55,119 +55,119 @@ class PlantedBugsTest {
               "CrashesLeaveResultsIdentical"),
           new PlantedBug(
               "an inlet that expects the steps that took another grid",
-              "engine/exchange/Inlet",
+              "core/shuffle/InputChannel",
               "underWay = true; step = number;",
               "underWay = true;",
               "NothingReportsAViolation"),
           new PlantedBug(
               "a poll that counts only the last vote",
-              "engine/round/Poll",
+              "core/worker/epoch/QuietRoundVote",
               "anySent |= sent;",
               "anySent = sent;",
               "MergedExactlyOnce"),
           new PlantedBug(
               "a read of the pending version",
-              "engine/table/log/HashedPartition",
+              "core/table/log/HashedPartition",
               "return frozen.find(key) != LogIndex.ABSENT;",
               "return frozen.find(key) != LogIndex.ABSENT || updates.find(key) >= 0;",
               "ReadsSeeTheLastBarrier"),
           new PlantedBug(
               "a record before the fsync",
-              "engine/checkpoint/Upload",
+              "core/checkpoint/Upload",
               "unanswered.incrementAndGet();",
               "unanswered.incrementAndGet(); durable = last;",
               "SavedMeansDurable"),
           new PlantedBug(
               "a parity that leaves out a stripe",
-              "engine/checkpoint/PieceEncoder",
+              "core/checkpoint/CheckpointEncoder",
               "int at = cellBytes;",
               "int at = 2 * cellBytes;",
               "SavedMeansDurable"),
           new PlantedBug(
               "a report that names a backup which lost the race",
-              "engine/checkpoint/PieceWriter",
+              "core/checkpoint/CheckpointWriter",
               "slot.winner().orElseThrow().holder()",
               "slot.latest().holder()",
               "SavedMeansDurable"),
           new PlantedBug(
-              "a backup on a holder that has another part of the piece",
-              "engine/checkpoint/PieceWriter",
+              "a backup on a holder that has another part of the checkpoint file",
+              "core/checkpoint/CheckpointWriter",
               "slot.index, striped, used)",
               "slot.index, striped, List.of())",
               "SavedMeansDurable"),
           new PlantedBug(
-              "old pieces removed before the new record is written",
-              "engine/checkpoint/Checkpoints",
+              "old checkpoint files removed before the new record is written",
+              "core/coordinator/checkpoint/CheckpointCoordinator",
               "Stream.of(recorded.stream(), recording.stream(),",
               "Stream.of(recording.isEmpty() ? recorded.stream() : recording.stream(),",
               "SavedMeansDurable"),
           new PlantedBug(
               "a re-replication recorded after its first copy",
-              "engine/checkpoint/Rereplication",
+              "core/coordinator/checkpoint/Rereplication",
               "copy.durable.containsAll(copy.targets)",
               "!copy.durable.isEmpty()",
               "SavedMeansDurable"),
           new PlantedBug(
               "a checkpoint that leaves out rows to publish",
-              "engine/recovery/Epoch",
+              "core/coordinator/job/Epoch",
               "if (results.hasRows())",
               "if (false)",
               "PublishedRowsAreExact",
               Simulation.FIRST_PUBLISHING_SEED),
           new PlantedBug(
               "a lookup that skips its block's checksum",
-              "engine/published/SegmentFormat",
+              "core/published/SegmentFormat",
               "throw new IOException(\"a block fails its checksum\");",
               "",
               "PublishedRowsAreExact",
               Simulation.FIRST_PUBLISHING_SEED),
           new PlantedBug(
               "a lookup that does not confirm its leader",
-              "engine/catalog/TableRequests",
+              "core/coordinator/catalog/TableRequests",
               "unconfirmed.add(() -> leading.complete(true));",
               "leading.complete(true);",
               "LatestIsNeverStale",
               Simulation.FIRST_PUBLISHING_SEED),
           new PlantedBug(
               "no repair of published tables",
-              "engine/catalog/Catalog",
+              "core/coordinator/catalog/Catalog",
               "version.rereplication().tick();",
               "",
               "PublishedMeansDurable",
               Simulation.FIRST_PUBLISHING_SEED),
           new PlantedBug(
               "no re-replication",
-              "engine/recovery/JobRun",
+              "core/coordinator/job/JobRun",
               "rereplication.tick();",
               "",
               "LostCopiesAreMadeAgain"),
           new PlantedBug(
               "a drain that overlooks failed jobs",
-              "engine/recovery/JobRun",
+              "core/coordinator/job/JobRun",
               "(mayRunAgain() && !recovery",
               "(ended.isEmpty() && !recovery",
               "DrainedMeansUnneeded"),
           new PlantedBug(
               "re-replication that makes only two copies",
-              "engine/checkpoint/Rereplication",
-              "Math.min(Holders.COPIES, staying.size())",
+              "core/coordinator/checkpoint/Rereplication",
+              "Math.min(ReplicaSet.COPIES, staying.size())",
               "Math.min(2, staying.size())",
               "SavedMeansDurable"),
           new PlantedBug(
               "a new leader that forgets drains",
-              "engine/node/controller/Leader",
+              "core/coordinator/Leader",
               "drains.inherit();",
               "",
               "DrainedMeansUnneeded"),
           new PlantedBug(
               "a restore that skips a table of pages",
-              "engine/table/dense/DensePartition",
+              "core/table/dense/DensePartition",
               "DenseChain.read(segment, frozen, changed, lifetime);",
               "",
               "CrashesLeaveResultsIdentical"),
           new PlantedBug(
               "a reply before its round is saved",
-              "engine/program/Calls",
+              "core/driver/program/Calls",
               "open.get(handled++).reply = reply;",
               "open.get(handled++).client.accept(reply);",
               "NeverServedStale"),
@@ -179,51 +179,51 @@ class PlantedBugsTest {
               "NeverServedStale"),
           new PlantedBug(
               "_SUCCESS before the parts",
-              "engine/output/OutputDirectory",
+              "core/output/OutputDirectory",
               "files.move(parts);",
               "files.move(Map.of(stagedMark(publication), location + '/' + SUCCESS)); files.move(parts);",
               "OutputIsWholeAndFinal"),
           new PlantedBug(
               "no resending after a reconnect",
-              "engine/transport/Streams",
+              "core/rpc/Streams",
               "broken = false;",
               "broken = false; unacknowledged.clear();",
               "JobsFinish"),
           new PlantedBug(
               "a processor that is judged by its load and not by its speed",
-              "engine/membership/SlowMachines",
+              "core/coordinator/membership/SlowMachines",
               "(slowCost - discount)",
               "(resource == Resource.PROCESSOR ? 0 : slowCost)",
               "OnlySlowMachinesAreBlamed"),
           new PlantedBug(
               "a link that is judged by its worst path",
-              "engine/round/HealthSampler",
+              "core/worker/epoch/HealthSampler",
               "roundTripOrWait(peer, now)).min()",
               "roundTripOrWait(peer, now)).max()",
               "OnlySlowMachinesAreBlamed"),
           new PlantedBug(
               "a slow processor that no job reacts to",
-              "engine/recovery/Rebalancing",
+              "core/coordinator/job/Rebalancing",
               "case PROCESSOR -> true;",
               "case PROCESSOR -> false;",
               "SlowWorkerIsLeftOut"),
           new PlantedBug(
               "a slow worker left out although it is needed for copies",
-              "engine/recovery/WorkerSelection",
-              "Holders.COPIES - (serves ? 0 : 1),",
+              "core/coordinator/job/WorkerSelection",
+              "ReplicaSet.COPIES - (serves ? 0 : 1),",
               "1,",
               "EnoughWorkersStay"),
           pauseCountsAsTime("NobodyIsEvicted"),
           pauseCountsAsTime("NobodyIsGivenUp"),
           new PlantedBug(
-              "a finished job's pieces kept",
-              "engine/checkpoint/PieceStore",
+              "a finished job's checkpoint files kept",
+              "core/checkpoint/CheckpointStore",
               "job < horizon",
               "false",
-              "OldPiecesAreRemoved"),
+              "OldCheckpointFilesAreRemoved"),
           new PlantedBug(
               "no copies on a worker that replaces a lost one",
-              "engine/recovery/Rebalancing",
+              "core/coordinator/job/Rebalancing",
               "mayCheckpoint && areWorthTakingIn(newcomers)",
               "false",
               "LostCopiesAreMadeAgain"));
@@ -232,7 +232,7 @@ class PlantedBugsTest {
   private static PlantedBug pauseCountsAsTime(String caughtBy) {
     return new PlantedBug(
         "timeouts that count a node's own pause",
-        "engine/task/Ticks",
+        "core/task/Ticks",
         "scheduler.schedule(LENGTH, () -> { every(scheduler, action); action.run(); });",
 """
 long from = scheduler.nowNanos();
@@ -269,7 +269,7 @@ scheduler.schedule(LENGTH, () -> {
     PlantedBug bug =
         new PlantedBug(
             "a drain that is confirmed without an answer from the worker",
-            "engine/node/controller/Requests",
+            "core/coordinator/Requests",
             "drains.confirm(worker.get(), client);",
             "client.accept(new Reply.Accepted());",
             "DrainedMeansUnneeded");
@@ -285,7 +285,7 @@ scheduler.schedule(LENGTH, () -> {
 
   @Test
   void aBugThatNoLongerAppliesSaysSo(@TempDir Path classes) {
-    PlantedBug bug = new PlantedBug("stale", "engine/transport/Streams", "long gone;", "", "none");
+    PlantedBug bug = new PlantedBug("stale", "core/rpc/Streams", "long gone;", "", "none");
 
     assertThatThrownBy(() -> bug.plant(classes)).hasMessageContaining("no longer applies");
   }

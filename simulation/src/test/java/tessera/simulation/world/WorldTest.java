@@ -2,7 +2,7 @@ package tessera.simulation.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static tessera.simulation.world.Timeline.SECOND;
+import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,15 +14,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tessera.engine.port.FileStore;
-import tessera.engine.port.Network;
-import tessera.engine.port.Records;
+import tessera.core.spi.FileStore;
+import tessera.core.spi.MetadataStore;
+import tessera.core.spi.Network;
 
 /** The fakes must be as harsh as they claim, or passing seeds would mean little. */
 class WorldTest {
-  private final World world = new World(new Chance(1), Pace.USUAL);
-  private final Life one = world.addMachine("one").boot();
-  private final Life other = world.addMachine("other").boot();
+  private final World world = new World(new SeededRandom(1), Latencies.USUAL);
+  private final SimulatedProcess one = world.addMachine("one").boot();
+  private final SimulatedProcess other = world.addMachine("other").boot();
   private final List<Integer> heard = new ArrayList<>();
   private final Network.Receiver listener =
       new Network.Receiver() {
@@ -42,11 +42,11 @@ class WorldTest {
     Network.Connection connection = connect();
     Runnable heal = world.cut((from, _) -> from.equals(one.machine()));
     IntStream.range(0, 50).forEach(number -> send(connection, number));
-    world.timeline().runFor(SECOND);
+    world.eventQueue().runFor(SECOND);
     assertThat(heard).isEmpty();
 
     heal.run();
-    world.timeline().runFor(10 * SECOND);
+    world.eventQueue().runFor(10 * SECOND);
     assertThat(heard).isEqualTo(IntStream.range(0, 50).boxed().toList());
   }
 
@@ -54,14 +54,14 @@ class WorldTest {
   void aKilledProcessIsHeardToCloseButAVanishedMachineIsNot() {
     connect();
     one.machine().kill();
-    world.timeline().runFor(SECOND);
+    world.eventQueue().runFor(SECOND);
     assertThat(heard).containsExactly(-1);
 
-    Life third = world.addMachine("third").boot();
+    SimulatedProcess third = world.addMachine("third").boot();
     third.network().connect(other.machine().address(), listener);
-    world.timeline().runFor(SECOND);
+    world.eventQueue().runFor(SECOND);
     third.machine().cutPower();
-    world.timeline().runFor(100 * SECOND);
+    world.eventQueue().runFor(100 * SECOND);
     assertThat(heard).containsExactly(-1);
   }
 
@@ -69,11 +69,11 @@ class WorldTest {
   void aPausedTaskFinishesItsWriteOnWaking() {
     one.start("write", () -> write(one, "/shared/late", true));
     one.pause();
-    world.timeline().runFor(100 * SECOND);
+    world.eventQueue().runFor(100 * SECOND);
     assertThat(world.shared().read("/shared/late")).isEmpty();
 
     one.resume();
-    world.timeline().runFor(SECOND);
+    world.eventQueue().runFor(SECOND);
     assertThat(world.shared().durable("/shared/late")).isTrue();
   }
 
@@ -84,7 +84,7 @@ class WorldTest {
       one.start("write", () -> write(one, "/committed-" + name, true));
       one.start("write", () -> write(one, "/unsynced-" + name, false));
     }
-    world.timeline().runFor(SECOND);
+    world.eventQueue().runFor(SECOND);
     one.machine().cutPower();
 
     Set<String> committed = new HashSet<>();
@@ -101,22 +101,22 @@ class WorldTest {
   void theLoopMayNotUseFiles() {
     one.post(() -> write(one, "/file", true));
 
-    assertThatThrownBy(() -> world.timeline().runFor(SECOND)).hasMessageContaining("only a task");
+    assertThatThrownBy(() -> world.eventQueue().runFor(SECOND)).hasMessageContaining("only a task");
   }
 
   @Test
   void aDeposedLeaderThatDoesNotKnowItRecordsNothing() {
-    Ensemble ensemble = new Ensemble(world, SECOND);
-    List<Records> terms = new ArrayList<>();
+    SimulatedEnsemble ensemble = new SimulatedEnsemble(world, SECOND);
+    List<MetadataStore> terms = new ArrayList<>();
     ensemble.stand(one, terms::add, () -> heard.add(-1));
-    world.timeline().runFor(SECOND);
+    world.eventQueue().runFor(SECOND);
     ensemble.stand(other, terms::add, () -> {});
     ensemble.depose(100 * SECOND);
-    world.timeline().runFor(SECOND);
+    world.eventQueue().runFor(SECOND);
 
     terms.get(0).write(Map.of("old", new byte[1]), Set.of(), () -> heard.add(0));
     terms.get(1).write(Map.of("new", new byte[1]), Set.of(), () -> heard.add(1));
-    world.timeline().runFor(10 * SECOND);
+    world.eventQueue().runFor(10 * SECOND);
 
     assertThat(ensemble.record()).containsOnlyKeys("new");
     assertThat(heard).containsExactly(1);
@@ -125,7 +125,7 @@ class WorldTest {
   private Network.Connection connect() {
     other.network().accept(listener);
     Network.Connection connection = one.network().connect(other.machine().address(), listener);
-    world.timeline().runFor(SECOND);
+    world.eventQueue().runFor(SECOND);
     return connection;
   }
 
@@ -137,8 +137,8 @@ class WorldTest {
     return one.machine().disk().read(location).map(String::new).orElse("missing");
   }
 
-  private static void write(Life life, String location, boolean commit) {
-    try (FileStore.Writer writer = life.files().create(location)) {
+  private static void write(SimulatedProcess process, String location, boolean commit) {
+    try (FileStore.Writer writer = process.files().create(location)) {
       writer.write("content".getBytes());
       if (commit) {
         writer.commit();

@@ -16,8 +16,8 @@ import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
-import tessera.storage.generate.GeneratedLinks;
-import tessera.storage.links.LinkSource;
+import tessera.formats.edges.EdgeReader;
+import tessera.formats.generate.GeneratedEdges;
 
 /** The dictionary's hot loops, in time for each target of a generated crawl's first edges. */
 @BenchmarkMode(Mode.AverageTime)
@@ -35,16 +35,16 @@ public class DictionaryLoops {
   private final int[] ends = new int[NAMES];
   private final int[] indexes = new int[NAMES];
   private final SortKeys sortKeys = new SortKeys();
-  private NameTable distinct = new NameTable();
+  private NameInterner distinct = new NameInterner();
   private Splitters splitters = new Splitters(List.of());
   private int count;
 
   @Setup
   public void generate() throws IOException {
-    LinkSource source = new GeneratedLinks();
+    EdgeReader source = new GeneratedEdges();
     source.readText(
         source.split("generated:web?ids=urls&links=" + NAMES, Long.MAX_VALUE).getFirst(),
-        LinkSource.Columns.LINKS,
+        EdgeReader.Columns.LINKS,
         edges -> {
           for (int i = 0; i < edges.count(); i++, count++) {
             int start = edges.targetStarts()[i];
@@ -82,8 +82,8 @@ public class DictionaryLoops {
     return Arrays.hashCode(Shard.build(distinct, indexes).blocks().getLast());
   }
 
-  private NameTable lookUpAll() {
-    NameTable table = new NameTable();
+  private NameInterner lookUpAll() {
+    NameInterner table = new NameInterner();
     NameBatch batch = new NameBatch(1);
     for (int from = 0; from < NAMES; from += NameBatch.CAPACITY) {
       batch.fill(text.array(), starts, ends, from, from + NameBatch.CAPACITY);

@@ -15,7 +15,7 @@ function story(event) {
     case 'slow_machine':
       return `${event.worker} has a slow ${event.resource}: ${event.message}`;
     case 'bad_copy':
-      return `Skipped a corrupt copy of ${event.piece} on ${event.holder}`;
+      return `Skipped a corrupt copy of ${event.checkpointFile} on ${event.holder}`;
     case 'done':
       return `Finished in ${seconds(event.seconds)}`;
     default:

@@ -1,0 +1,119 @@
+package tessera.cli.cluster;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import tessera.cli.command.CommandFailure;
+import tessera.client.Client;
+import tessera.client.RequestException;
+import tessera.core.wire.Status;
+import tessera.net.cluster.ClusterDirectory;
+
+/** Starts whichever processes of a local cluster are missing, until the leader lists them all. */
+final class ClusterStartup {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration POLL = Duration.ofMillis(20);
+  private static final int MOST_STARTS = 3;
+
+  private final ClusterDirectory cluster;
+  private final LocalCluster local;
+  private final LocalProcesses localProcesses;
+  private final Map<String, List<Process>> started = new HashMap<>();
+
+  ClusterStartup(ClusterDirectory cluster, LocalCluster local) {
+    this.cluster = cluster;
+    this.local = local;
+    localProcesses = new LocalProcesses(local.directory());
+  }
+
+  /** A cluster that was down and does not come up is stopped again. */
+  Status complete() throws IOException {
+    boolean wasDown = localProcesses.call().isEmpty();
+    try {
+      startMissing();
+      try (Client client = Client.connect(cluster)) {
+        return awaitAll(client.withTimeout(Duration.ofSeconds(2)));
+      }
+    } catch (IOException | RuntimeException e) {
+      if (wasDown) {
+        started.values().forEach(lives -> lives.getLast().destroyForcibly());
+      }
+      throw e;
+    }
+  }
+
+  private Status awaitAll(Client client) throws IOException {
+    int fewestAbsent = Integer.MAX_VALUE;
+    long progressNanos = 0;
+    while (true) {
+      Optional<Status> status = describe(client);
+      // After the answer, so that a process that has just died is not counted.
+      Map<String, Long> pids = startMissing();
+      Set<Long> listed = status.map(ClusterStartup::pids).orElse(Set.of());
+      List<String> absent =
+          local.names().stream()
+              .filter(name -> !listed.contains(pids.getOrDefault(name, -1L)))
+              .toList();
+      if (absent.isEmpty()) {
+        return status.orElseThrow();
+      } else if (absent.size() < fewestAbsent) {
+        fewestAbsent = absent.size();
+        progressNanos = System.nanoTime();
+      } else if (System.nanoTime() - progressNanos > PATIENCE.toNanos()) {
+        throw new CommandFailure(
+            String.join(", ", absent) + " did not join; see the logs in " + local.directory());
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+  }
+
+  private static Optional<Status> describe(Client client) {
+    try {
+      return Optional.of(client.status());
+    } catch (RequestException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static Set<Long> pids(Status status) {
+    Set<Long> pids = new HashSet<>();
+    status.controllers().forEach(controller -> pids.add(controller.pid()));
+    status.workers().forEach(worker -> pids.add(worker.pid()));
+    return pids;
+  }
+
+  /** Returns the pid of each process that is running. */
+  private Map<String, Long> startMissing() throws IOException {
+    List<LocalProcesses.Entry> alive = localProcesses.call();
+    Map<String, Long> pids = new HashMap<>();
+    for (String name : local.names()) {
+      Optional<LocalProcesses.Entry> entry =
+          alive.stream().filter(each -> each.state().equals(local.state(name))).findFirst();
+      if (entry.isEmpty()) {
+        startUnlessStarting(name);
+      } else if (!entry.get().dying()) {
+        pids.put(name, entry.get().pid());
+      }
+    }
+    return pids;
+  }
+
+  private void startUnlessStarting(String name) throws IOException {
+    List<Process> lives = started.getOrDefault(name, List.of());
+    if (!lives.isEmpty() && lives.getLast().isAlive()) {
+      return;
+    }
+    if (lives.size() == MOST_STARTS) {
+      throw new CommandFailure(local.exitDiagnostics(name, lives.getLast()));
+    }
+    Process process = local.start(name);
+    started.computeIfAbsent(name, _ -> new ArrayList<>()).add(process);
+  }
+}

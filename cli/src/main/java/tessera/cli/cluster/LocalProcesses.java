@@ -1,0 +1,125 @@
+package tessera.cli.cluster;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The processes of a cluster on one machine, however they were started.
+ *
+ * <p>Each signs a file named by its pid and locks it for life. The system drops the lock when the
+ * process dies, so a pid that was reused is never taken for ours, and never killed.
+ */
+final class LocalProcesses {
+  /** Keeps this process's lock from being collected. */
+  private static final List<FileLock> HELD = new ArrayList<>();
+
+  private final Path directory;
+
+  /** A live process, and its state directory. */
+  record Entry(long pid, Path state) {
+    /** A killed process keeps its lock, but not its command, while its memory is freed. */
+    boolean dying() {
+      return handle().flatMap(process -> process.info().command()).isEmpty();
+    }
+
+    Optional<ProcessHandle> handle() {
+      return ProcessHandle.of(pid);
+    }
+  }
+
+  LocalProcesses(Path cluster) {
+    directory = cluster.resolve("processes");
+  }
+
+  void sign(Path state) throws IOException {
+    Files.createDirectories(directory);
+    long pid = ProcessHandle.current().pid();
+    Path draft = directory.resolve(pid + ".new");
+    Files.deleteIfExists(draft);
+    FileChannel file = FileChannel.open(draft, CREATE, WRITE);
+    HELD.add(file.lock());
+    file.write(ByteBuffer.wrap(state.toRealPath().toString().getBytes(StandardCharsets.UTF_8)));
+    Files.move(draft, directory.resolve(pid + ".pid"), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** The live processes but for this one. Forgets the dead. */
+  List<Entry> call() throws IOException {
+    List<Entry> alive = new ArrayList<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.pid")) {
+      for (Path file : files) {
+        long pid = Long.parseLong(file.getFileName().toString().replace(".pid", ""));
+        if (pid != ProcessHandle.current().pid()) {
+          stateIfAlive(file).ifPresent(state -> alive.add(new Entry(pid, state)));
+        }
+      }
+    } catch (NoSuchFileException _) {
+      // Nothing has ever run here.
+    }
+    return alive;
+  }
+
+  /**
+   * Kills the others, waits until they are gone, and says how many there were. Nothing gentler is
+   * needed: whatever a process has confirmed is on disk already.
+   */
+  int killAll() throws IOException {
+    // Controllers first, so that none sees its workers die and records a recovery.
+    List<Entry> alive = call().stream().sorted(Comparator.comparing(Entry::state)).toList();
+    List<ProcessHandle> children =
+        alive.stream()
+            .flatMap(entry -> entry.handle().stream())
+            .flatMap(ProcessHandle::children)
+            .toList();
+    for (List<Entry> left = alive; !left.isEmpty(); left = call()) {
+      for (Entry entry : left) {
+        if (!entry.handle().map(ProcessHandle::destroyForcibly).orElse(false)
+            && call().contains(entry)) {
+          throw new IOException("cannot stop process " + entry.pid + "; is it another user's?");
+        }
+      }
+      LockSupport.parkNanos(2_000_000);
+    }
+    awaitEnd(children);
+    return alive.size();
+  }
+
+  /**
+   * Waits for the children of nodes that have ended. One that has lost its command is past work.
+   */
+  static void awaitEnd(List<ProcessHandle> children) {
+    for (ProcessHandle child : children) {
+      while (child.isAlive() && child.info().command().isPresent()) {
+        LockSupport.parkNanos(2_000_000);
+      }
+    }
+  }
+
+  private static synchronized Optional<Path> stateIfAlive(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, READ)) {
+      if (channel.tryLock(0, Long.MAX_VALUE, true) == null) {
+        return Optional.of(Path.of(Files.readString(file)));
+      }
+      Files.deleteIfExists(file);
+      return Optional.empty();
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package tessera.core.checkpoint;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import tessera.core.spi.FileStore;
+import tessera.core.wire.CheckpointFileName;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.Payload;
+
+/** One job's checkpoint files, on a worker's disk or in shared storage. Methods block. */
+public record CheckpointDirectory(FileStore files, String location) {
+  /** The job's directory under its {@code --checkpoints}, if it has that. */
+  public static Optional<CheckpointDirectory> shared(FileStore files, JobSpec spec) {
+    String name = spec.name() + "-" + Long.toHexString(spec.submission());
+    return spec.savesOnWorkers()
+        ? Optional.empty()
+        : Optional.of(new CheckpointDirectory(files, spec.checkpoints() + "/" + name));
+  }
+
+  String locationOf(CheckpointFileName checkpointFile) {
+    return location + "/" + checkpointFile.fileName();
+  }
+
+  /**
+   * Reads up to a payload's worth of a checkpoint file; nothing if the checkpoint file is missing
+   * or too short.
+   */
+  Optional<Payload> read(CheckpointFileName checkpointFile, long offset, int length)
+      throws IOException {
+    try (FileStore.Reader reader = files.open(locationOf(checkpointFile))) {
+      return read(reader, offset, length);
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  static Optional<Payload> read(FileStore.Reader reader, long offset, int length)
+      throws IOException {
+    Payload chunk = Payload.withRoomFor(length);
+    chunk.buffer().position(length);
+    return reader.read(offset, chunk.array(), 0, length) == length
+        ? Optional.of(chunk)
+        : Optional.empty();
+  }
+
+  /**
+   * Removes the checkpoint files of checkpoints before {@code settled} that are not to be kept.
+   * This is safe however late it runs: every later manifest needs only those kept, and newer ones.
+   */
+  public void sweep(long settled, Collection<CheckpointFileName> keep) throws IOException {
+    Set<CheckpointFileName> kept = new HashSet<>(keep);
+    for (FileStore.Entry entry : files.list(location)) {
+      if (CheckpointFileName.parse(entry.name())
+          .filter(
+              checkpointFile ->
+                  checkpointFile.checkpoint() < settled && !kept.contains(checkpointFile))
+          .isPresent()) {
+        files.delete(entry.location());
+      }
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package tessera.core.checkpoint;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tessera.core.shuffle.EpochContext;
+import tessera.core.spi.Scheduler;
+import tessera.core.step.Snapshot;
+import tessera.core.task.Scope;
+import tessera.core.task.TaskQueue;
+import tessera.core.wire.CheckpointFileName;
+import tessera.core.wire.EpochMessage;
+import tessera.core.wire.EpochMessage.CheckpointFileReport;
+import tessera.core.wire.Failure;
+import tessera.core.wire.Payload;
+import tessera.core.wire.Wire;
+
+/**
+ * One worker's part in an epoch's checkpoints: it writes its checkpoint file in the background, and
+ * reports once its whole subtree has. A write that no spare holder can take is tried again until it
+ * works or the epoch ends, with the one snapshot still pinned. Lives on the loop.
+ */
+public final class CheckpointParticipant {
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** Its own scope, so that a recovery need not wait for a slow disk. */
+  private final Scope scope;
+
+  private final EpochContext context;
+  private final Scheduler scheduler;
+  private final ReplicaWriter replicaWriter;
+  private final SpareHolders spares;
+  private final TaskQueue packing;
+  private final List<byte[]> reports = new ArrayList<>();
+  private int reporters;
+  private volatile String problem = "";
+
+  public CheckpointParticipant(
+      EpochContext context,
+      CheckpointStore store,
+      Scheduler scheduler,
+      Consumer<Failure> onFailure) {
+    this.context = context;
+    this.scheduler = scheduler;
+    scope = new Scope(scheduler, onFailure);
+    replicaWriter = new ReplicaWriter(scope, context, store);
+    spares =
+        new SpareHolders(
+            context.plan(),
+            context.self(),
+            context.plan().spec().savesOnWorkers(),
+            scope::nowNanos);
+    packing = new TaskQueue(scope, "pack", context.member().threads());
+  }
+
+  /** Connects to the holders ahead of the first checkpoint. */
+  public void warm() {
+    ReplicaSet holders = spares.usual();
+    Stream.concat(holders.copies().stream(), holders.striped().stream())
+        .distinct()
+        .filter(holder -> holder > context.self())
+        .forEach(context.streams()::warm);
+  }
+
+  /** Why the checkpoint in flight is delayed, or empty. */
+  public String problem() {
+    return problem;
+  }
+
+  /**
+   * From any thread: saves the snapshots, and releases them.
+   *
+   * @param replaceable whether they could be computed again. If not they are never striped, since a
+   *     third lost disk is ten times as likely to destroy stripes as copies
+   */
+  public void save(long checkpoint, List<Snapshot> snapshots, boolean replaceable) {
+    // A job that serves saves a little at a time, and more tasks would only delay it.
+    if (replaceable && context.member().threads() > 1) {
+      snapshots.forEach(snapshot -> packing.add(_ -> snapshot.prepare()));
+    }
+    scope.start(
+        "save",
+        () -> {
+          CheckpointFileReport report =
+              writeUntilDurable(
+                  new CheckpointFileName(checkpoint, context.self()), replaceable, snapshots);
+          snapshots.forEach(Snapshot::release);
+          byte[] encoded = Wire.encode(CheckpointFileReport.class, report);
+          scope.post(() -> received(new EpochMessage.Saved(checkpoint, List.of(encoded))));
+        });
+  }
+
+  /**
+   * From a step's task: writes this worker's checkpoint file of another dataset, and returns once
+   * it is durable. It goes to the workers' disks as whole copies, wherever the job's checkpoints
+   * go.
+   */
+  public CheckpointFileReport writeOnWorkers(long dataset, List<Snapshot> segments)
+      throws IOException {
+    SpareHolders holders =
+        new SpareHolders(context.plan(), context.self(), /* workersDisks= */ true, scope::nowNanos);
+    CheckpointWriter.Context writing =
+        new CheckpointWriter.Context(
+            scope,
+            scheduler,
+            context.plan(),
+            dataset,
+            replicaWriter,
+            holders,
+            why -> problem = why);
+    CheckpointFileName checkpointFile = new CheckpointFileName(dataset, context.self());
+    return new CheckpointWriter(writing, checkpointFile, /* mayStripe= */ false, /* restarts= */ 0)
+        .write(segments)
+        .orElseThrow();
+  }
+
+  /** Takes the report of a child's subtree, or this worker's own. */
+  public void received(EpochMessage.Saved saved) {
+    reports.addAll(saved.reports());
+    if (++reporters > context.children().length) {
+      context
+          .streams()
+          .send(context.parent(), new EpochMessage.Saved(saved.checkpoint(), List.copyOf(reports)));
+      reports.clear();
+      reporters = 0;
+    }
+  }
+
+  public void received(int writer, EpochMessage.Append append, Payload bytes) {
+    replicaWriter.received(writer, append, bytes);
+  }
+
+  public void received(EpochMessage.Appended appended) {
+    replicaWriter.received(appended);
+  }
+
+  /** Stops writing. Nothing may be received afterwards. */
+  public void close() {
+    scope.abort();
+    var _ =
+        scope.ended().thenRun(() -> scheduler.start("discard", replicaWriter::discardUnfinished));
+  }
+
+  private CheckpointFileReport writeUntilDurable(
+      CheckpointFileName checkpointFile, boolean mayStripe, List<Snapshot> snapshots) {
+    CheckpointWriter.Context writing =
+        new CheckpointWriter.Context(
+            scope,
+            scheduler,
+            context.plan(),
+            context.plan().job(),
+            replicaWriter,
+            spares,
+            why -> problem = why);
+    for (int restarts = 0; ; restarts++) {
+      try {
+        Optional<CheckpointFileReport> report =
+            new CheckpointWriter(writing, checkpointFile, mayStripe, restarts).write(snapshots);
+        if (report.isPresent()) {
+          problem = "";
+          return report.get();
+        }
+      } catch (IOException | UncheckedIOException e) {
+        problem = String.valueOf(e.getMessage());
+        scope.sleep(RETRY_DELAY);
+      }
+    }
+  }
+}

@@ -1,0 +1,207 @@
+package tessera.core.checkpoint;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import tessera.core.shuffle.EpochContext;
+import tessera.core.shuffle.Grid;
+import tessera.core.spi.FileStore;
+import tessera.core.task.Scope;
+import tessera.core.wire.Member;
+import tessera.core.wire.Payload;
+import tessera.core.wire.Plan;
+
+/**
+ * Reads checkpoint files wherever they are, for one worker: on its own disk, in shared storage or
+ * on another worker's. Safe to use from any task.
+ */
+final class CheckpointReader {
+  private static final int FETCHES_AHEAD = 16;
+  private static final Duration OWN_DISK_PATIENCE = Duration.ofSeconds(2);
+  private static final int OWN_DISK_BYTES_PER_MILLI = 20_000;
+
+  /**
+   * The worker that reads, among those that can relay its requests.
+   *
+   * @param self its place in {@code relays}
+   */
+  private record Reader(List<String> relays, Grid grid, int self) {}
+
+  /** One that has timed out is not made again for other segments. */
+  private record Attempt(FetchClient.Route route, boolean lastTry) {}
+
+  private final Scope scope;
+  private final FetchClient fetchClient;
+  private final CheckpointDirectory directory;
+  private final long dataset;
+  private final Reader reader;
+  private final Map<String, String> addresses;
+  private final Map<String, Integer> members = new HashMap<>();
+  private final Set<Attempt> unanswered = ConcurrentHashMap.newKeySet();
+  private volatile boolean ownDiskIsSlow;
+
+  private CheckpointReader(
+      Scope scope,
+      FetchClient fetchClient,
+      CheckpointDirectory directory,
+      long dataset,
+      Reader reader,
+      Map<String, String> addresses) {
+    this.scope = scope;
+    this.fetchClient = fetchClient;
+    this.directory = directory;
+    this.dataset = dataset;
+    this.reader = reader;
+    this.addresses = addresses;
+    reader.relays.forEach(name -> members.put(name, members.size()));
+  }
+
+  /** For a restore. The addresses are those of the holders that are alive, by name. */
+  static CheckpointReader inEpoch(
+      EpochContext context, CheckpointStore store, Map<String, String> holders) {
+    Plan plan = context.plan();
+    Map<String, String> addresses = new HashMap<>(holders);
+    // A member's executor reads its worker's disk too, and has the connections already.
+    for (int member = 0; member < plan.members().size(); member++) {
+      addresses.put(plan.nameOf(member), plan.addressOf(member));
+    }
+    List<String> names = plan.members().stream().map(Member::name).toList();
+    Reader reader = new Reader(names, Grid.of(plan), context.self());
+    return new CheckpointReader(
+        context.scope(),
+        store.fetchClient(),
+        store.directoryFor(plan),
+        plan.job(),
+        reader,
+        addresses);
+  }
+
+  /** For re-replication. The addresses include this worker's own. */
+  static CheckpointReader outsideAnEpoch(
+      Scope scope,
+      CheckpointStore store,
+      long dataset,
+      String self,
+      Map<String, String> addresses) {
+    List<String> names = addresses.keySet().stream().sorted().toList();
+    Reader reader = new Reader(names, new Grid(names.size(), 1), names.indexOf(self));
+    return new CheckpointReader(
+        scope, store.fetchClient(), store.onDisk(dataset), dataset, reader, addresses);
+  }
+
+  /** A checkpoint file's places, in the order in which to ask them. */
+  List<String> bestFirst(Manifest.CheckpointFile checkpointFile) {
+    List<String> places = new ArrayList<>(checkpointFile.places());
+    if (!checkpointFile.isStriped()) {
+      // Readers spread over the copies, but one's own is best.
+      Collections.rotate(places, reader.self);
+      places.sort(Comparator.comparing(holder -> !isSelf(holder)));
+    }
+    // A holder that was left out of the epoch is likely to be slow, or hard to reach.
+    places.sort(Comparator.comparing(holder -> !members.containsKey(holder)));
+    return places;
+  }
+
+  /**
+   * As much of a stretch as a holder has, or nothing if it does not answer.
+   *
+   * @param lastTry whether every holder has been tried once already
+   */
+  Optional<List<Payload>> read(String holder, boolean lastTry, FileRange range) throws IOException {
+    if (holder.equals(Manifest.CheckpointFile.SHARED)) {
+      return Optional.of(readHere(range, true));
+    }
+    if (isSelf(holder)) {
+      return readOwnDisk(lastTry, range);
+    }
+    String address = addresses.get(holder);
+    if (address == null) {
+      return Optional.empty();
+    }
+    // The grid's paths are open already. A holder that is not a member is asked directly.
+    int first =
+        lastTry
+            ? reader.self
+            : reader.grid.next(reader.self, members.getOrDefault(holder, reader.self));
+    String via = first == reader.self ? holder : reader.relays.get(first);
+    FetchClient.Route route = new FetchClient.Route(addresses.getOrDefault(via, address), address);
+    Attempt attempt = new Attempt(route, lastTry);
+    if (unanswered.contains(attempt)) {
+      return Optional.empty();
+    }
+    Optional<List<Payload>> chunks = fetch(route, range);
+    if (chunks.isEmpty()) {
+      unanswered.add(attempt);
+    }
+    return chunks;
+  }
+
+  private boolean isSelf(String holder) {
+    return holder.equals(reader.relays.get(reader.self));
+  }
+
+  /** A disk that hangs or crawls is passed over like a silent holder, and waited for last. */
+  private Optional<List<Payload>> readOwnDisk(boolean lastTry, FileRange range) throws IOException {
+    if (lastTry) {
+      return Optional.of(readHere(range, false));
+    }
+    if (ownDiskIsSlow) {
+      return Optional.empty();
+    }
+    Duration patience = OWN_DISK_PATIENCE.plusMillis(range.bytes() / OWN_DISK_BYTES_PER_MILLI);
+    Optional<List<Payload>> chunks =
+        scope.await(fetchClient.readLocally(patience, () -> readHere(range, false)));
+    if (chunks.isEmpty()) {
+      ownDiskIsSlow = true;
+    }
+    return chunks;
+  }
+
+  private List<Payload> readHere(FileRange range, boolean shared) throws IOException {
+    List<Payload> chunks = new ArrayList<>();
+    try (FileStore.Reader file =
+        directory.files().open(directory.locationOf(range.checkpointFile()))) {
+      for (long at = 0; at < range.bytes(); at += range.chunkBytes()) {
+        CheckpointDirectory.read(file, range.offset() + at, range.lengthAt(at))
+            .ifPresent(chunks::add);
+      }
+    } catch (IOException e) {
+      // A worker's failing disk is one bad copy of several, but shared storage may yet come back.
+      if (shared && !(e instanceof NoSuchFileException)) {
+        throw e;
+      }
+    }
+    return chunks;
+  }
+
+  private Optional<List<Payload>> fetch(FetchClient.Route route, FileRange range) {
+    List<Payload> chunks = new ArrayList<>();
+    Queue<CompletableFuture<FetchClient.Outcome>> asked = new ArrayDeque<>();
+    for (long at = 0; at < range.bytes() || !asked.isEmpty(); ) {
+      for (; at < range.bytes() && asked.size() < FETCHES_AHEAD; at += range.chunkBytes()) {
+        asked.add(
+            fetchClient.ask(
+                route, dataset, range.checkpointFile(), range.offset() + at, range.lengthAt(at)));
+      }
+      FetchClient.Outcome outcome = scope.await(asked.remove());
+      if (!outcome.answered()) {
+
+        return Optional.empty();
+      }
+      outcome.bytes().ifPresent(chunks::add);
+    }
+    return Optional.of(chunks);
+  }
+}

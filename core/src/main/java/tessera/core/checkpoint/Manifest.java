@@ -1,0 +1,214 @@
+package tessera.core.checkpoint;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
+import tessera.core.wire.CheckpointFileName;
+import tessera.core.wire.EpochMessage;
+
+/**
+ * A checkpoint: where every partition's bytes are, and where the program stood.
+ *
+ * @param round the last numbered round that it includes
+ * @param history what the program had observed, encoded
+ * @param checkpointFiles all that the chains refer to, some perhaps from earlier checkpoints
+ * @param bytes how many this checkpoint wrote, copies aside
+ */
+public record Manifest(
+    long id,
+    long round,
+    byte[] history,
+    List<CheckpointFile> checkpointFiles,
+    List<Chain> chains,
+    long bytes) {
+  /**
+   * A file, and the workers on whose disks it is, its writer first; none if it is in shared
+   * storage.
+   *
+   * @param cellBytes 0 if every holder has a whole copy; otherwise see {@link Stripes}
+   */
+  public record CheckpointFile(
+      CheckpointFileName name, List<String> holders, int cellBytes, long bytes) {
+    /** Stands for shared storage where a holder's name is wanted. */
+    public static final String SHARED = "";
+
+    /** The holders, or else {@link #SHARED}. */
+    public List<String> places() {
+      return holders.isEmpty() ? List.of(SHARED) : holders;
+    }
+
+    public boolean isStriped() {
+      return cellBytes > 0;
+    }
+
+    /**
+     * The fewest of these workers' disks that must be lost to destroy it; 0 if it is lost already.
+     */
+    public int copiesAmong(Set<String> workers) {
+      int present = (int) holders.stream().filter(workers::contains).count();
+      if (!isStriped()) {
+        return present;
+      }
+      int whole = workers.contains(holders.getFirst()) ? 1 : 0;
+      int spareStripes = present - whole - Stripes.across(holders.size(), cellBytes).width();
+      return whole + Math.max(0, 1 + spareStripes);
+    }
+  }
+
+  /**
+   * The segments that, applied in order, give one partition of one table. A lasting chain goes on
+   * in the next epoch.
+   */
+  public record Chain(int table, int partition, boolean lasting, List<Segment> segments) {}
+
+  /** A stretch of a checkpoint file, with its CRC-32C. */
+  public record Segment(CheckpointFileName checkpointFile, long offset, long bytes, int crc) {
+    long end() {
+      return offset + bytes;
+    }
+
+    boolean matches(List<ByteBuffer> content) {
+      CRC32C sum = new CRC32C();
+      content.forEach(part -> sum.update(part.duplicate()));
+      return content.stream().mapToLong(ByteBuffer::remaining).sum() == bytes
+          && (int) sum.getValue() == crc;
+    }
+  }
+
+  /**
+   * A checkpoint file that stands in for another, on other disks.
+   *
+   * @param segments where each segment of the source that was still in use now lies
+   */
+  public record Relocation(
+      CheckpointFileName source, CheckpointFile checkpointFile, Map<Segment, Segment> segments) {
+    /** Lays the segments end to end, in a checkpoint file that each holder has whole. */
+    public static Relocation of(
+        CheckpointFileName source,
+        List<Segment> live,
+        CheckpointFileName name,
+        List<String> holders) {
+      Map<Segment, Segment> moved = new HashMap<>();
+      long bytes = 0;
+      for (Segment segment : live) {
+        moved.put(segment, new Segment(name, bytes, segment.bytes, segment.crc));
+        bytes += segment.bytes;
+      }
+      return new Relocation(source, new CheckpointFile(name, holders, 0, bytes), moved);
+    }
+  }
+
+  /** What a job's first checkpoint builds on. */
+  public static final Manifest EMPTY = new Manifest(0, 0, new byte[0], List.of(), List.of(), 0);
+
+  /** The files of a published table, in which each shard is one partition's chain. */
+  public static Manifest of(long id, List<EpochMessage.CheckpointFileReport> saved) {
+    return EMPTY.next(id, 0, new byte[0], saved);
+  }
+
+  /** What the first checkpoint of an epoch that restored this one builds on. */
+  public Manifest lastingPart() {
+    List<Chain> lasting = chains.stream().filter(Chain::lasting).toList();
+    return new Manifest(id, round, history, neededBy(lasting, checkpointFiles), lasting, 0);
+  }
+
+  /** The checkpoint that follows this one, from what the workers saved. */
+  public Manifest next(
+      long nextId,
+      long nextRound,
+      byte[] nextHistory,
+      List<EpochMessage.CheckpointFileReport> saved) {
+    Map<Long, Chain> nextChains = new TreeMap<>();
+    chains.forEach(chain -> nextChains.put(key(chain.table, chain.partition), chain));
+    List<CheckpointFile> nextCheckpointFiles = new ArrayList<>(checkpointFiles);
+    long written = 0;
+    for (EpochMessage.CheckpointFileReport report : saved) {
+      long checkpointFileBytes = 0;
+      for (EpochMessage.ChainChange change : report.changes()) {
+        checkpointFileBytes += change.bytes();
+        nextChains.compute(
+            key(change.table(), change.partition()),
+            (_, chain) ->
+                changed(
+                    chain == null ? List.of() : chain.segments, report.checkpointFile(), change));
+      }
+      nextCheckpointFiles.add(
+          new CheckpointFile(
+              report.checkpointFile(), report.holders(), report.cellBytes(), checkpointFileBytes));
+      written += checkpointFileBytes;
+    }
+    nextChains.values().removeIf(chain -> chain.segments.isEmpty());
+    List<Chain> kept = List.copyOf(nextChains.values());
+    return new Manifest(
+        nextId, nextRound, nextHistory, neededBy(kept, nextCheckpointFiles), kept, written);
+  }
+
+  /** The same checkpoint, with some of its checkpoint files elsewhere. */
+  public Manifest relocated(List<Relocation> relocations) {
+    Map<Segment, Segment> moved = new HashMap<>();
+    List<CheckpointFile> all = new ArrayList<>(checkpointFiles);
+    for (Relocation relocation : relocations) {
+      moved.putAll(relocation.segments);
+      all.add(relocation.checkpointFile);
+    }
+    List<Chain> next = new ArrayList<>();
+    for (Chain chain : chains) {
+      List<Segment> segments =
+          chain.segments.stream().map(each -> moved.getOrDefault(each, each)).toList();
+      next.add(new Chain(chain.table, chain.partition, chain.lasting, segments));
+    }
+    return new Manifest(id, round, history, neededBy(next, all), next, bytes);
+  }
+
+  /** The segments that are in use, in the order in which they lie in their checkpoint files. */
+  public Map<CheckpointFileName, List<Segment>> segmentsByCheckpointFile() {
+    return chains.stream()
+        .flatMap(chain -> chain.segments.stream())
+        .sorted(Comparator.comparingLong(Segment::offset))
+        .collect(Collectors.groupingBy(Segment::checkpointFile));
+  }
+
+  private static List<CheckpointFile> neededBy(
+      List<Chain> chains, List<CheckpointFile> checkpointFiles) {
+    Set<CheckpointFileName> needed = new HashSet<>();
+    chains.forEach(chain -> chain.segments.forEach(each -> needed.add(each.checkpointFile)));
+    return checkpointFiles.stream()
+        .filter(checkpointFile -> needed.contains(checkpointFile.name))
+        .toList();
+  }
+
+  /** How many of these workers' disks can be lost without losing this, if it is on their disks. */
+  public OptionalInt survivableDiskLosses(Set<String> workers) {
+    return checkpointFiles.stream()
+        .filter(checkpointFile -> !checkpointFile.holders.isEmpty())
+        .mapToInt(checkpointFile -> Math.max(0, checkpointFile.copiesAmong(workers) - 1))
+        .min();
+  }
+
+  private static Chain changed(
+      List<Segment> before, CheckpointFileName checkpointFile, EpochMessage.ChainChange change) {
+    int from = Math.min(before.size(), change.dropsOldest());
+    int to = Math.max(from, before.size() - change.dropsNewest());
+    List<Segment> segments = new ArrayList<>(before.subList(from, to));
+    Segment added = new Segment(checkpointFile, change.offset(), change.bytes(), change.crc());
+    if (change.renews().isPresent()) {
+      segments.set(change.renews().get(), added);
+    } else if (change.bytes() > 0) {
+      segments.add(added);
+    }
+    return new Chain(change.table(), change.partition(), change.lasting(), segments);
+  }
+
+  private static long key(int table, int partition) {
+    return (long) partition << 32 | table;
+  }
+}

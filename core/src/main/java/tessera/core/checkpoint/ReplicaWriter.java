@@ -1,0 +1,159 @@
+package tessera.core.checkpoint;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.rpc.Streams;
+import tessera.core.shuffle.EpochContext;
+import tessera.core.spi.FileStore;
+import tessera.core.task.Scope;
+import tessera.core.task.TaskQueue;
+import tessera.core.wire.CheckpointFileName;
+import tessera.core.wire.EpochMessage.Append;
+import tessera.core.wire.EpochMessage.Appended;
+import tessera.core.wire.Payload;
+import tessera.core.wire.Plan;
+
+/**
+ * Writes copies of checkpoint files for one epoch: this worker's to wherever they go, and its
+ * group's to its own disk. A copy is acknowledged as whole only once it is durable. Lives on the
+ * loop.
+ */
+final class ReplicaWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaWriter.class);
+  private final Scope scope;
+  private final Streams streams;
+  private final CheckpointStore store;
+  private final Plan plan;
+  private final int self;
+  private final Map<Source, Copy> byWriter = new LinkedHashMap<>();
+  private final Map<Long, Consumer<String>> unanswered = new HashMap<>();
+  private long nextId;
+
+  /** A writer may be saving a checkpoint and a published table at once. */
+  private record Source(int writer, long dataset) {}
+
+  /** The scope is the {@link CheckpointParticipant}'s, and not the seat's. */
+  ReplicaWriter(Scope scope, EpochContext context, CheckpointStore store) {
+    this.scope = scope;
+    this.store = store;
+    streams = context.streams();
+    self = context.self();
+    plan = context.plan();
+  }
+
+  /** From a task: hands over the next bytes of a copy. The loop answers with a problem, or "". */
+  void append(
+      int holder,
+      long dataset,
+      CheckpointFileName checkpointFile,
+      CheckpointEncoder.Chunk chunk,
+      Consumer<String> answer) {
+    Payload bytes = chunk.bytes();
+    scope.post(
+        () -> {
+          Append append =
+              new Append(++nextId, dataset, checkpointFile, chunk.offset(), chunk.last());
+          unanswered.put(append.id(), answer);
+          if (holder == self) {
+            received(self, append, bytes);
+          } else {
+            streams.send(holder, append, bytes);
+          }
+        });
+  }
+
+  void received(int writer, Append append, Payload bytes) {
+    Copy copy =
+        byWriter.computeIfAbsent(
+            new Source(writer, append.dataset()), source -> new Copy(source.dataset));
+    copy.tasks.add(
+        _ -> {
+          Appended answer = new Appended(append.id(), copy.write(append, bytes));
+          bytes.recycle();
+          scope.post(writer == self ? () -> received(answer) : () -> streams.send(writer, answer));
+        });
+  }
+
+  void received(Appended appended) {
+    Consumer<String> answer = unanswered.remove(appended.id());
+    if (answer != null) {
+      answer.accept(appended.problem());
+    }
+  }
+
+  /** From a task, once the scope has ended: removes the copies that were cut short. */
+  void discardUnfinished() {
+    byWriter.values().forEach(Copy::discard);
+  }
+
+  /** The copy that one writer is making. Only its own queue touches it. */
+  private final class Copy {
+    final TaskQueue tasks = new TaskQueue(scope, "copy", 1);
+    private final boolean checkpoint;
+    private final CheckpointDirectory directory;
+    private FileStore.@Nullable Writer file;
+    private String location = "";
+    private String problem = "";
+    private boolean directoryMade;
+
+    Copy(long dataset) {
+      checkpoint = dataset == plan.job();
+      directory = checkpoint ? store.directoryFor(plan) : store.onDisk(dataset);
+    }
+
+    /** Returns a problem, or "". After one, appends are refused until the writer starts afresh. */
+    String write(Append append, Payload bytes) {
+      try {
+        if (append.offset() == 0) {
+          start(append.checkpointFile());
+        }
+        if (file != null) {
+          file.write(bytes.array(), 0, bytes.length());
+          if (append.last()) {
+            file.commit();
+            file = null;
+          }
+        }
+      } catch (IOException e) {
+        problem = e.toString();
+        LOG.warn(
+            "cannot write checkpoint file {}: {}", append.checkpointFile().fileName(), problem);
+        directoryMade = false;
+        discard();
+      }
+      return problem;
+    }
+
+    private void start(CheckpointFileName checkpointFile) throws IOException {
+      discard();
+      // Only the controller makes a shared one, or a stale worker could bring it back.
+      if ((!checkpoint || plan.spec().savesOnWorkers()) && !directoryMade) {
+        directory.files().makeDirectory(directory.location());
+        directoryMade = true;
+      }
+      location = directory.locationOf(checkpointFile);
+      file =
+          checkpoint
+              ? directory.files().createUncached(location)
+              : directory.files().create(location);
+      problem = "";
+    }
+
+    void discard() {
+      try (FileStore.Writer unfinished = file) {
+        file = null;
+        if (unfinished != null) {
+          directory.files().delete(location);
+        }
+      } catch (IOException _) {
+        // No manifest names it, so a sweep will remove it.
+      }
+    }
+  }
+}

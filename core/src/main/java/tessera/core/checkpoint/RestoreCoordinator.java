@@ -1,0 +1,94 @@
+package tessera.core.checkpoint;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tessera.core.step.Placement;
+import tessera.core.wire.CheckpointFileName;
+import tessera.core.wire.Wire;
+
+/** The controller's side of the step that fills every worker's tables from a checkpoint. */
+public final class RestoreCoordinator {
+  /** One worker's chains, and the addresses of the live holders of their checkpoint files. */
+  record Order(
+      List<Manifest.Chain> chains,
+      List<Manifest.CheckpointFile> checkpointFiles,
+      Map<String, String> addresses) {}
+
+  /**
+   * A copy or stripe that is missing or fails its checksum. The holder is empty for shared storage.
+   */
+  public record BadCopy(CheckpointFileName checkpointFile, String holder) {}
+
+  /**
+   * How a restore went.
+   *
+   * @param lost checkpoint files of which too many copies or stripes are bad
+   * @param unavailable checkpoint files whose only hope is a holder that did not answer
+   */
+  public record Result(
+      List<BadCopy> bad, List<CheckpointFileName> lost, List<CheckpointFileName> unavailable) {
+    public boolean isWhole() {
+      return lost.isEmpty() && unavailable.isEmpty();
+    }
+
+    Result plus(Result other) {
+      return new Result(
+          union(bad, other.bad), union(lost, other.lost), union(unavailable, other.unavailable));
+    }
+
+    private static <T> List<T> union(List<T> some, List<T> others) {
+      return Stream.concat(some.stream(), others.stream()).distinct().toList();
+    }
+  }
+
+  private RestoreCoordinator() {}
+
+  /**
+   * What to tell each worker.
+   *
+   * @param addresses of the workers that are alive, by name, whether or not they are in the epoch
+   */
+  public static Map<Integer, byte[]> orders(
+      Manifest manifest, Placement placement, Map<String, String> addresses) {
+    Map<CheckpointFileName, Manifest.CheckpointFile> checkpointFiles = new HashMap<>();
+    manifest
+        .checkpointFiles()
+        .forEach(checkpointFile -> checkpointFiles.put(checkpointFile.name(), checkpointFile));
+    Map<Integer, List<Manifest.Chain>> byOwner =
+        manifest.chains().stream()
+            .collect(Collectors.groupingBy(chain -> placement.ownerOf(chain.partition())));
+    Map<Integer, byte[]> orders = new TreeMap<>();
+    byOwner.forEach(
+        (owner, chains) -> {
+          List<Manifest.CheckpointFile> needed =
+              chains.stream()
+                  .flatMap(chain -> chain.segments().stream())
+                  .map(Manifest.Segment::checkpointFile)
+                  .distinct()
+                  .map(checkpointFiles::get)
+                  .toList();
+          Map<String, String> live = new TreeMap<>();
+          needed.stream()
+              .flatMap(checkpointFile -> checkpointFile.holders().stream())
+              .filter(addresses::containsKey)
+              .forEach(holder -> live.put(holder, addresses.get(holder)));
+          orders.put(owner, Wire.encode(Order.class, new Order(chains, needed, live)));
+        });
+    return orders;
+  }
+
+  /** A checkpoint file that cannot be had because too few of its holders are alive. */
+  public static Optional<Manifest.CheckpointFile> outOfReach(Manifest manifest, Set<String> alive) {
+    return manifest.checkpointFiles().stream()
+        .filter(
+            checkpointFile ->
+                !checkpointFile.holders().isEmpty() && checkpointFile.copiesAmong(alive) == 0)
+        .findFirst();
+  }
+}

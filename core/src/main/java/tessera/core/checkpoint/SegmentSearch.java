@@ -1,0 +1,124 @@
+package tessera.core.checkpoint;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import tessera.core.checkpoint.RestoreCoordinator.BadCopy;
+import tessera.core.wire.Payload;
+
+/**
+ * The search for one segment among its checkpoint file's holders. It comes from the first copy that
+ * passes its checksum, or else from stripes; no byte is handed on unchecked. For one task.
+ */
+final class SegmentSearch {
+  private final CheckpointReader reader;
+  private final Manifest.CheckpointFile checkpointFile;
+  private final Manifest.Segment segment;
+  private final Consumer<BadCopy> onBad;
+  private final Optional<StripedSegment> striped;
+  private final List<String> unheard;
+  private final List<Payload> held = new ArrayList<>();
+
+  SegmentSearch(
+      CheckpointReader reader,
+      Manifest.CheckpointFile checkpointFile,
+      Manifest.Segment segment,
+      Consumer<BadCopy> onBad) {
+    this.reader = reader;
+    this.checkpointFile = checkpointFile;
+    this.segment = segment;
+    this.onBad = onBad;
+    striped =
+        checkpointFile.isStriped()
+            ? Optional.of(new StripedSegment(checkpointFile, segment))
+            : Optional.empty();
+    unheard = new ArrayList<>(reader.bestFirst(checkpointFile));
+  }
+
+  /** The segment's bytes, which are valid until {@link #release}. */
+  Optional<InputStream> find() throws IOException {
+    // The only good copy may lie beyond a path that is still being repaired, or on a slow disk.
+    for (boolean lastTry : List.of(false, true)) {
+      for (String holder : List.copyOf(unheard)) {
+        // The writer comes first, and has even a striped checkpoint file whole.
+        int stripe = checkpointFile.holders().indexOf(holder) - 1;
+        Optional<List<ByteBuffer>> bytes =
+            checkpointFile.isStriped() && stripe >= 0
+                ? askForStripe(stripe, lastTry)
+                : askForCopy(holder, lastTry);
+        if (bytes.isPresent()) {
+          return bytes.map(SegmentSearch::streamOf);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** After a search that failed: whether some holder did not answer, and so may yet have it. */
+  boolean hasHope() {
+    return !unheard.isEmpty();
+  }
+
+  void release() {
+    held.forEach(Payload::recycle);
+  }
+
+  private Optional<List<ByteBuffer>> askForCopy(String holder, boolean lastTry) throws IOException {
+    return ask(
+            holder, lastTry, FileRange.of(segment), chunks -> segment.matches(contentsOf(chunks)))
+        .map(SegmentSearch::contentsOf);
+  }
+
+  /** Returns the segment, if this stripe completes it. */
+  private Optional<List<ByteBuffer>> askForStripe(int stripe, boolean lastTry) throws IOException {
+    StripedSegment stripes = striped.orElseThrow();
+    FileRange range = stripes.stretchOf(stripe);
+    return ask(holderOf(stripe), lastTry, range, range::isAllOf)
+        .flatMap(cells -> stripes.add(stripe, cells, corrupt -> blame(holderOf(corrupt))));
+  }
+
+  /** Returns what a holder has, if it answers and that is sound. */
+  private Optional<List<Payload>> ask(
+      String holder, boolean lastTry, FileRange range, Predicate<List<Payload>> isSound)
+      throws IOException {
+    Optional<List<Payload>> answer = reader.read(holder, lastTry, range);
+    if (answer.isEmpty()) {
+      return answer;
+    }
+    unheard.remove(holder);
+    if (!isSound.test(answer.get())) {
+      blame(holder);
+      return Optional.empty();
+    }
+    held.addAll(answer.get());
+    return answer;
+  }
+
+  private String holderOf(int stripe) {
+    return checkpointFile.holders().get(1 + stripe);
+  }
+
+  private void blame(String holder) {
+    onBad.accept(new BadCopy(checkpointFile.name(), holder));
+  }
+
+  private static List<ByteBuffer> contentsOf(List<Payload> chunks) {
+    return chunks.stream().map(Payload::contents).toList();
+  }
+
+  private static InputStream streamOf(List<ByteBuffer> bytes) {
+    List<InputStream> streams = new ArrayList<>();
+    for (ByteBuffer part : bytes) {
+      streams.add(new ByteArrayInputStream(part.array(), part.position(), part.remaining()));
+    }
+    return new SequenceInputStream(Collections.enumeration(streams));
+  }
+}

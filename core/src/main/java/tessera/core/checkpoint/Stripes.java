@@ -1,0 +1,63 @@
+package tessera.core.checkpoint;
+
+import java.util.Arrays;
+import java.util.List;
+import tessera.core.table.primitive.Bytes;
+import tessera.core.wire.Payload;
+
+/**
+ * How a large checkpoint file is spread, so that it survives any two lost disks for little more
+ * than one copy sent. Its writer keeps it whole. It is also cut into cells, which are dealt out to
+ * {@code width} other workers, and one more gets the exclusive or of each row of cells:
+ *
+ * <pre>
+ * writer   stripe 0   stripe 1   stripe 2   parity
+ * ABCDE    A          B          C          A^B^C
+ *          D          E                     D^E
+ * </pre>
+ *
+ * <p>Two lost disks either spare the writer's, or take at most one of the others.
+ */
+record Stripes(int width, int cellBytes) {
+  /**
+   * The stripes of a checkpoint file with this many holders, its writer and its parity among them.
+   */
+  static Stripes across(int holders, int cellBytes) {
+    return new Stripes(holders - 2, cellBytes);
+  }
+
+  int rowBytes() {
+    return width * cellBytes;
+  }
+
+  /**
+   * How much a stripe holds of a checkpoint file's first bytes. The parity is stripe number width.
+   */
+  long stripeBytes(int stripe, long checkpointFileBytes) {
+    long intoCell = checkpointFileBytes % rowBytes() - (long) (stripe % width) * cellBytes;
+    return checkpointFileBytes / rowBytes() * cellBytes + Math.clamp(intoCell, 0, cellBytes);
+  }
+
+  /** The first bytes of the exclusive or of some cells. A short one counts as ending in zeros. */
+  static Payload exclusiveOr(List<Payload> cells, int bytes) {
+    Payload result = Payload.withRoomFor(bytes);
+    byte[] sum = result.array();
+    Arrays.fill(sum, 0, bytes, (byte) 0);
+    for (Payload cell : cells) {
+      addInto(sum, cell.array(), 0, Math.min(bytes, cell.length()));
+    }
+    result.buffer().position(bytes);
+    return result;
+  }
+
+  static void addInto(byte[] sum, byte[] cells, int from, int bytes) {
+    // By words: the compiler does not vectorise a loop over two arrays at different offsets.
+    int i = 0;
+    for (; i <= bytes - Long.BYTES; i += Long.BYTES) {
+      Bytes.putLong(sum, i, Bytes.getLong(sum, i) ^ Bytes.getLong(cells, from + i));
+    }
+    for (; i < bytes; i++) {
+      sum[i] ^= cells[from + i];
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package tessera.core.coordinator;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tessera.core.coordinator.job.LeaderContext;
+import tessera.core.coordinator.job.RetryPolicy;
+import tessera.core.driver.DriverMessage;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.process.ProcessPool;
+import tessera.core.spi.Launcher;
+import tessera.core.wire.Failure;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.JobState;
+import tessera.core.wire.ProcessExit;
+import tessera.core.wire.Status;
+import tessera.core.wire.Wire;
+
+/**
+ * Jobs that are being checked before they are recorded. That runs their {@code declare}, so it is
+ * done by a driver. One that hangs there shows in the status, and can be cancelled. Lives on the
+ * loop.
+ */
+final class Admissions {
+  private static final int MOST_ABORTED = 50;
+
+  /** One that was cancelled or lost its driver. It is in no record, so a new leader forgets it. */
+  private record Aborted(long submission, Failure failure, Status.Job status) {}
+
+  private final LeaderContext cluster;
+  private final Map<String, Attempt> open = new LinkedHashMap<>();
+  private final SequencedMap<String, Aborted> aborted = new LinkedHashMap<>();
+
+  Admissions(LeaderContext cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Calls back once, unless the term ends first. The request is made anew for each driver. */
+  void admit(
+      JobSpec spec,
+      Supplier<DriverMessage.Admit> request,
+      Consumer<JobMetadata.Submitted> onAdmitted,
+      Consumer<Failure> onRefused) {
+    aborted.remove(spec.name());
+    open.put(spec.name(), new Attempt(spec, request, onAdmitted, onRefused));
+  }
+
+  /** Why this very submission was given up, for a client that has sent it again. */
+  Optional<Failure> abortOf(JobSpec spec) {
+    return Optional.ofNullable(aborted.get(spec.name()))
+        .filter(each -> each.submission == spec.submission())
+        .map(Aborted::failure);
+  }
+
+  /** Whether another submission of that name is being checked. */
+  boolean hasNamesake(JobSpec spec) {
+    Attempt attempt = open.get(spec.name());
+    return attempt != null && attempt.spec.submission() != spec.submission();
+  }
+
+  boolean isOpen(String name) {
+    return open.containsKey(name);
+  }
+
+  boolean wasAborted(String name) {
+    return aborted.containsKey(name);
+  }
+
+  void cancel(String name) {
+    Attempt attempt = open.get(name);
+    if (attempt != null) {
+      attempt.abort(
+          JobState.CANCELLED, new Failure(Failure.Kind.ERROR, name + " was cancelled", ""));
+    }
+  }
+
+  /** Those that were aborted, and then those that are open. */
+  List<Status.Job> status() {
+    return Stream.concat(
+            aborted.values().stream().map(Aborted::status),
+            open.values().stream().map(Attempt::status))
+        .toList();
+  }
+
+  void close() {
+    open.values().forEach(attempt -> attempt.driver.release(false));
+    open.clear();
+  }
+
+  private final class Attempt implements Launcher.Listener {
+    private final JobSpec spec;
+    private final Supplier<DriverMessage.Admit> request;
+    private final Consumer<JobMetadata.Submitted> onAdmitted;
+    private final Consumer<Failure> onRefused;
+    private final RetryPolicy retries = new RetryPolicy(false);
+    private final long sinceNanos = cluster.environment().scheduler().nowNanos();
+    private ProcessPool.Lease driver;
+
+    Attempt(
+        JobSpec spec,
+        Supplier<DriverMessage.Admit> request,
+        Consumer<JobMetadata.Submitted> onAdmitted,
+        Consumer<Failure> onRefused) {
+      this.spec = spec;
+      this.request = request;
+      this.onAdmitted = onAdmitted;
+      this.onRefused = onRefused;
+      driver = startDriver();
+    }
+
+    private ProcessPool.Lease startDriver() {
+      var lease = cluster.drivers().acquire(DriverMessage.demand(spec, spec.codeId()), this);
+
+      lease.send(Wire.encode(DriverMessage.ToDriver.class, request.get()));
+      return lease;
+    }
+
+    @Override
+    public void received(byte[] bytes) {
+      DriverMessage.ToLeader message = Wire.decode(DriverMessage.ToLeader.class, bytes);
+      open.remove(spec.name());
+      if (message instanceof DriverMessage.Failed(Failure failure)) {
+        driver.release(failure.kind() == Failure.Kind.BAD_INPUT);
+        onRefused.accept(failure);
+      } else {
+        driver.release(true);
+        onAdmitted.accept(((DriverMessage.Admitted) message).job());
+      }
+    }
+
+    @Override
+    public void exited(ProcessExit exit) {
+      if (retries.mayRetry(exit.cause(), 0)) {
+        driver = startDriver();
+      } else {
+        String description = RetryPolicy.describe("declare", "the driver", exit);
+        abort(JobState.FAILED, RetryPolicy.failure(description, exit));
+      }
+    }
+
+    void abort(JobState state, Failure failure) {
+      driver.release(false);
+      open.remove(spec.name());
+      String detail = state == JobState.FAILED ? failure.message() : "";
+      aborted.put(spec.name(), new Aborted(spec.submission(), failure, status(state, detail)));
+      if (aborted.size() > MOST_ABORTED) {
+        aborted.pollFirstEntry();
+      }
+      onRefused.accept(failure);
+    }
+
+    Status.Job status() {
+      long seconds = (cluster.environment().scheduler().nowNanos() - sinceNanos) / 1_000_000_000;
+      return status(JobState.WAITING, "its driver has been in declare for " + seconds + " s");
+    }
+
+    private Status.Job status(JobState state, String detail) {
+      return new Status.Job(spec.name(), 0, spec.code(), state, 0, 0, detail, List.of(), List.of());
+    }
+  }
+}

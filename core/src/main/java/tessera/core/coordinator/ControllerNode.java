@@ -1,0 +1,240 @@
+package tessera.core.coordinator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.coordinator.assignment.MemberRanks;
+import tessera.core.coordinator.catalog.Catalog;
+import tessera.core.coordinator.job.LeaderContext;
+import tessera.core.coordinator.job.StorageCleanup;
+import tessera.core.coordinator.membership.Exclusions;
+import tessera.core.coordinator.membership.FailureDetector;
+import tessera.core.coordinator.membership.SlowMachines;
+import tessera.core.driver.DriverMessage;
+import tessera.core.metadata.Term;
+import tessera.core.process.LogFile;
+import tessera.core.process.ProcessPool;
+import tessera.core.rpc.Forwarder;
+import tessera.core.rpc.Peers;
+import tessera.core.shuffle.ShuffleSettings;
+import tessera.core.spi.Environment;
+import tessera.core.spi.Launcher;
+import tessera.core.spi.MetadataStore;
+import tessera.core.spi.Network.Connection;
+import tessera.core.task.Ticks;
+import tessera.core.wire.Identity;
+import tessera.core.wire.Member;
+import tessera.core.wire.Message;
+import tessera.core.wire.Payload;
+import tessera.core.wire.Permissions;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+
+/**
+ * A controller. It always listens to workers, so that it knows them if it is elected, and has a
+ * {@link Leader} while it leads. It runs no job's code: that is for its drivers and sidecars. Lives
+ * on the loop.
+ */
+public final class ControllerNode {
+  private static final Logger LOG = LoggerFactory.getLogger(ControllerNode.class);
+
+  /** One for the job that is running, and one for the next to be admitted. */
+  private static final int IDLE_DRIVERS = 2;
+
+  private final Environment environment;
+  private final ControllerSettings settings;
+  private final ShuffleSettings shuffleSettings;
+  private final Peers peers;
+  private final LogFile log;
+  private final Forwarder forwarder;
+  private final FailureDetector failureDetector = new FailureDetector();
+  private final Controllers controllers;
+  private final ProcessPool drivers;
+  private final Sidecars sidecars;
+  private @Nullable Leader leader;
+  private OpenRequests open = new OpenRequests();
+  private long termsLed;
+
+  /**
+   * Makes a controller that stands by.
+   *
+   * @param quorumParticipant until this first votes, the others do not list the controller, because
+   *     whoever restarts controllers in turn takes that as leave to go on
+   */
+  public ControllerNode(
+      Environment environment,
+      Launcher launcher,
+      ControllerSettings settings,
+      ShuffleSettings shuffleSettings,
+      QuorumParticipant quorumParticipant) {
+    this.environment = environment;
+    this.settings = settings;
+    this.shuffleSettings = shuffleSettings;
+    peers = new Peers(environment.scheduler(), environment.network(), new Listener());
+    log = new LogFile(environment, settings.stateDirectory());
+    forwarder = new Forwarder(environment.scheduler(), peers);
+    drivers = new ProcessPool(launcher, Optional.of(DriverMessage.OPTIONS), IDLE_DRIVERS);
+    sidecars = new Sidecars(launcher);
+    controllers =
+        new Controllers(settings, environment.network(), peers, quorumParticipant, this::childPids);
+  }
+
+  private List<Long> childPids() {
+    return Stream.concat(drivers.pids().stream(), sidecars.pids().stream()).toList();
+  }
+
+  public void start() {
+    drivers.startSpare();
+    peers.listen();
+    Ticks.every(environment.scheduler(), this::tick);
+  }
+
+  /** This controller has been elected. It takes over every job in the metadata store. */
+  public void lead(MetadataStore metadata) {
+    standBy();
+    LOG.info("leading in term {}", metadata.term());
+    Term term = new Term(metadata, settings.incarnation() + ++termsLed);
+    Exclusions exclusions = new Exclusions(failureDetector);
+    LeaderContext cluster =
+        new LeaderContext(
+            environment,
+            peers,
+            drivers,
+            failureDetector,
+            exclusions,
+            new SlowMachines(failureDetector),
+            new MemberRanks(),
+            term,
+            new StorageCleanup(environment, term),
+            new Catalog(term, failureDetector, exclusions),
+            shuffleSettings);
+    leader = new Leader(cluster, controllers, forwarder);
+  }
+
+  /** This controller may no longer be the leader. */
+  public void standBy() {
+    if (leader != null) {
+      LOG.info("standing by");
+      leader.close();
+      leader = null;
+      // Some of that term's requests will never be answered.
+      open = new OpenRequests();
+    }
+  }
+
+  /** Whether it leads, but hears from no worker and from no other controller. */
+  public boolean leadsNobody() {
+    return leader != null && failureDetector.names().isEmpty() && !controllers.hearsOthers();
+  }
+
+  private void tick() {
+    List<Member> silent = failureDetector.tick();
+    if (failureDetector.names().size() > shuffleSettings.mostHeardDirectly()) {
+      silent.forEach(worker -> peers.hangUp(worker.address()));
+      // It has no path of its own to most workers, and one may be slow to open.
+      peers.tick(settings.controllers());
+    }
+    Message summons = new Message.HeartbeatProbe(environment.network().address());
+    failureDetector.summon().forEach(worker -> peers.send(worker, summons));
+    Optional<Message.SidecarJobs> sidecarJobs =
+        Optional.ofNullable(leader).flatMap(Leader::sidecarJobs);
+    controllers.tick(leader != null, sidecarJobs);
+    sidecarJobs.ifPresent(sidecars::follow);
+    sidecars.tick();
+    drivers.tick();
+    if (leader != null) {
+      leader.tick();
+    }
+  }
+
+  private Message.ControllerHeartbeat controllerHeartbeat() {
+    return new Message.ControllerHeartbeat(controllers.self(leader != null), Optional.empty());
+  }
+
+  private void heard(Connection from, Message.Heartbeat heartbeat) {
+    boolean known = failureDetector.heard(heartbeat);
+    Optional<Message.Directive> directive =
+        known && leader != null ? leader.heard(heartbeat) : Optional.empty();
+    Peers.reply(from, directive.isPresent() ? directive.get() : controllerHeartbeat());
+  }
+
+  private void heard(Connection from, Message.Heartbeats bundle) {
+    List<Message.Directive> directives = new ArrayList<>();
+    for (Message.Heartbeat heartbeat : bundle.heartbeats()) {
+      if (failureDetector.heardThrough(bundle.heartbeatRelay(), heartbeat) && leader != null) {
+        leader.heard(heartbeat).ifPresent(directives::add);
+      }
+    }
+    bundle.refusing().forEach(worker -> failureDetector.refused(bundle.heartbeatRelay(), worker));
+    if (!directives.isEmpty()) {
+      Peers.reply(from, new Message.Directives(directives));
+    }
+  }
+
+  private void asked(Connection from, Identity asker, Message.ClientRequest ask) {
+    Request request = ask.request();
+    long id = ask.id();
+    Consumer<Reply> client = reply -> Peers.reply(from, new Message.ClientReply(id, reply));
+    Optional<Reply> refusal = Permissions.refusal(asker.role(), request);
+    if (refusal.isPresent()) {
+      client.accept(refusal.get());
+    } else if (request instanceof Request.Log own && own.node().equals(settings.name())) {
+      open.admit(from, asker, request, client, admitted -> log.answer(own, admitted));
+    } else if (leader == null) {
+      client.accept(new Reply.NotLeader(controllers.problem()));
+    } else {
+      Leader leading = leader;
+      open.admit(from, asker, request, client, admitted -> leading.asked(request, admitted));
+    }
+  }
+
+  private final class Listener implements Peers.Listener {
+    @Override
+    public void received(Connection from, Message message, Payload payload) {
+      switch (message) {
+        case Message.Heartbeat heartbeat -> heard(from, heartbeat);
+        case Message.Heartbeats bundle -> heard(from, bundle);
+        case Message.ClientRequest ask -> from.peer().ifPresent(asker -> asked(from, asker, ask));
+        case Message.ClientReply answer -> forwarder.answered(answer);
+        case Message.ControllerHeartbeat controllerHeartbeat -> {
+          controllers.heard(controllerHeartbeat.controller());
+          controllerHeartbeat.sidecars().ifPresent(sidecars::follow);
+        }
+        case Message.Envelope envelope -> {
+          if (leader != null) {
+            leader.received(from, envelope);
+          }
+        }
+        case Message.Hello _,
+            Message.Detour _,
+            Message.DetourRequest _,
+            Message.DetourOffer _,
+            Message.Directive _,
+            Message.Directives _,
+            Message.HeartbeatProbe _,
+            Message.Fetch _,
+            Message.Fetched _ ->
+            LOG.debug("a controller has no use for a {}", message.getClass().getSimpleName());
+      }
+    }
+
+    @Override
+    public void lost(String address, boolean refused) {
+      if (refused) {
+        failureDetector.refused(address);
+        controllers.refused(address);
+      } else if (failureDetector.expectsConnectionFrom(address)) {
+        // A closed connection proves nothing, but a port that refuses the next one does.
+        environment.scheduler().post(() -> peers.send(address, controllerHeartbeat()));
+      }
+      if (leader != null) {
+        leader.lost(address);
+      }
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package tessera.core.coordinator;
+
+import java.util.List;
+
+/**
+ * Who a controller is.
+ *
+ * @param incarnation a random number for this process
+ * @param dashboard its dashboard's URL, or empty
+ * @param controllers every controller's address, its own included
+ */
+public record ControllerSettings(
+    String name,
+    long incarnation,
+    long pid,
+    String stateDirectory,
+    String dashboard,
+    List<String> controllers) {}

@@ -1,0 +1,64 @@
+package tessera.core.coordinator;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tessera.core.coordinator.job.JobRun;
+import tessera.core.coordinator.job.LeaderContext;
+import tessera.core.metadata.JobMetadata;
+
+/** The leader's jobs, by name and oldest first, stopped ones included. Lives on the loop. */
+final class Jobs {
+  private final LeaderContext cluster;
+  private final Map<String, JobRun> byName = new LinkedHashMap<>();
+  private long horizon;
+
+  Jobs(LeaderContext cluster) {
+    this.cluster = cluster;
+    horizon = cluster.term().nextStamp();
+  }
+
+  void inherit() {
+    JobMetadata.inherited(cluster.term(), cluster.environment().scheduler())
+        .forEach(metadata -> add(metadata, "a new controller took over"));
+  }
+
+  /**
+   * Lists a job that the metadata store has, in the place of any namesake.
+   *
+   * @param cause why it is not running already, should it have run before
+   */
+  JobRun add(JobMetadata metadata, String cause) {
+    JobRun job = new JobRun(cluster, metadata, cause);
+    byName.put(job.name(), job);
+    horizon = Math.max(horizon, metadata.id + 1);
+    return job;
+  }
+
+  void forget(JobRun job) {
+    byName.remove(job.name());
+  }
+
+  Collection<JobRun> all() {
+    return byName.values();
+  }
+
+  Stream<JobRun> underWay() {
+    return all().stream().filter(job -> !job.state().stopped());
+  }
+
+  Optional<JobRun> named(String name) {
+    return Optional.ofNullable(byName.get(name));
+  }
+
+  Optional<JobRun> withId(long id) {
+    return all().stream().filter(job -> job.metadata().id == id).findFirst();
+  }
+
+  /** Every job with a lower id is listed, or has been forgotten. */
+  long horizon() {
+    return horizon;
+  }
+}

@@ -1,0 +1,225 @@
+package tessera.core.coordinator;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.coordinator.job.JobRun;
+import tessera.core.coordinator.job.LeaderContext;
+import tessera.core.coordinator.membership.HeartbeatRelaySelection;
+import tessera.core.metadata.EventLog;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Term;
+import tessera.core.rpc.Forwarder;
+import tessera.core.spi.Network.Connection;
+import tessera.core.task.Ticks;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.JobState;
+import tessera.core.wire.Member;
+import tessera.core.wire.Message;
+import tessera.core.wire.Processes;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+
+/**
+ * The leading controller, for one term. It ticks the jobs, hands them what workers say, and answers
+ * each heartbeat with a directive. Clients go to its {@link Requests}. Lives on the loop.
+ *
+ * <p>If {@link RollbackCheck} halts it, it does nothing more but tell clients why.
+ */
+final class Leader {
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+  private static final int REVIEW_TICKS = 5;
+
+  private final LeaderContext cluster;
+  private final Jobs jobs;
+  private final Submissions submissions;
+  private final RollbackCheck rollbackCheck;
+  private final Drains drains;
+  private final Requests requests;
+  private final HeartbeatRelaySelection relaySelection;
+
+  private List<Processes.Request> requested = List.of();
+  private long requestedStamp;
+
+  Leader(LeaderContext cluster, Controllers controllers, Forwarder forwarder) {
+    this.cluster = cluster;
+    requestedStamp = cluster.term().nextStamp();
+    jobs = new Jobs(cluster);
+    submissions = new Submissions(cluster, jobs, this::updateRequests);
+    rollbackCheck = new RollbackCheck(cluster.term(), controllers);
+    drains = new Drains(cluster, () -> requestedStamp = cluster.term().nextStamp());
+    requests =
+        new Requests(cluster, jobs, submissions, drains, rollbackCheck, controllers, forwarder);
+    relaySelection =
+        new HeartbeatRelaySelection(
+            cluster.failureDetector(),
+            cluster.exclusions(),
+            cluster.shuffleSettings().mostHeardDirectly());
+    relaySelection.review(Optional.empty());
+    if (rollbackCheck.halt().isEmpty()) {
+      drains.inherit();
+      cluster.catalog().inherit();
+      jobs.inherit();
+      cluster.storageCleanup().inherit();
+    }
+    cluster.failureDetector().heartbeats().forEach(this::vet);
+  }
+
+  void tick() {
+    if (rollbackCheck.halt().isPresent()) {
+      return;
+    }
+    cluster.slowMachines().tick();
+    cluster
+        .catalog()
+        .tick(version -> jobs.all().stream().anyMatch(job -> job.metadata().hasPinned(version)));
+    drains.tick();
+    if (cluster.failureDetector().now() % REVIEW_TICKS == 0) {
+      relaySelection.review(seated());
+    }
+    for (JobRun job : jobs.all()) {
+      job.tick();
+      EventLog events = job.metadata().events;
+      if (cluster.failureDetector().now() % Ticks.PER_SECOND == 0 && events.hasUnwritten()) {
+        cluster.term().write(events.flush(new Term.Changes()));
+      }
+    }
+    updateRequests();
+  }
+
+  /** Nothing while it is halted, since it then knows no jobs. */
+  Optional<Message.SidecarJobs> sidecarJobs() {
+    List<JobSpec> specs =
+        jobs.underWay()
+            .filter(job -> job.metadata().job().needs().sidecar())
+            .map(job -> job.metadata().spec().withoutJar())
+            .toList();
+    return Optional.of(new Message.SidecarJobs(cluster.term().mark().term(), specs))
+        .filter(_ -> rollbackCheck.halt().isEmpty());
+  }
+
+  Optional<Message.Directive> heard(Message.Heartbeat heartbeat) {
+    vet(heartbeat);
+    if (rollbackCheck.halt().isPresent()) {
+      return Optional.empty();
+    }
+    passOnFailures(heartbeat);
+    for (Message.ReplicaReport report : heartbeat.replicaReports()) {
+      jobs.all().forEach(job -> job.rereplication().received(heartbeat.worker(), report));
+      cluster.catalog().received(heartbeat.worker(), report);
+    }
+    // On a large cluster the jobs wait for their tick: each look costs a pass over the workers.
+    if (cluster.failureDetector().names().size() <= cluster.shuffleSettings().mostHeardDirectly()) {
+      jobs.all().forEach(JobRun::executorsChanged);
+    }
+    updateRequests();
+    return Optional.of(directiveFor(heartbeat));
+  }
+
+  private Message.Directive directiveFor(Message.Heartbeat heartbeat) {
+    return new Message.Directive(
+        cluster.environment().network().address(),
+        cluster.term().mark(),
+        Math.max(jobs.horizon(), cluster.catalog().horizon()),
+        cluster.failureDetector().heartbeatTicks(),
+        relaySelection.routeFor(heartbeat),
+        jobs.all().stream().flatMap(job -> job.directiveFor(heartbeat.worker()).stream()).toList(),
+        cluster.catalog().retentionFor(heartbeat.worker()),
+        Stream.concat(
+                jobs.all().stream()
+                    .flatMap(job -> job.rereplication().tasksFor(heartbeat.worker()).stream()),
+                cluster.catalog().tasksFor(heartbeat.worker()))
+            .toList(),
+        new Processes.Requests(
+            requestedStamp,
+            requested,
+            heartbeat.processes().executors().stream()
+                .map(Processes.Report::job)
+                .filter(
+                    id -> jobs.withId(id).filter(job -> job.state() == JobState.DONE).isPresent())
+                .toList()));
+  }
+
+  /** A new request for executors is sent at once, without waiting for the next heartbeats. */
+  private void updateRequests() {
+    List<Processes.Request> before = requested;
+    requested = jobs.all().stream().flatMap(job -> job.executorRequest().stream()).toList();
+    if (!requested.equals(before)) {
+      requestedStamp = cluster.term().nextStamp();
+    }
+    if (before.containsAll(requested)) {
+      return;
+    }
+    Map<String, List<Message.Directive>> byHeartbeatRelay = new TreeMap<>();
+    for (Message.Heartbeat heartbeat : cluster.failureDetector().heartbeats()) {
+      Message.Directive directive = directiveFor(heartbeat);
+      List<String> heartbeatRelays = directive.route().working();
+      if (heartbeatRelays.isEmpty()) {
+        cluster.peers().send(heartbeat.worker().address(), directive);
+      } else {
+        byHeartbeatRelay
+            .computeIfAbsent(heartbeatRelays.getFirst(), _ -> new ArrayList<>())
+            .add(directive);
+      }
+    }
+    byHeartbeatRelay.forEach(
+        (address, all) -> cluster.peers().send(address, new Message.Directives(all)));
+  }
+
+  void received(Connection from, Message.Envelope envelope) {
+    jobs.withId(envelope.job()).ifPresent(job -> job.received(from, envelope));
+  }
+
+  void lost(String address) {
+    jobs.all().forEach(job -> job.lost(address));
+  }
+
+  void asked(Request request, Consumer<Reply> client) {
+    requests.answer(request, client);
+  }
+
+  void close() {
+    cluster.term().end();
+    submissions.close();
+    jobs.all().forEach(JobRun::close);
+    cluster.storageCleanup().close();
+    requests.close();
+  }
+
+  private void vet(Message.Heartbeat heartbeat) {
+    Optional<RollbackCheck.Halt> halt =
+        rollbackCheck.vet(heartbeat.worker().name(), heartbeat.seen());
+    if (halt.isPresent()) {
+      LOG.error(halt.get().reason());
+      close();
+    }
+  }
+
+  private void passOnFailures(Message.Heartbeat heartbeat) {
+    Member worker = heartbeat.worker();
+    for (Message.JobProgress progress : heartbeat.jobs()) {
+      if (progress.failure().isPresent()) {
+        jobs.withId(progress.job())
+            .ifPresent(job -> job.reported(worker, progress.epoch(), progress.failure().get()));
+      }
+    }
+  }
+
+  /**
+   * The members of the largest job. They count while it recovers: that is when heartbeat relays
+   * change.
+   */
+  private Optional<List<Member>> seated() {
+    return jobs.underWay()
+        .flatMap(job -> job.metadata().owners.get().stream())
+        .map(JobMetadata.Owners::members)
+        .max(Comparator.comparingInt(List::size));
+  }
+}

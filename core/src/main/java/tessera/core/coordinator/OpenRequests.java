@@ -1,0 +1,76 @@
+package tessera.core.coordinator;
+
+import java.util.function.Consumer;
+import tessera.core.spi.Network.Connection;
+import tessera.core.task.FairQuota;
+import tessera.core.wire.Identity;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+
+/**
+ * Bounds the requests that a controller has taken and not yet answered. Each kind has a quota,
+ * which is shared by certificate, so opening more connections gains a client nothing. Lives on the
+ * loop.
+ */
+final class OpenRequests {
+  /** Counted for each call, so that their number is bounded too. */
+  private static final int CALL_BYTES = 4 << 10;
+
+  /** A job takes calls in order, so one client's share is about what one round can handle. */
+  private final FairQuota callBytes = new FairQuota(16 << 20);
+
+  /** Counts the keys of lookups, and the most that their replies can take. */
+  private final FairQuota lookupBytes = new FairQuota(32 << 20);
+
+  /** Each reply may be a few megabytes. */
+  private final FairQuota scans = new FairQuota(16);
+
+  private final FairQuota submissions = new FairQuota(8);
+  private final FairQuota watchers = new FairQuota(256);
+  private final FairQuota logs = new FairQuota(16);
+  private final FairQuota others = new FairQuota(4096);
+
+  /**
+   * Runs the handler, giving it where to send the request's one reply. If the asker has too many
+   * requests open, it is told to ask again instead.
+   */
+  void admit(
+      Connection from,
+      Identity asker,
+      Request request,
+      Consumer<Reply> client,
+      Consumer<Consumer<Reply>> handler) {
+    if (asker.isNode() && request instanceof Request.Call) {
+      // A gateway bounds its own calls, and the job bounds those of all gateways.
+      handler.accept(client);
+      return;
+    }
+    // All nodes, and their operator, may have one certificate.
+    Object owner = asker.isNode() ? from : asker.serial();
+    long amount =
+        switch (request) {
+          case Request.Call call -> CALL_BYTES + call.bytes();
+          case Request.Lookup lookup -> CALL_BYTES + lookup.bytes();
+          default -> 1;
+        };
+    FairQuota quota =
+        switch (request) {
+          case Request.Call _ -> callBytes;
+          case Request.Lookup _ -> lookupBytes;
+          case Request.ReadSegment _, Request.ReadTableFiles _ -> scans;
+          case Request.Submit _ -> submissions;
+          case Request.Watch _ -> watchers;
+          case Request.Log _ -> logs;
+          default -> others;
+        };
+    if (!quota.tryAcquire(owner, amount)) {
+      client.accept(new Reply.Busy());
+      return;
+    }
+    handler.accept(
+        reply -> {
+          quota.release(owner, amount);
+          client.accept(reply);
+        });
+  }
+}

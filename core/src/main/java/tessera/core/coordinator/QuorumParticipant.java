@@ -1,0 +1,15 @@
+package tessera.core.coordinator;
+
+/**
+ * This controller's member of the ensemble that stores the metadata store. Callable from any
+ * thread.
+ */
+public interface QuorumParticipant {
+  /** Whether its copy of the metadata store has caught up, and counts towards a majority. */
+  boolean isVoting();
+
+  /** What keeps it from voting, in words that follow the controller's name; or empty. */
+  default String problem() {
+    return "";
+  }
+}

@@ -1,0 +1,72 @@
+package tessera.core.coordinator;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tessera.core.metadata.Term;
+import tessera.core.spi.Network;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+import tessera.core.wire.Status;
+import tessera.core.wire.Wire;
+
+/**
+ * The leader's list of revoked certificates. It is kept in the metadata store, so every later
+ * leader has it before it answers a client. The network enforces it, and tells the other nodes.
+ * Lives on the loop.
+ */
+final class Revocations {
+  private static final String KEY = "revoked";
+  private static final int MOST_NAMED = 5;
+
+  /** Of each revoked certificate. Every release must be able to read this, so it never changes. */
+  private record Stored(List<Long> serials) {}
+
+  private final Term term;
+  private final Network network;
+
+  /** What the metadata store has, or is about to have. */
+  private List<Long> serials;
+
+  Revocations(Term term, Network network) {
+    this.term = term;
+    this.network = network;
+    byte[] stored = term.initial().get(KEY);
+    serials = stored == null ? List.of() : Wire.decode(Stored.class, stored).serials();
+    network.revoke(serials);
+  }
+
+  List<Long> serials() {
+    return serials;
+  }
+
+  void revoke(Request.Revoke request, Status status, Consumer<Reply> client) {
+    List<String> users = nodesUsing(request.serial(), status);
+    if (request.serial() == network.identity().serial()) {
+      client.accept(
+          Reply.badInput("the leader uses these credentials; give it new ones, then revoke these"));
+    } else if (!users.isEmpty() && !request.force()) {
+      client.accept(
+          Reply.badInput(
+              "these credentials are in use on %d nodes (%s); give those new ones first, or add --force to shut them out"
+                  .formatted(
+                      users.size(), String.join(", ", users.stream().limit(MOST_NAMED).toList()))));
+    } else {
+      serials = Stream.concat(serials.stream(), Stream.of(request.serial())).distinct().toList();
+      term.write(
+          new Term.Changes().put(KEY, Stored.class, new Stored(serials)),
+          () -> {
+            network.revoke(List.of(request.serial()));
+            client.accept(new Reply.Accepted());
+          });
+    }
+  }
+
+  private static List<String> nodesUsing(long serial, Status status) {
+    return status.identities().entrySet().stream()
+        .filter(node -> node.getValue().serial() == serial)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+}

@@ -1,0 +1,98 @@
+package tessera.core.coordinator;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.process.ProcessPool;
+import tessera.core.spi.Launcher;
+import tessera.core.task.Ticks;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.Message;
+import tessera.core.wire.ProcessExit;
+import tessera.core.wire.Wire;
+
+/**
+ * Keeps a process running beside this controller for each job that serves outside clients in a
+ * protocol of its own. The process is sent the job's {@link JobSpec}, and reaches the job as any
+ * client does. The leader says which jobs those are; between leaders nothing changes. Lives on the
+ * loop.
+ */
+final class Sidecars {
+  private static final Logger LOG = LoggerFactory.getLogger(Sidecars.class);
+  private static final Launcher.Options OPTIONS =
+      new Launcher.Options(Launcher.Role.SIDECAR, 0, false);
+  private static final int TICKS_BETWEEN_STARTS = 2 * Ticks.PER_SECOND;
+
+  private final ProcessPool pool;
+  private final Map<Long, Sidecar> bySubmission = new LinkedHashMap<>();
+  private long term;
+  private long tick;
+
+  Sidecars(Launcher launcher) {
+    pool = new ProcessPool(launcher, Optional.empty(), 0);
+  }
+
+  void follow(Message.SidecarJobs wanted) {
+    if (wanted.term() < term) {
+      return;
+    }
+    term = wanted.term();
+    List<Long> submissions = wanted.jobs().stream().map(JobSpec::submission).toList();
+    for (Long submission : List.copyOf(bySubmission.keySet())) {
+      if (!submissions.contains(submission)) {
+        Objects.requireNonNull(bySubmission.remove(submission)).stop();
+      }
+    }
+    wanted.jobs().forEach(job -> bySubmission.putIfAbsent(job.submission(), new Sidecar(job)));
+  }
+
+  void tick() {
+    tick++;
+    pool.tick();
+    bySubmission.values().forEach(Sidecar::startIfDue);
+  }
+
+  List<Long> pids() {
+    return pool.pids();
+  }
+
+  private final class Sidecar implements Launcher.Listener {
+    private final JobSpec job;
+    private ProcessPool.@Nullable Lease lease;
+    private long notBeforeTick;
+
+    Sidecar(JobSpec job) {
+      this.job = job;
+    }
+
+    void startIfDue() {
+      if (lease == null && tick >= notBeforeTick) {
+        notBeforeTick = tick + TICKS_BETWEEN_STARTS;
+        lease =
+            pool.acquire(
+                new ProcessPool.Demand(job.name(), OPTIONS, job.codeId(), Long.MAX_VALUE), this);
+        lease.send(Wire.encode(JobSpec.class, job));
+      }
+    }
+
+    void stop() {
+      if (lease != null) {
+        lease.release(false);
+      }
+    }
+
+    @Override
+    public void received(byte[] message) {}
+
+    @Override
+    public void exited(ProcessExit exit) {
+      LOG.warn("{}: its sidecar {}\n{}", job.name(), exit.description(), exit.stack());
+      lease = null;
+    }
+  }
+}

@@ -1,0 +1,233 @@
+package tessera.core.coordinator;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tessera.core.coordinator.job.JobRun;
+import tessera.core.coordinator.job.LeaderContext;
+import tessera.core.driver.Admission;
+import tessera.core.driver.DriverMessage;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Term;
+import tessera.core.output.Claims;
+import tessera.core.task.Scope;
+import tessera.core.wire.Failure;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.JobState;
+import tessera.core.wire.Reply;
+
+/**
+ * Takes in new jobs and resumes failed ones. Lives on the loop.
+ *
+ * <pre>
+ * asked --name reserved--> checking, in a driver --> recording --> listed, and the client is told
+ *                              `--> refused
+ * </pre>
+ *
+ * <p>The write that records a new job also erases its namesake and the oldest stopped jobs.
+ */
+final class Submissions {
+  private static final int MOST_STOPPED = 50;
+
+  private final LeaderContext cluster;
+  private final Jobs jobs;
+  private final Admissions admissions;
+  private final Runnable onStarted;
+  private final Scope scope;
+  private final Map<String, Consumer<Reply>> submitters = new HashMap<>();
+  private final Set<String> reserved = new HashSet<>();
+
+  Submissions(LeaderContext cluster, Jobs jobs, Runnable onStarted) {
+    this.onStarted = onStarted;
+    admissions = new Admissions(cluster);
+    this.cluster = cluster;
+    this.jobs = jobs;
+    scope = new Scope(cluster.environment().scheduler(), _ -> {});
+  }
+
+  /** The jobs whose {@code declare} is running, or never returned. */
+  Admissions admissions() {
+    return admissions;
+  }
+
+  /** Whether a job is about to be added, resumed or forgotten, and its name must be left alone. */
+  boolean isReserved(String name) {
+    return reserved.contains(name);
+  }
+
+  void submit(JobSpec spec, Consumer<Reply> client) {
+    Optional<JobRun> namesake = jobs.named(spec.name());
+    if (admissions.hasNamesake(spec)) {
+      client.accept(
+          Reply.badInput(
+              "a job named "
+                  + spec.name()
+                  + " is being submitted already; cancel it, or choose another --name"));
+    } else if (submitters.containsKey(spec.name()) && admissions.isOpen(spec.name())) {
+      // The outcome goes to the latest copy of the request: earlier connections may have closed.
+      Objects.requireNonNull(submitters.put(spec.name(), client)).accept(new Reply.Busy());
+    } else if (isReserved(spec.name())) {
+      client.accept(new Reply.Busy());
+    } else if (admissions.abortOf(spec).isPresent()) {
+      client.accept(new Reply.Refused(admissions.abortOf(spec).get()));
+    } else if (namesake
+        .filter(job -> job.metadata().spec().submission() == spec.submission())
+        .isPresent()) {
+      // The client did not hear the first answer.
+      client.accept(new Reply.Accepted());
+    } else if (namesake.filter(job -> !isDisposable(job)).isPresent()) {
+      client.accept(
+          Reply.badInput(
+              "there is a job named "
+                  + spec.name()
+                  + " already, running or with saved updates; resume it, cancel it, or choose another --name"));
+    } else {
+      submitters.put(spec.name(), client);
+      Consumer<Reply> latest =
+          reply -> Objects.requireNonNull(submitters.remove(spec.name())).accept(reply);
+      admit(spec, Optional.empty(), latest, job -> recordNew(job, latest));
+    }
+  }
+
+  /**
+   * Restarts a job that failed. To any other the client attaches, unless it would then report
+   * success for an output that is no longer there.
+   */
+  void resume(JobRun job, Consumer<Reply> client) {
+    JobMetadata metadata = job.metadata();
+    JobMetadata.Submitted submitted = metadata.job();
+    if (job.isStopping()) {
+      client.accept(new Reply.Busy());
+    } else if (job.state() == JobState.DONE && !submitted.output().isEmpty()) {
+      requirePublished(submitted, client);
+    } else if (job.failure().filter(why -> why.kind() != Failure.Kind.VIOLATION).isEmpty()) {
+      client.accept(new Reply.Accepted());
+    } else {
+      // A staging directory that was given up is never used again: its removal may come late.
+      Optional<DriverMessage.Resumed> resumed =
+          Optional.of(new DriverMessage.Resumed(submitted, metadata.publication.get()))
+              .filter(_ -> job.needsStaging());
+      // If a cancel overtakes the admission, the client asks again and attaches to a cancelled job.
+      Consumer<Reply> refuse =
+          why ->
+              client.accept(
+                  job.isStopping() || job.state() == JobState.CANCELLED ? new Reply.Busy() : why);
+      admit(metadata.spec(), resumed, refuse, again -> recordAgain(metadata, again, client));
+    }
+  }
+
+  void close() {
+    scope.abort();
+    admissions.close();
+  }
+
+  private void admit(
+      JobSpec spec,
+      Optional<DriverMessage.Resumed> resumed,
+      Consumer<Reply> client,
+      Consumer<JobMetadata.Submitted> then) {
+    reserved.add(spec.name());
+    admissions.admit(
+        spec,
+        () -> new DriverMessage.Admit(spec, cluster.term().nextStamp(), knownClaims(), resumed),
+        then,
+        why -> answer(spec, new Reply.Refused(why), client));
+  }
+
+  private Claims.Known knownClaims() {
+    Claims.Known known = new Claims.Known(new HashMap<>(), new ArrayList<>());
+    for (JobRun job : jobs.all()) {
+      if (job.state().stopped()) {
+        known.stopped().add(job.metadata().job().staging());
+      } else {
+        known.running().put(job.metadata().job().staging(), job.name());
+      }
+    }
+    return known;
+  }
+
+  private void requirePublished(JobMetadata.Submitted job, Consumer<Reply> client) {
+    reserved.add(job.spec().name());
+    scope.start(
+        "check-output",
+        () -> {
+          try {
+            Admission.requirePublished(job, cluster.environment());
+            scope.post(() -> answer(job.spec(), new Reply.Accepted(), client));
+          } catch (RuntimeException thrown) {
+            scope.post(() -> answer(job.spec(), new Reply.Refused(Failure.of(thrown)), client));
+          }
+        });
+  }
+
+  private void answer(JobSpec spec, Reply reply, Consumer<Reply> client) {
+    reserved.remove(spec.name());
+    client.accept(reply);
+  }
+
+  private void recordNew(JobMetadata.Submitted submitted, Consumer<Reply> client) {
+    JobMetadata metadata =
+        new JobMetadata(
+            cluster.term(), cluster.environment().scheduler(), cluster.term().nextStamp());
+    Term.Changes changes = new Term.Changes();
+    metadata.submitted.set(submitted, changes);
+    List<JobRun> forgotten = displacedBy(submitted.spec().name());
+    List<Runnable> tidying = new ArrayList<>();
+    for (JobRun job : forgotten) {
+      reserved.add(job.name());
+      tidying.add(job.erase(changes));
+    }
+    cluster
+        .term()
+        .write(
+            changes,
+            () -> {
+              for (JobRun job : forgotten) {
+                jobs.forget(job);
+                reserved.remove(job.name());
+              }
+              tidying.forEach(Runnable::run);
+              start(metadata, client);
+            });
+  }
+
+  private void recordAgain(
+      JobMetadata metadata, JobMetadata.Submitted again, Consumer<Reply> client) {
+    Term.Changes changes = new Term.Changes();
+    metadata.submitted.set(again, changes);
+    metadata.ending.clear(changes);
+    cluster.term().write(changes, () -> start(metadata, client));
+  }
+
+  private void start(JobMetadata metadata, Consumer<Reply> client) {
+    JobRun job = jobs.add(metadata, "it was resumed");
+    reserved.remove(job.name());
+    client.accept(new Reply.Accepted());
+    job.tick();
+    onStarted.run();
+  }
+
+  /** The stopped jobs that are too many, and the one that had the name. */
+  private List<JobRun> displacedBy(String name) {
+    List<JobRun> disposable =
+        jobs.all().stream().filter(job -> isDisposable(job) && !isReserved(job.name())).toList();
+    return Stream.concat(
+            disposable.stream().limit(Math.max(0, disposable.size() - MOST_STOPPED)),
+            jobs.named(name).stream())
+        .toList();
+  }
+
+  /** A failed job that holds outside updates is kept until somebody cancels it. */
+  private static boolean isDisposable(JobRun job) {
+    boolean irreplaceable =
+        job.metadata().job().serves() && job.metadata().checkpoint.get().isPresent();
+    return job.isAtRest() && !irreplaceable;
+  }
+}

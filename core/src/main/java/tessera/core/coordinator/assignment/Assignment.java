@@ -1,0 +1,136 @@
+package tessera.core.coordinator.assignment;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.JobMetadata.Owners;
+import tessera.core.step.InputTable;
+import tessera.core.wire.Member;
+
+/** Decides who owns which partitions, moving as few as it can. */
+public final class Assignment {
+  /** Several partitions a worker let a dead one's load be spread; too many make messages tiny. */
+  private static final int PARTITIONS_PER_WORKER = 8;
+
+  private static final int LARGE_CLUSTER = 256;
+
+  private Assignment() {}
+
+  /**
+   * The fewest partitions that each of so many workers starts with, unless the job says otherwise.
+   */
+  public static int partitionsPerWorker(int workers) {
+    return PARTITIONS_PER_WORKER / (workers > LARGE_CLUSTER ? 2 : 1);
+  }
+
+  /**
+   * The owners for a job's next epoch.
+   *
+   * @param members in the order of their seats
+   * @param moving whether the last epoch ended by choice, so that newcomers may take a full share
+   */
+  public static Owners of(
+      JobMetadata metadata, List<Member> members, boolean moving, ToDoubleFunction<Member> pace) {
+    if (metadata.owners.get().isEmpty()) {
+      return first(members, metadata.spec().partitions());
+    }
+    Owners before = metadata.owners.get().get();
+    // Before anything is loaded, nothing is lost by dealing the partitions out afresh.
+    return metadata.inputs.get().isEmpty()
+        ? first(members, metadata.spec().partitions())
+        : next(
+            before,
+            members,
+            moving && !before.members().containsAll(members),
+            pace,
+            sizes(metadata.inputs.get().get(), before.owners().length));
+  }
+
+  /** Consecutive partitions for each worker, in equal numbers. */
+  static Owners first(List<Member> members, int requestedPartitions) {
+    int threads = members.stream().mapToInt(Member::threads).max().orElse(1);
+    int each = Math.max(partitionsPerWorker(members.size()), 2 * threads);
+    int[] owners = new int[requestedPartitions > 0 ? requestedPartitions : each * members.size()];
+    Arrays.setAll(owners, partition -> (int) ((long) partition * members.size() / owners.length));
+    return new Owners(members, owners, members.size());
+  }
+
+  /**
+   * Leaves survivors their partitions, and gives the rest to whoever would be done soonest.
+   *
+   * @param even whether survivors also give up what they have beyond an even share
+   * @param pace how long a worker takes over a partition, where 1 is usual
+   * @param sizes how much work each partition is; none is 0
+   */
+  static Owners next(
+      Owners before,
+      List<Member> members,
+      boolean even,
+      ToDoubleFunction<Member> pace,
+      double[] sizes) {
+    Map<Member, Integer> numbers = new HashMap<>();
+    members.forEach(member -> numbers.put(member, numbers.size()));
+    int[] owners =
+        Arrays.stream(before.owners())
+            .map(owner -> numbers.getOrDefault(before.members().get(owner), -1))
+            .toArray();
+    if (even) {
+      evenOut(owners, members.size());
+    } else {
+      new OrphanPlacement(owners, sizes, members.stream().mapToDouble(pace).toArray())
+          .takeOrphans();
+    }
+    return new Owners(members, owners, Math.max(before.mostWorkers(), members.size()));
+  }
+
+  /**
+   * All alike but for what the inputs say. Even a partition that they leave empty costs a little.
+   */
+  public static double[] sizes(JobMetadata.Inputs inputs, int partitions) {
+    double[] sizes = new double[partitions];
+    Arrays.fill(sizes, 1);
+    for (InputTable.Loaded input : inputs.loaded()) {
+      for (int partition = 0; partition < input.sizes().length; partition++) {
+        sizes[partition] += (double) input.sizes()[partition];
+      }
+    }
+    return sizes;
+  }
+
+  private static void evenOut(int[] owners, int workers) {
+    int[] loads = new int[workers];
+    Arrays.stream(owners).filter(owner -> owner >= 0).forEach(owner -> loads[owner]++);
+    int[] quotas = evenQuotas(loads, owners.length);
+    int taker = 0;
+    for (int partition = owners.length - 1; partition >= 0; partition--) {
+      int owner = owners[partition];
+      if (owner < 0 || loads[owner] > quotas[owner]) {
+        while (loads[taker] >= quotas[taker]) {
+          taker++;
+        }
+        if (owner >= 0) {
+          loads[owner]--;
+        }
+        loads[taker]++;
+        owners[partition] = taker;
+      }
+    }
+  }
+
+  /** An even share for each. Those who have most now keep the odd ones, so that fewest move. */
+  private static int[] evenQuotas(int[] loads, int partitions) {
+    int[] quotas = new int[loads.length];
+    Arrays.fill(quotas, partitions / loads.length);
+    IntStream.range(0, loads.length)
+        .boxed()
+        .sorted(Comparator.comparingInt(worker -> -loads[worker]))
+        .limit(partitions % loads.length)
+        .forEach(worker -> quotas[worker]++);
+    return quotas;
+  }
+}

@@ -1,0 +1,259 @@
+package tessera.core.coordinator.catalog;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import tessera.api.Row;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.coordinator.membership.Exclusions;
+import tessera.core.coordinator.membership.FailureDetector;
+import tessera.core.metadata.Term;
+import tessera.core.published.WriteStep;
+import tessera.core.task.Ticks;
+import tessera.core.wire.CheckpointFileName;
+import tessera.core.wire.Member;
+import tessera.core.wire.Message;
+import tessera.core.wire.TableInfo;
+import tessera.core.wire.Wire;
+
+/**
+ * The cluster's published tables, as one leader holds them. Lives on the loop. Each version goes
+ * through these states, and each arrow but the first is one fenced write:
+ *
+ * <pre>
+ * (none) --a job begins to write it--> staged --the job ends--> latest --replaced or dropped--> retired
+ *                                        |                                                         |
+ *                                        `--its epoch ends--> removed &lt;--no job or client uses it--'
+ * </pre>
+ *
+ * <p>A staged version is not recorded, so a new leader removes it. A version's files never change,
+ * which is why a reader that names its version can never see a mixture. Readers see a change of
+ * state only once it is durable.
+ *
+ * <p>Workers remove the directory of any dataset that is below the {@link #horizon} and that their
+ * directive does not list. Dataset ids are stamps, so that is safe however late a directive
+ * arrives.
+ */
+public final class Catalog {
+  private static final String NAMES = "table-names";
+
+  /** A retired version stays while clients keep reading it, so that an export can finish. */
+  private static final int IDLE_TICKS = 30 * Ticks.PER_SECOND;
+
+  private static final int MOST_RETIRED_TICKS = 3600 * Ticks.PER_SECOND;
+
+  /** The latest version under each name, and the greatest version that there has been. */
+  private record Names(Map<String, Long> latest, long lastVersion) {}
+
+  /** A staged version whose files are durable. The files are those that its program wrote. */
+  public record Draft(
+      String name,
+      String job,
+      long dataset,
+      List<Row.Type> columns,
+      Map<String, byte[]> files,
+      WriteStep.Report written) {}
+
+  private final Term term;
+  private final FailureDetector failureDetector;
+  private final Exclusions exclusions;
+  private final Map<Long, TableVersion> versions = new TreeMap<>();
+  private final Set<Long> staged = new TreeSet<>();
+
+  /** What the metadata store has, and what it will have once the writes under way are done. */
+  private Names recorded = new Names(Map.of(), 0);
+
+  private Names intended = recorded;
+  private long horizon;
+
+  public Catalog(Term term, FailureDetector failureDetector, Exclusions exclusions) {
+    this.term = term;
+    this.failureDetector = failureDetector;
+    this.exclusions = exclusions;
+  }
+
+  /** Takes over the tables of earlier leaders. */
+  public void inherit() {
+    byte[] names = term.initial().get(NAMES);
+    if (names != null) {
+      recorded = Wire.decode(Names.class, names);
+      intended = recorded;
+    }
+    TableVersion.inherited(term, failureDetector, exclusions)
+        .forEach(each -> versions.put(each.id(), each));
+  }
+
+  /** Returns the dataset in which a job is to write a version. Workers keep it from now on. */
+  public long stage() {
+    long dataset = term.nextStamp();
+    staged.add(dataset);
+    return dataset;
+  }
+
+  /** Lets workers remove a dataset, if it is still staged. */
+  public void abandon(long dataset) {
+    if (staged.remove(dataset)) {
+      raiseHorizon();
+    }
+  }
+
+  /**
+   * Adds to a write the publication of a draft, and returns the new version. {@code afterWrite} is
+   * given what to run once that write is durable.
+   */
+  public TableInfo publish(Draft draft, Term.Changes changes, List<Runnable> afterWrite) {
+    List<WriteStep.Written> shards = new ArrayList<>(draft.written.shards());
+    shards.sort(Comparator.comparingInt(shard -> shard.checkpointFile().checkpointFile().writer()));
+    Manifest manifest =
+        Manifest.of(draft.dataset, shards.stream().map(WriteStep.Written::checkpointFile).toList());
+    TableInfo info =
+        new TableInfo(
+            draft.name,
+            intended.lastVersion + 1,
+            draft.job,
+            draft.columns,
+            manifest.bytes(),
+            shards.stream().mapToInt(WriteStep.Written::maxValueBytes).max().orElseThrow(),
+            shards.stream().map(WriteStep.Written::shard).toList(),
+            manifest.checkpointFiles().stream()
+                .mapToInt(checkpointFile -> checkpointFile.holders().size())
+                .min()
+                .orElseThrow());
+    TableVersion version =
+        new TableVersion(
+            new TableVersion.Contents(info, draft.files),
+            manifest,
+            term,
+            failureDetector,
+            exclusions);
+    version.record(changes);
+    versions.put(info.version(), version);
+    staged.remove(draft.dataset);
+    Map<String, Long> latest = new TreeMap<>(intended.latest);
+    latest.put(draft.name, info.version());
+    afterWrite.add(rename(new Names(latest, info.version()), changes));
+    return info;
+  }
+
+  /**
+   * Retires a version, unless a later one has replaced it. {@code done} runs once that is durable.
+   */
+  void drop(String name, long version, Runnable done) {
+    Map<String, Long> latest = new TreeMap<>(intended.latest);
+    latest.remove(name, version);
+    Term.Changes changes = new Term.Changes();
+    Runnable renamed = rename(new Names(latest, intended.lastVersion), changes);
+    term.write(
+        changes,
+        () -> {
+          renamed.run();
+          done.run();
+        });
+  }
+
+  private Runnable rename(Names next, Term.Changes changes) {
+    intended = next;
+    changes.put(NAMES, Names.class, next);
+    return () -> recorded = next;
+  }
+
+  /** The version that a reader who starts now gets. */
+  public Optional<TableInfo> latest(String name) {
+    return latestVersion(name).map(TableVersion::info);
+  }
+
+  Optional<TableVersion> latestVersion(String name) {
+    return Optional.ofNullable(recorded.latest.get(name)).map(versions::get);
+  }
+
+  /** In the order of their names. */
+  Stream<TableVersion> latestVersions() {
+    return recorded.latest.keySet().stream().sorted().flatMap(name -> latestVersion(name).stream());
+  }
+
+  /** A version that is latest or retired. */
+  Optional<TableVersion> version(long id) {
+    return Optional.ofNullable(versions.get(id))
+        .filter(version -> id <= recorded.lastVersion && !version.isRemoved());
+  }
+
+  /** The same, for a job that has pinned it. */
+  public Optional<TableInfo> info(long id) {
+    return version(id).map(TableVersion::info);
+  }
+
+  private Stream<TableVersion> all() {
+    return versions.values().stream();
+  }
+
+  /** {@code pinned} says whether a job needs a version. */
+  public void tick(LongPredicate pinned) {
+    for (TableVersion version : List.copyOf(versions.values())) {
+      long id = version.id();
+      String name = version.info().name();
+      if (Stream.of(recorded, intended).anyMatch(names -> names.latest.getOrDefault(name, 0L) == id)
+          || id > recorded.lastVersion) {
+        version.markLatest();
+      } else if (!version.isRemoved()
+          && (version.idleTicks() > IDLE_TICKS || version.retiredTicks() > MOST_RETIRED_TICKS)
+          && !pinned.test(id)) {
+        Term.Changes changes = new Term.Changes();
+        version.remove(changes);
+        term.write(changes, () -> versions.remove(id));
+        raiseHorizon();
+      }
+      version.rereplication().tick();
+    }
+  }
+
+  /**
+   * Every job and dataset below this is listed or gone. Writes end in order, so a job that was
+   * given a lower id has been listed by the time this write ends.
+   */
+  private void raiseHorizon() {
+    long stamp = term.nextStamp();
+    term.write(new Term.Changes(), () -> horizon = stamp);
+  }
+
+  public long horizon() {
+    return horizon;
+  }
+
+  /** What a worker must keep. */
+  public List<Message.Retention> retentionFor(Member worker) {
+    return Stream.concat(
+            staged.stream().map(dataset -> new Message.Retention(dataset, 0, List.of())),
+            all().map(version -> version.retentionFor(worker)))
+        .toList();
+  }
+
+  public Stream<Message.ReplicaTask> tasksFor(Member worker) {
+    return all().flatMap(version -> version.rereplication().tasksFor(worker).stream());
+  }
+
+  public void received(Member worker, Message.ReplicaReport report) {
+    if (report.outcome() == Message.ReplicaReport.Outcome.MISSING) {
+      CheckpointFileName.parse(report.problem())
+          .ifPresent(checkpointFile -> reportBadCopy(worker.address(), checkpointFile));
+    } else {
+      all().forEach(version -> version.rereplication().received(worker, report));
+    }
+  }
+
+  /** The holder will check its copy, which is then repaired if it is indeed missing or damaged. */
+  void reportBadCopy(String address, CheckpointFileName checkpointFile) {
+    all().forEach(version -> version.reportBadCopy(address, checkpointFile));
+  }
+
+  /** The name of a table that has a copy on the worker. */
+  public Optional<String> tableThatNeeds(Member worker) {
+    return all().filter(each -> each.needs(worker)).map(each -> each.info().name()).findFirst();
+  }
+}

@@ -1,0 +1,148 @@
+package tessera.core.coordinator.catalog;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import tessera.core.metadata.Term;
+import tessera.core.published.KeyList;
+import tessera.core.published.LookupBatch;
+import tessera.core.published.ReplicaClient;
+import tessera.core.published.ShardLocation;
+import tessera.core.rpc.Forwarder;
+import tessera.core.spi.Scheduler;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+import tessera.core.wire.TableInfo;
+import tessera.core.wire.Wire;
+import tessera.core.wire.WireException;
+
+/**
+ * Answers requests about published tables. Clients may connect only to controllers, so the leader
+ * reads from the workers for them. Lives on the loop.
+ *
+ * <p>A read that names its version is right whoever answers it. That a version is the latest is
+ * true only if this controller still leads, so such a reply waits for a write to the metadata store
+ * that began after the request came, as Raft's ReadIndex does. Requests that come during one such
+ * write share the next.
+ */
+public final class TableRequests {
+  private final Catalog catalog;
+  private final Term term;
+  private final ReplicaClient replicas;
+  private List<Runnable> unconfirmed = new ArrayList<>();
+  private boolean confirming;
+
+  public TableRequests(Catalog catalog, Term term, Scheduler scheduler, Forwarder forwarder) {
+    this.catalog = catalog;
+    this.term = term;
+    replicas = new ReplicaClient(scheduler, forwarder, catalog::reportBadCopy);
+  }
+
+  /** The caller confirms its leadership before it passes on any reply but rows and files. */
+  public void answer(Request.OfTables request, Consumer<Reply> client) {
+    switch (request) {
+      case Request.ListTables _ ->
+          client.accept(
+              new Reply.Tables(catalog.latestVersions().map(TableVersion::describe).toList()));
+      case Request.DescribeTable(String name) ->
+          client.accept(
+              catalog
+                  .latestVersion(name)
+                  .<Reply>map(version -> new Reply.Tables(List.of(version.describe())))
+                  .orElseGet(() -> Reply.badInput(TableInfo.noSuchTable(name))));
+      case Request.DropTable(String name, long version) ->
+          catalog.drop(name, version, () -> client.accept(new Reply.Accepted()));
+      case Request.Lookup lookup ->
+          withVersion(lookup.version(), client, version -> lookUp(version, lookup, client));
+      case Request.ReadSegment read ->
+          withVersion(read.version(), client, version -> readSegment(version, read, client));
+      case Request.ReadTableFiles(long id) ->
+          withVersion(id, client, version -> client.accept(new Reply.Files(version.files())));
+      case Request.LocateShard(long id, int shard) ->
+          withVersion(id, client, version -> client.accept(located(version.locate(shard))));
+      case Request.ReadReplica _ -> client.accept(Reply.badInput("only workers hold copies"));
+    }
+  }
+
+  private static Reply located(ShardLocation location) {
+    return new Reply.Located(Wire.encode(ShardLocation.class, location));
+  }
+
+  private void withVersion(long id, Consumer<Reply> client, Consumer<TableVersion> action) {
+    catalog.version(id).ifPresentOrElse(action, () -> client.accept(new Reply.VersionGone()));
+  }
+
+  private void lookUp(TableVersion version, Request.Lookup lookup, Consumer<Reply> client) {
+    TableInfo table = version.info();
+    if (lookup.latestOnly() && !catalog.latestVersion(table.name()).equals(Optional.of(version))) {
+      client.accept(new Reply.VersionGone());
+      return;
+    }
+    LookupBatch batch;
+    try {
+      batch = new LookupBatch(table, lookup.keys());
+    } catch (WireException e) {
+      client.accept(Reply.badInput("malformed keys: " + e.getMessage()));
+      return;
+    }
+    if (KeyList.replyBytes(table, batch.size()) > lookup.replyBytes()
+        || lookup.bytes() > Request.Lookup.MOST_BYTES) {
+      client.accept(Reply.badInput("the lookup or its reply is too large; split it"));
+      return;
+    }
+    CompletableFuture<Boolean> leading = new CompletableFuture<>();
+    if (lookup.latestOnly()) {
+      unconfirmed.add(() -> leading.complete(true));
+      confirm();
+    } else {
+      leading.complete(true);
+    }
+    replicas.lookUp(
+        batch,
+        version::locate,
+        reply -> {
+          var _ = leading.thenRun(() -> passOn(version, reply, client));
+        });
+  }
+
+  /** Only reads that succeed keep a retired version, so a client that is stuck on one moves on. */
+  private static void passOn(TableVersion version, Reply reply, Consumer<Reply> client) {
+    if (reply instanceof Reply.Rows) {
+      version.markUsed();
+    }
+    client.accept(reply);
+  }
+
+  private void confirm() {
+    if (confirming || unconfirmed.isEmpty()) {
+      return;
+    }
+    List<Runnable> covered = unconfirmed;
+    unconfirmed = new ArrayList<>();
+    confirming = true;
+    term.confirm(
+        () -> {
+          confirming = false;
+          confirm();
+          covered.forEach(Runnable::run);
+        });
+  }
+
+  private void readSegment(TableVersion version, Request.ReadSegment read, Consumer<Reply> client) {
+    List<TableInfo.Shard> shards = version.info().shards();
+    if (read.shard() < 0
+        || read.shard() >= shards.size()
+        || read.segment() < 0
+        || read.segment() > shards.get(read.shard()).topSegment()) {
+      client.accept(Reply.badInput("the table has no such segment"));
+    } else {
+      replicas.readRows(
+          version.locate(read.shard()),
+          read.segment(),
+          read.maxRows(),
+          reply -> passOn(version, reply, client));
+    }
+  }
+}

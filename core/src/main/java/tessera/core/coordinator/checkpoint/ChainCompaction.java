@@ -1,0 +1,152 @@
+package tessera.core.coordinator.checkpoint;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.checkpoint.Manifest.Chain;
+import tessera.core.checkpoint.Manifest.CheckpointFile;
+import tessera.core.checkpoint.ReplicaSet;
+import tessera.core.wire.CheckpointFileName;
+import tessera.core.wire.EpochMessage.SegmentRewrite;
+import tessera.core.wire.Member;
+import tessera.core.wire.Plan;
+
+/**
+ * Chooses the segments of lasting chains that one epoch's checkpoints write again, so that the
+ * checkpoint files they lie in can go. There are two reasons to want a checkpoint file gone:
+ *
+ * <ul>
+ *   <li>It is <em>inherited</em> from an earlier epoch, so its holders may have lost their copies.
+ *   <li>It is <em>wasteful</em>: many chains share a checkpoint file, and one segment keeps all of
+ *       it.
+ * </ul>
+ *
+ * <p>Clients wait for each checkpoint of a job that serves, so there the work is spread over many.
+ */
+public final class ChainCompaction {
+  /** What a worker writes again in one such checkpoint, but for the end of its last segment. */
+  private static final long PACE_BYTES = 3 << 20;
+
+  /** Dead bytes may be this fraction of the live ones, and a few checkpoints' worth besides. */
+  private static final int WASTE_FRACTION = 8;
+
+  private static final int CHECKPOINTS_OF_SLACK = 4;
+
+  private record Use(SegmentRewrite rewrite, long bytes) {}
+
+  private final long epoch;
+  private final int[] owners;
+  private final Set<String> members;
+  private final boolean ownDisks;
+  private final long paceBytes;
+
+  public ChainCompaction(Plan plan, long epoch, boolean serves) {
+    this(
+        plan.owners(),
+        plan.members().stream().map(Member::name).collect(Collectors.toSet()),
+        plan.spec().savesOnWorkers(),
+        epoch,
+        serves ? PACE_BYTES : Long.MAX_VALUE);
+  }
+
+  ChainCompaction(int[] owners, Set<String> members, boolean ownDisks, long epoch, long paceBytes) {
+    this.owners = owners;
+    this.members = members;
+    this.ownDisks = ownDisks;
+    this.epoch = epoch;
+    this.paceBytes = paceBytes;
+  }
+
+  /** Whether any inherited checkpoint file is left. */
+  public boolean unfinished(Manifest base) {
+    return base.checkpointFiles().stream().anyMatch(this::inherited);
+  }
+
+  /** What each worker is to write again in the checkpoint that follows this one. */
+  public Map<Integer, List<SegmentRewrite>> choose(Manifest base) {
+    Map<CheckpointFileName, List<Use>> uses = uses(base);
+    Stream<CheckpointFile> inherited =
+        base.checkpointFiles().stream()
+            .filter(this::inherited)
+            .sorted(Comparator.comparingInt(checkpointFile -> checkpointFile.copiesAmong(members)));
+    Map<Integer, List<SegmentRewrite>> chosen = new TreeMap<>();
+    long[] spent = new long[members.size()];
+    for (CheckpointFile checkpointFile :
+        Stream.concat(inherited, wasteful(base, uses)).distinct().toList()) {
+      // No checkpoint is recorded with a checkpoint file that was given fewer copies than it could
+      // have now.
+      boolean urgent =
+          ownDisks && checkpointFile.holders().size() < Math.min(ReplicaSet.COPIES, members.size());
+      for (Use use : uses.getOrDefault(checkpointFile.name(), List.of())) {
+        int owner = owners[use.rewrite.partition()];
+        if (urgent || spent[owner] < paceBytes) {
+          spent[owner] += use.bytes;
+          chosen.computeIfAbsent(owner, _ -> new ArrayList<>()).add(use.rewrite);
+        }
+      }
+    }
+    return chosen;
+  }
+
+  private boolean inherited(CheckpointFile checkpointFile) {
+    return ownDisks && checkpointFile.name().checkpoint() < epoch;
+  }
+
+  /**
+   * Enough checkpoint files to bring the waste within its bound, best first. Age counts, as in a
+   * log-structured file system: what is left of a young checkpoint file will soon be dropped
+   * anyway.
+   */
+  private Stream<CheckpointFile> wasteful(Manifest base, Map<CheckpointFileName, List<Use>> uses) {
+    record Waste(CheckpointFile checkpointFile, long dead, double worth) {}
+    List<Waste> wastes = new ArrayList<>();
+    long excess = -CHECKPOINTS_OF_SLACK * PACE_BYTES * members.size();
+    for (CheckpointFile checkpointFile : base.checkpointFiles()) {
+      long live =
+          uses.getOrDefault(checkpointFile.name(), List.of()).stream().mapToLong(Use::bytes).sum();
+      if (live > 0) {
+        long dead = checkpointFile.bytes() - live;
+        double age = base.id() - checkpointFile.name().checkpoint();
+        wastes.add(new Waste(checkpointFile, dead, age * dead / live));
+        excess += dead - live / WASTE_FRACTION;
+      }
+    }
+    wastes.sort(Comparator.comparingDouble(Waste::worth).reversed());
+    int needed = 0;
+    for (; excess > 0; needed++) {
+      excess -= wastes.get(needed).dead;
+    }
+    return wastes.subList(0, needed).stream().map(Waste::checkpointFile);
+  }
+
+  /**
+   * The segments in each checkpoint file that only lasting chains use. No other checkpoint file can
+   * be made to go.
+   */
+  private static Map<CheckpointFileName, List<Use>> uses(Manifest base) {
+    Map<CheckpointFileName, List<Use>> uses = new HashMap<>();
+    Set<CheckpointFileName> fixed = new HashSet<>();
+    for (Chain chain : base.chains()) {
+      for (int position = 0; position < chain.segments().size(); position++) {
+        Manifest.Segment segment = chain.segments().get(position);
+        if (chain.lasting()) {
+          SegmentRewrite rewrite = new SegmentRewrite(chain.table(), chain.partition(), position);
+          uses.computeIfAbsent(segment.checkpointFile(), _ -> new ArrayList<>())
+              .add(new Use(rewrite, segment.bytes()));
+        } else {
+          fixed.add(segment.checkpointFile());
+        }
+      }
+    }
+    uses.keySet().removeAll(fixed);
+    return uses;
+  }
+}

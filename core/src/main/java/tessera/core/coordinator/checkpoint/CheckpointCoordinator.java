@@ -1,0 +1,234 @@
+package tessera.core.coordinator.checkpoint;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.core.checkpoint.CheckpointDirectory;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.task.Scope;
+import tessera.core.wire.CheckpointFileName;
+import tessera.core.wire.EpochMessage;
+import tessera.core.wire.EpochMessage.CheckpointFileReport;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.Wire;
+
+/**
+ * One job's checkpoints, as the leader sees them. One is in flight at a time. Lives on the loop.
+ *
+ * <pre>
+ * idle --begin--> saving --every copy durable--> recording --record written--> idle
+ *                   `--epoch ends--> idle
+ * </pre>
+ *
+ * <p>Recording outlasts an epoch, because a write cannot be taken back. No epoch starts meanwhile,
+ * so a recovery never restores one checkpoint while another replaces it.
+ */
+public final class CheckpointCoordinator {
+  private static final long LEAST_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long MOST_INTERVAL_NANOS = Duration.ofMinutes(5).toNanos();
+
+  /** The automatic interval, in checkpoint durations: saving takes at most 4% of the time. */
+  private static final int USUAL_FACTOR = 25;
+
+  /**
+   * What that starts from after a recovery, to double with each checkpoint. Otherwise faults that
+   * came more often than the usual interval would take back every round, for ever.
+   */
+  private static final int FACTOR_AFTER_RECOVERY = 2;
+
+  private record Begun(long id, long round, byte[] history) {}
+
+  private final int every;
+  private Optional<Manifest> recorded;
+
+  /** In the order of their writes. A relocation's may overlap a checkpoint's. */
+  private final Deque<Manifest> recording = new ArrayDeque<>();
+
+  /** What the present epoch is reading, which a relocation must not take away. */
+  private Optional<Manifest> restoring = Optional.empty();
+
+  private Optional<Begun> saving = Optional.empty();
+  private Manifest base = Manifest.EMPTY;
+
+  /**
+   * By holder. It is worked out when a worker asks, which keeps that out of a checkpoint's time.
+   */
+  private @Nullable Map<String, List<CheckpointFileName>> needed;
+
+  private long settled;
+  private long begunNanos;
+  private long lastTookNanos;
+  private int factor = USUAL_FACTOR;
+
+  public CheckpointCoordinator(int every, Optional<Manifest> recorded) {
+    this.every = every;
+    this.recorded = recorded;
+    settled = recorded.map(manifest -> manifest.id() + 1).orElse(0L);
+  }
+
+  /** The checkpoint that a recovery resumes from. */
+  public Optional<Manifest> recorded() {
+    return recorded;
+  }
+
+  public boolean isRecording() {
+    return !recording.isEmpty();
+  }
+
+  public boolean isIdle() {
+    return saving.isEmpty() && recording.isEmpty();
+  }
+
+  /** Gives up what was being saved: nothing from before {@code stamp} will now be recorded. */
+  public void epochEnded(long stamp) {
+    saving = Optional.empty();
+    base = Manifest.EMPTY;
+    settled = stamp;
+    endRestore();
+  }
+
+  /** An epoch begins, which will restore the recorded checkpoint. */
+  public void beginRestore() {
+    restoring = recorded;
+  }
+
+  /**
+   * Whether checkpoint files have been relocated since the present epoch was told where they are.
+   */
+  public boolean isRestoreOutdated() {
+    return restoring.isPresent() && (isRecording() || !restoring.equals(recorded));
+  }
+
+  private void endRestore() {
+    restoring = Optional.empty();
+    needed = null;
+  }
+
+  /** What the next checkpoint builds on. */
+  public Manifest base() {
+    return base;
+  }
+
+  /** Rounds start, from what was restored: the automatic interval counts from now. */
+  public void resumed(Optional<Manifest> restored, long nowNanos) {
+    base = restored.map(Manifest::lastingPart).orElse(Manifest.EMPTY);
+    begunNanos = nowNanos;
+    factor = restored.isPresent() ? FACTOR_AFTER_RECOVERY : USUAL_FACTOR;
+    endRestore();
+  }
+
+  /**
+   * Whether the job's interval calls for a checkpoint at a barrier that has just been reached.
+   *
+   * @param numbered whether the barrier ended a round, rather than a pass that has no number
+   */
+  public boolean isDue(long round, boolean numbered, long nowNanos) {
+    if (every != JobSpec.AUTOMATIC) {
+      return every != JobSpec.NEVER && numbered && round % every == 0;
+    }
+    long interval = Math.clamp(factor * lastTookNanos, LEAST_INTERVAL_NANOS, MOST_INTERVAL_NANOS);
+    return nowNanos - begunNanos >= interval;
+  }
+
+  public void begin(long id, long round, byte[] history, long nowNanos) {
+    saving = Optional.of(new Begun(id, round, history));
+    begunNanos = nowNanos;
+  }
+
+  /** Every copy is durable: returns the manifest to record. */
+  public Manifest saved(EpochMessage.Saved saved) {
+    Begun cut = saving.filter(each -> each.id == saved.checkpoint()).orElseThrow();
+    saving = Optional.empty();
+    List<CheckpointFileReport> reports =
+        saved.reports().stream()
+            .map(each -> Wire.decode(CheckpointFileReport.class, each))
+            .toList();
+    base = base.next(cut.id, cut.round, cut.history, reports);
+    recording.add(base);
+    needed = null;
+    return base;
+  }
+
+  /** The metadata store is written: returns how long it has been since the barrier. */
+  public long written(long nowNanos) {
+    recorded = Optional.of(recording.remove());
+    settled = Math.max(settled, recorded.orElseThrow().id() + 1);
+    lastTookNanos = nowNanos - begunNanos;
+    factor = Math.min(2 * factor, USUAL_FACTOR);
+    needed = null;
+    return lastTookNanos;
+  }
+
+  /** Some checkpoint files have durable copies elsewhere: returns the manifest to record. */
+  public Manifest relocate(List<Manifest.Relocation> relocations) {
+    Manifest latest = recording.isEmpty() ? recorded.orElseThrow() : recording.getLast();
+    recording.add(latest.relocated(relocations));
+    base = base.relocated(relocations);
+    needed = null;
+    return recording.getLast();
+  }
+
+  /** The metadata store has that manifest. */
+  public void relocationWritten() {
+    recorded = Optional.of(recording.remove());
+    needed = null;
+  }
+
+  /**
+   * Lets unlisted checkpoint files from before the stamp go, but for those of the checkpoint in
+   * flight.
+   */
+  public void settle(long stamp) {
+    settled = Math.max(settled, saving.map(Begun::id).orElse(stamp));
+  }
+
+  /** The metadata store no longer has a checkpoint. */
+  public void erased() {
+    recorded = Optional.empty();
+    needed = null;
+  }
+
+  /**
+   * Checkpoint files of checkpoints before this one can go, unless {@link #neededFrom} lists them.
+   */
+  public long settled() {
+    return settled;
+  }
+
+  /** The checkpoint files that a worker must keep. */
+  public List<CheckpointFileName> neededFrom(String holder) {
+    if (needed == null) {
+      needed = checkpointFilesByHolder();
+    }
+    return needed.getOrDefault(holder, List.of());
+  }
+
+  /** Work for a task that removes what is no longer needed from shared storage. */
+  public Scope.Body sweepOf(CheckpointDirectory shared) {
+    long before = settled;
+    List<CheckpointFileName> keep = neededFrom(Manifest.CheckpointFile.SHARED);
+    return () -> shared.sweep(before, keep);
+  }
+
+  private Map<String, List<CheckpointFileName>> checkpointFilesByHolder() {
+    Map<String, List<CheckpointFileName>> byHolder = new HashMap<>();
+    Stream.of(recorded.stream(), recording.stream(), restoring.stream())
+        .flatMap(manifests -> manifests)
+        .flatMap(manifest -> manifest.checkpointFiles().stream())
+        .distinct()
+        .forEach(
+            checkpointFile -> {
+              for (String holder : checkpointFile.places()) {
+                byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(checkpointFile.name());
+              }
+            });
+    return byHolder;
+  }
+}

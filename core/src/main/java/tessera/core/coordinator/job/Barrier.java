@@ -1,0 +1,165 @@
+package tessera.core.coordinator.job;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Violation;
+import tessera.core.rpc.Peers;
+import tessera.core.rpc.Streams;
+import tessera.core.shuffle.CommandTree;
+import tessera.core.shuffle.HopPolicy;
+import tessera.core.spi.Network.Connection;
+import tessera.core.step.Activity;
+import tessera.core.task.Scope;
+import tessera.core.wire.EpochMessage;
+import tessera.core.wire.EpochMessage.Report;
+import tessera.core.wire.Member;
+import tessera.core.wire.Message;
+import tessera.core.wire.Payload;
+import tessera.core.wire.Plan;
+import tessera.core.wire.Status;
+
+/**
+ * The controller's end of one epoch. It talks to the root of the tree alone, so its work for a step
+ * is the same for any number of workers. Lives on the loop.
+ */
+public final class Barrier {
+  private final Scope scope;
+  private final Plan plan;
+  private final HopPolicy hopPolicy;
+  private final Streams streams;
+  private final Consumer<EpochMessage.Saved> onSaved;
+  private final Map<Integer, Long> slowestMicros = new TreeMap<>();
+  private long step = -1;
+  private long startedNanos;
+  private @Nullable Consumer<Report> open;
+
+  public Barrier(
+      Scope scope,
+      Peers peers,
+      Plan plan,
+      HopPolicy hopPolicy,
+      long epoch,
+      Consumer<EpochMessage.Saved> onSaved) {
+    this.scope = scope;
+    this.plan = plan;
+    this.hopPolicy = hopPolicy;
+    this.onSaved = onSaved;
+    streams = new Streams(peers, plan, epoch, Plan.CONTROLLER, (_, message, _) -> receive(message));
+  }
+
+  /** Calls back once every worker has left earlier epochs and is in this one. */
+  public void begin(Consumer<Report> done) {
+    issue(_ -> new EpochMessage.Begin(plan), done);
+  }
+
+  /** Runs one step. */
+  public void run(
+      EpochMessage.StepKind kind,
+      int input,
+      byte[] common,
+      Map<Integer, byte[]> own,
+      Consumer<Report> done) {
+    // Loading is heavy, or else over in a few steps.
+    int columns = kind.isRound() ? hopPolicy.columns() : plan.columns();
+    issue(
+        number -> new EpochMessage.Command(number, columns, kind, input, common, own),
+        report -> {
+          if (kind.isRound()) {
+            hopPolicy.measured(report.bytesSent());
+          }
+          done.accept(report);
+        });
+  }
+
+  /** Has every worker save its frozen version. Only between steps. */
+  public void save(long checkpoint, Map<Integer, List<EpochMessage.SegmentRewrite>> renewals) {
+    streams.send(CommandTree.ROOT, new EpochMessage.Save(checkpoint, renewals));
+  }
+
+  /**
+   * The worker that was the slowest for longest in the steps since the last call, by name. A phase
+   * such as loading has many steps.
+   */
+  public String takeSlowest() {
+    int worker =
+        slowestMicros.entrySet().stream()
+            .max(Map.Entry.comparingByValue())
+            .map(Map.Entry::getKey)
+            .orElse(CommandTree.ROOT);
+    slowestMicros.clear();
+    return plan.nameOf(worker);
+  }
+
+  public void received(Connection from, Message.Envelope envelope) {
+    streams.received(from, envelope, Payload.NONE);
+  }
+
+  public void lost(String address) {
+    streams.lost(address);
+  }
+
+  public void tick() {
+    streams.tick();
+  }
+
+  public List<String> unreachable() {
+    return streams.unreachable();
+  }
+
+  /**
+   * Who has not done their part of the open step; of those, only the ones that hold up the rest.
+   */
+  public List<Status.Waiting> waitingFor(Function<Member, Optional<Message.JobProgress>> progress) {
+    if (open == null) {
+      return List.of();
+    }
+    long millis = (scope.nowNanos() - startedNanos) / 1_000_000;
+    List<Status.Waiting> waiting = new ArrayList<>();
+    for (Member member : plan.members()) {
+      Activity activity =
+          progress
+              .apply(member)
+              .filter(job -> job.step() == step)
+              .map(Message.JobProgress::activity)
+              .orElse(Activity.of("not heard from"));
+      if (!activity.equals(Activity.NONE)) {
+        waiting.add(new Status.Waiting(member.name(), activity, millis));
+      }
+    }
+    List<Status.Waiting> causes =
+        waiting.stream().filter(each -> !each.activity().equals(Activity.EXCHANGING)).toList();
+    return causes.isEmpty() ? waiting : causes;
+  }
+
+  private void issue(LongFunction<EpochMessage> orderOfStep, Consumer<Report> done) {
+    step++;
+    open = done;
+    startedNanos = scope.nowNanos();
+    streams.send(CommandTree.ROOT, orderOfStep.apply(step));
+  }
+
+  private void receive(EpochMessage message) {
+    Consumer<Report> waiter = open;
+    if (message instanceof EpochMessage.Saved saved) {
+      onSaved.accept(saved);
+    } else if (message instanceof Report report && report.step() == step && waiter != null) {
+      open = null;
+      slowestMicros.merge(report.slowest(), report.computeMicros(), Long::sum);
+      waiter.accept(report);
+    } else {
+      scope.fail(
+          new Violation(
+              "the controller got a "
+                  + message.getClass().getSimpleName()
+                  + " out of turn in step "
+                  + step));
+    }
+  }
+}

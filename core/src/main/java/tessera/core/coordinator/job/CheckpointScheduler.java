@@ -1,0 +1,255 @@
+package tessera.core.coordinator.job;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.checkpoint.CheckpointDirectory;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.coordinator.checkpoint.ChainCompaction;
+import tessera.core.coordinator.checkpoint.CheckpointCoordinator;
+import tessera.core.driver.ConsistentCut;
+import tessera.core.driver.EventFields;
+import tessera.core.driver.program.Calls;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Term;
+import tessera.core.task.Scope;
+import tessera.core.wire.EpochMessage;
+import tessera.core.wire.Event.Field;
+import tessera.core.wire.Member;
+
+/**
+ * Decides when one job takes a checkpoint, records it, and only then says so: to watchers, to the
+ * clients whose calls it covers, and to the disks that hold older ones. Lives on the loop.
+ */
+final class CheckpointScheduler {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointScheduler.class);
+
+  private final LeaderContext cluster;
+  private final JobMetadata metadata;
+  private final Calls calls;
+  private final CheckpointCoordinator checkpoints;
+  private final Runnable onRecorded;
+  private final Scope sweeps;
+
+  /** Whom the latest epoch to be restored tells to save, and what they are to write again. */
+  private record Savers(Barrier barrier, ChainCompaction compaction) {}
+
+  private Optional<Savers> savers = Optional.empty();
+
+  /** Where the tables stand, if no round is changing them. */
+  private @Nullable ConsistentCut rest;
+
+  /** Whether a checkpoint would add something to the last one that was begun. */
+  private boolean unsaved;
+
+  /** Whether one is to be taken as soon as it can be, whatever the job's interval. */
+  private boolean wanted;
+
+  /** Whether this epoch takes no more checkpoints. */
+  private boolean suspended;
+
+  private boolean sweeping;
+
+  CheckpointScheduler(
+      LeaderContext cluster, JobMetadata metadata, Calls calls, Runnable onRecorded) {
+    this.cluster = cluster;
+    this.metadata = metadata;
+    this.calls = calls;
+    this.onRecorded = onRecorded;
+    checkpoints =
+        new CheckpointCoordinator(metadata.spec().checkpointEvery(), metadata.checkpoint.get());
+    sweeps =
+        new Scope(
+            cluster.environment().scheduler(),
+            failure -> LOG.warn("sweep failed: {}", failure.message()));
+    // The last leader may have recorded a checkpoint and not lived to say so.
+    checkpoints
+        .recorded()
+        .filter(manifest -> !wasAnnounced(manifest))
+        .ifPresent(manifest -> announce(manifest, 0, Optional.empty()));
+  }
+
+  CheckpointCoordinator checkpoints() {
+    return checkpoints;
+  }
+
+  /** The tables are as the recorded checkpoint has them, or empty. */
+  void restored(Barrier barrier, ChainCompaction compaction) {
+    savers = Optional.of(new Savers(barrier, compaction));
+    Optional<Manifest> from = metadata.checkpoint.get();
+    checkpoints.resumed(from, now());
+    rest = from.map(ConsistentCut::of).orElse(ConsistentCut.START);
+    // Holders may have gone with their disks, so it is saved again by those who are here now.
+    unsaved = from.isPresent() && metadata.spec().checkpoints().isEmpty();
+    wanted = unsaved;
+    consider(false);
+  }
+
+  void reached(ConsistentCut cut, boolean numbered) {
+    rest = cut;
+    unsaved = true;
+    consider(checkpoints.isDue(cut.round(), numbered, now()));
+  }
+
+  /**
+   * Executors hold rows to publish. A checkpoint would lose those, so this epoch begins no more.
+   */
+  void suspend() {
+    suspended = true;
+    rest = null;
+  }
+
+  boolean isSuspended() {
+    return suspended;
+  }
+
+  void leavingBarrier() {
+    rest = null;
+  }
+
+  /** Asks for a checkpoint of the next barrier, or of the present one. */
+  void want() {
+    wanted = true;
+    consider(false);
+  }
+
+  /**
+   * Goes on writing an earlier epoch's checkpoint files again, even if nothing else calls for
+   * checkpoints.
+   */
+  void renew() {
+    if (checkpoints.isIdle() && savers.orElseThrow().compaction.unfinished(checkpoints.base())) {
+      unsaved = true;
+      want();
+    }
+  }
+
+  /** Whether the tables are at rest and exactly as recorded, so that an epoch can end for free. */
+  boolean isAllSaved() {
+    return rest != null && !unsaved && checkpoints.isIdle();
+  }
+
+  /**
+   * Every checkpoint file is durable. The checkpoint is saved once the metadata store points at
+   * them.
+   */
+  void saved(EpochMessage.Saved saved) {
+    Manifest manifest = checkpoints.saved(saved);
+    // Reports are gathered in the order of their arrival.
+    Optional<Field> slowest =
+        metadata
+            .owners
+            .get()
+            .filter(_ -> !saved.reports().isEmpty())
+            .map(owners -> owners.members().get(saved.lastWriter()).name())
+            .map(EventFields::slowest);
+    Runnable answerClients = calls.settle();
+    Term.Changes changes = new Term.Changes();
+    metadata.checkpoint.set(manifest, changes);
+    cluster
+        .term()
+        .write(
+            metadata.job().serves() ? changes : metadata.events.flush(changes),
+            () -> {
+              announce(manifest, checkpoints.written(now()), slowest);
+              answerClients.run();
+              sweepSharedStorage();
+              consider(false);
+              onRecorded.run();
+            });
+  }
+
+  void epochEnded(long stamp) {
+    checkpoints.epochEnded(stamp);
+    calls.rewind();
+    suspended = false;
+    rest = null;
+  }
+
+  /**
+   * Records that some checkpoint files are elsewhere. The old ones go only once that is written.
+   */
+  void relocate(List<Manifest.Relocation> relocations) {
+    Term.Changes changes = new Term.Changes();
+    metadata.checkpoint.set(checkpoints.relocate(relocations), changes);
+    cluster
+        .term()
+        .write(
+            changes,
+            () -> {
+              checkpoints.relocationWritten();
+              checkpoints.settle(cluster.term().nextStamp());
+              consider(false);
+              onRecorded.run();
+            });
+  }
+
+  /** Begins a checkpoint if there is a reason for one, and nothing stands in its way. */
+  private void consider(boolean due) {
+    if (rest != null
+        && unsaved
+        && checkpoints.isIdle()
+        && (due || wanted || calls.needsCheckpoint())) {
+      long id = cluster.term().nextStamp();
+      checkpoints.begin(id, rest.round(), rest.history().encode(), now());
+      calls.cut();
+      Savers epoch = savers.orElseThrow();
+      epoch.barrier.save(id, epoch.compaction.choose(checkpoints.base()));
+      unsaved = false;
+      wanted = false;
+    }
+  }
+
+  /** Nothing follows a job's last event. If it is resumed, its next run makes up for this one. */
+  private void announce(Manifest manifest, long nanos, Optional<Field> slowest) {
+    if (metadata.ending.get().isPresent()) {
+      return;
+    }
+    List<Field> fields = new ArrayList<>();
+    fields.add(Field.of("round", manifest.round()));
+    fields.add(Field.seconds("seconds", nanos));
+    fields.add(Field.of("bytes", manifest.bytes()));
+    manifest
+        .survivableDiskLosses(
+            metadata.owners.get().stream()
+                .flatMap(owners -> owners.members().stream())
+                .map(Member::name)
+                .collect(Collectors.toSet()))
+        .ifPresent(disks -> fields.add(Field.of("survives_lost_disks", disks)));
+    slowest.ifPresent(fields::add);
+    metadata.events.add("checkpoint", fields);
+  }
+
+  private boolean wasAnnounced(Manifest manifest) {
+    return metadata
+        .events
+        .last(event -> event.kind().equals("checkpoint") && event.serial() > manifest.id())
+        .isPresent();
+  }
+
+  private void sweepSharedStorage() {
+    Optional<CheckpointDirectory> shared =
+        CheckpointDirectory.shared(cluster.environment().files(), metadata.spec());
+    if (shared.isPresent() && !sweeping) {
+      sweeping = true;
+      Scope.Body sweep = checkpoints.sweepOf(shared.get());
+      sweeps.start(
+          "sweep",
+          () -> {
+            try {
+              sweep.run();
+            } finally {
+              sweeps.post(() -> sweeping = false);
+            }
+          });
+    }
+  }
+
+  private long now() {
+    return cluster.environment().scheduler().nowNanos();
+  }
+}

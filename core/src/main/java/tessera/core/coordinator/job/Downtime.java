@@ -1,0 +1,66 @@
+package tessera.core.coordinator.job;
+
+import org.jspecify.annotations.Nullable;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.driver.EventFields;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.spi.Scheduler;
+import tessera.core.wire.Event.Field;
+
+/** Why a job that has run before is not running now, and since when. Lives on the loop. */
+final class Downtime {
+  /** A move loses nothing, and a fault may. */
+  private record Interruption(String cause, boolean fault, long sinceNanos) {}
+
+  private final Scheduler scheduler;
+  private final JobMetadata metadata;
+  private @Nullable Interruption interruption;
+
+  Downtime(Scheduler scheduler, JobMetadata metadata) {
+    this.scheduler = scheduler;
+    this.metadata = metadata;
+  }
+
+  boolean isOn() {
+    return interruption != null;
+  }
+
+  boolean isMove() {
+    return interruption != null && !interruption.fault;
+  }
+
+  /** A fault has ended an epoch. The first fault's cause stands. */
+  void faulted(String cause) {
+    metadata.events.add("fault", Field.of("cause", cause));
+    if (interruption == null || isMove()) {
+      interruption = new Interruption(cause, true, scheduler.nowNanos());
+    }
+  }
+
+  /** An epoch has ended by choice, with everything saved. */
+  void moving(String cause) {
+    if (interruption == null) {
+      interruption = new Interruption(cause, false, scheduler.nowNanos());
+    }
+  }
+
+  /** Puts all of the time down to this fault, whatever began it. */
+  void blame(String cause) {
+    long sinceNanos = interruption == null ? scheduler.nowNanos() : interruption.sinceNanos;
+    interruption = new Interruption(cause, true, sinceNanos);
+  }
+
+  /** Rounds can go on. Tells the job's watchers how long they could not. */
+  void ended(String slowestWorker) {
+    if (interruption != null) {
+      metadata.events.add(
+          interruption.fault ? "recovery" : "moved",
+          Field.of("from_round", metadata.checkpoint.get().map(Manifest::round).orElse(0L)),
+          Field.seconds("seconds", scheduler.nowNanos() - interruption.sinceNanos),
+          Field.of("cause", interruption.cause),
+          Field.of("workers", metadata.owners.get().orElseThrow().members().size()),
+          EventFields.slowest(slowestWorker));
+    }
+    interruption = null;
+  }
+}

@@ -1,0 +1,181 @@
+package tessera.core.coordinator.job;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import tessera.core.driver.ConsistentCut;
+import tessera.core.driver.DriverEpoch;
+import tessera.core.driver.DriverMessage;
+import tessera.core.driver.program.History;
+import tessera.core.process.ProcessPool;
+import tessera.core.spi.Launcher;
+import tessera.core.wire.EpochMessage;
+import tessera.core.wire.Failure;
+import tessera.core.wire.ProcessExit;
+import tessera.core.wire.Request;
+import tessera.core.wire.Wire;
+
+/**
+ * One epoch's driver, as the leader sees it. It runs the steps that the driver asks for, tells the
+ * epoch how far the script has come, and knows where the job is should a process end. Lives on the
+ * loop.
+ */
+final class DriverProxy implements Launcher.Listener {
+  /** The leader holds the history, and writes it to the metadata store with every checkpoint. */
+  private static final long MOST_HISTORY_BYTES = 256 << 20;
+
+  private static final long WORTH_SHOWING_NANOS = 1_000_000_000;
+
+  /** What the epoch hears. Never called after {@link #close}. */
+  interface Listener extends DriverEpoch.Progress {
+    /** A round is about to change the tables, and waits until it is allowed to. */
+    void leavingBarrier(CompletableFuture<Boolean> allowed);
+
+    void failed(Failure failure);
+
+    void driverExited(String place, ProcessExit exit);
+  }
+
+  private final LeaderContext cluster;
+  private final Barrier barrier;
+  private final EpochPublishedTables tables;
+  private final Listener listener;
+  private final ProcessPool.Lease lease;
+  private History history = History.EMPTY;
+  private String driverPlace = "declare";
+  private String stepPlace = "declare";
+  private boolean driverWaits;
+  private long busySinceNanos;
+  private boolean nextIsPass;
+  private boolean finished;
+
+  DriverProxy(
+      LeaderContext cluster,
+      ProcessPool.Demand demand,
+      Barrier barrier,
+      EpochPublishedTables tables,
+      Listener listener) {
+    this.tables = tables;
+    this.cluster = cluster;
+    this.barrier = barrier;
+    this.listener = listener;
+    lease = cluster.drivers().acquire(demand, this);
+  }
+
+  void start(DriverMessage.RunEpoch epoch) {
+    send(epoch);
+  }
+
+  /** What the executors were last told to do. */
+  String stepPlace() {
+    return stepPlace;
+  }
+
+  /** Says so if the driver has long been busy with the job's own code; otherwise empty. */
+  String activity() {
+    long nanos = now() - busySinceNanos;
+    return driverWaits || nanos < WORTH_SHOWING_NANOS
+        ? ""
+        : "its driver has been in %s for %d s".formatted(driverPlace, nanos / 1_000_000_000);
+  }
+
+  /** The driver is kept for another epoch or job, unless this job has failed or was cancelled. */
+  void close(boolean jobIsOver) {
+    lease.release(finished || !jobIsOver);
+  }
+
+  @Override
+  public void received(byte[] message) {
+    switch (Wire.decode(DriverMessage.ToLeader.class, message)) {
+      case DriverMessage.Begin _ -> {
+        driverWaits = true;
+        driverPlace = "loading";
+        barrier.begin(this::stepDone);
+      }
+      case DriverMessage.Step step -> run(step);
+      case DriverMessage.Loaded loaded -> listener.loaded(loaded.inputs());
+      case DriverMessage.Restored restored -> {
+        driverPlace = "the program";
+        listener.restored(restored.result());
+      }
+      case DriverMessage.OpenTable open ->
+          send(new DriverMessage.TableOpened(tables.open(open.name(), open.latest())));
+      case DriverMessage.WriteTable table -> {
+        driverWaits = true;
+        tables.write(table, barrier, this::stepDone);
+      }
+      case DriverMessage.TakeCalls _ -> takeCalls();
+      case DriverMessage.AboutToPass _ -> nextIsPass = true;
+      case DriverMessage.Reached reached -> reached(reached);
+      case DriverMessage.Note note -> listener.note(note.message());
+      case DriverMessage.Finished end -> {
+        finished = true;
+        listener.finished(end.publication());
+      }
+      case DriverMessage.Failed failed -> listener.failed(failed.failure());
+      case DriverMessage.Admitted _ -> throw new IllegalStateException("an epoch admits no job");
+    }
+  }
+
+  @Override
+  public void exited(ProcessExit exit) {
+    listener.driverExited(driverPlace, exit);
+  }
+
+  private void run(DriverMessage.Step step) {
+    driverWaits = true;
+    stepPlace = step.place();
+    CompletableFuture<Boolean> allowed = new CompletableFuture<>();
+    if (step.kind().isRound()) {
+      driverPlace = "the program, after " + step.place();
+      listener.leavingBarrier(allowed);
+    } else {
+      allowed.complete(true);
+    }
+    var _ = allowed.thenRun(() -> order(step));
+  }
+
+  private void order(DriverMessage.Step step) {
+    if (nextIsPass) {
+      nextIsPass = false;
+      listener.aboutToPass();
+    }
+    barrier.run(step.kind(), step.input(), step.common(), step.own(), this::stepDone);
+  }
+
+  private void stepDone(EpochMessage.Report report) {
+    send(new DriverMessage.StepDone(report));
+  }
+
+  private void takeCalls() {
+    driverWaits = true;
+    CompletableFuture<List<Request.Call>> next = new CompletableFuture<>();
+    var _ =
+        next.thenAccept(
+            calls -> send(new DriverMessage.Calls(calls, tables.isAnyFollowedOutdated())));
+    listener.takeCalls(next);
+  }
+
+  private void reached(DriverMessage.Reached reached) {
+
+    history = history.apply(reached.history());
+    if (history.appliedBytes() > MOST_HISTORY_BYTES) {
+      String message =
+          "%s: the aggregates and files that it has seen take over %d MiB, and must be kept for a recovery; run its rounds in Controller.loop, which keeps only the last step's"
+              .formatted(driverPlace, MOST_HISTORY_BYTES >> 20);
+      listener.failed(new Failure(Failure.Kind.ERROR, message, ""));
+    } else {
+      listener.reached(
+          new ConsistentCut(reached.round(), history), reached.numbered(), reached.results());
+    }
+  }
+
+  private void send(DriverMessage.ToDriver message) {
+    driverWaits = false;
+    busySinceNanos = now();
+    lease.send(Wire.encode(DriverMessage.ToDriver.class, message));
+  }
+
+  private long now() {
+    return cluster.environment().scheduler().nowNanos();
+  }
+}

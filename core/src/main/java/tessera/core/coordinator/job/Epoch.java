@@ -1,0 +1,359 @@
+package tessera.core.coordinator.job;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.checkpoint.RestoreCoordinator;
+import tessera.core.coordinator.checkpoint.ChainCompaction;
+import tessera.core.coordinator.membership.BrokenPaths;
+import tessera.core.driver.ConsistentCut;
+import tessera.core.driver.DriverEpoch;
+import tessera.core.driver.DriverMessage;
+import tessera.core.driver.EventFields;
+import tessera.core.driver.LiveRounds;
+import tessera.core.driver.program.Calls;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Term;
+import tessera.core.output.Publication;
+import tessera.core.shuffle.Grid;
+import tessera.core.shuffle.HopPolicy;
+import tessera.core.spi.Network.Connection;
+import tessera.core.step.InputTable;
+import tessera.core.task.Scope;
+import tessera.core.wire.Event.Field;
+import tessera.core.wire.Failure;
+import tessera.core.wire.Member;
+import tessera.core.wire.Message;
+import tessera.core.wire.Plan;
+import tessera.core.wire.ProcessExit;
+import tessera.core.wire.Request;
+import tessera.core.wire.Status;
+
+/**
+ * One epoch of a job, on the leader. It has a driver run the {@link DriverEpoch}, and watches for a
+ * reason to end: at once if a member is dead or out of reach, and at a saved barrier if the members
+ * could merely be better chosen ({@link Rebalancing}). Lives on the loop.
+ */
+final class Epoch {
+  /** How an epoch ends, or gets under way. */
+  interface Outcome {
+    void restored(RestoreCoordinator.Result result, String slowestWorker);
+
+    /** A member is dead or out of reach. Whatever was not saved is lost. */
+    void broken(String cause);
+
+    /** All is saved, so the next epoch loses nothing. */
+    void outgrown(String cause);
+
+    /** The driver or an executor has ended. The description says which, where and how. */
+    void processExited(String description, ProcessExit exit);
+
+    void failed(Failure failure);
+
+    void finished(Optional<Publication> publication);
+  }
+
+  final long stamp;
+  final Plan plan;
+  final EpochPublishedTables tables;
+
+  private final LeaderContext cluster;
+  private final JobMetadata metadata;
+  private final CheckpointScheduler checkpointScheduler;
+  private final Calls calls;
+
+  private final ExecutorAllocation allocation;
+  private final Outcome outcome;
+  private final Scope scope;
+  private final Barrier barrier;
+  private final BrokenPaths paths;
+  private final Rebalancing rebalancing;
+  private final DriverProxy driver;
+
+  /** Has every member, also one that owns nothing. */
+  private final Map<Member, Integer> partitionCounts = new HashMap<>();
+
+  private final long begunNanos;
+  private long round;
+
+  Epoch(
+      LeaderContext cluster,
+      JobMetadata metadata,
+      CheckpointScheduler checkpointScheduler,
+      Calls calls,
+      WorkerSelection selection,
+      ExecutorAllocation allocation,
+      Outcome outcome) {
+    this.allocation = allocation;
+    this.cluster = cluster;
+    this.metadata = metadata;
+    this.checkpointScheduler = checkpointScheduler;
+    this.calls = calls;
+
+    this.outcome = outcome;
+    stamp = cluster.term().nextStamp();
+    plan = planOf(cluster, metadata, allocation, stamp);
+    plan.members().forEach(member -> partitionCounts.put(member, 0));
+    for (int owner : plan.owners()) {
+      partitionCounts.merge(plan.members().get(owner), 1, Integer::sum);
+    }
+    scope = new Scope(cluster.environment().scheduler(), outcome::failed);
+    HopPolicy hopPolicy = new HopPolicy(Grid.of(plan), cluster.shuffleSettings().costs());
+    barrier =
+        new Barrier(scope, cluster.peers(), plan, hopPolicy, stamp, checkpointScheduler::saved);
+    paths = new BrokenPaths(cluster.failureDetector(), cluster.exclusions(), plan.members(), stamp);
+    rebalancing = new Rebalancing(cluster, metadata, checkpointScheduler, selection, this, outcome);
+    tables = new EpochPublishedTables(cluster, metadata);
+    driver =
+        new DriverProxy(
+            cluster,
+            DriverMessage.demand(metadata.spec(), allocation.codeId()),
+            barrier,
+            tables,
+            new Progress());
+    begunNanos = scope.nowNanos();
+    round = metadata.checkpoint.get().map(Manifest::round).orElse(0L);
+  }
+
+  void start() {
+    Map<String, String> addresses = new HashMap<>();
+    cluster.failureDetector().workers().forEach(each -> addresses.put(each.name(), each.address()));
+    DriverEpoch.Start start =
+        new DriverEpoch.Start(metadata.inputs.get(), metadata.checkpoint.get(), addresses);
+    driver.start(new DriverMessage.RunEpoch(stamp, plan, start));
+  }
+
+  void tick() {
+    barrier.tick();
+    Optional<String> deaths = deaths();
+    if (deaths.isPresent()) {
+      outcome.broken(deaths.get());
+    } else if (!reportExit() && plan.members().stream().noneMatch(allocation::isSilent)) {
+      // A silent executor is its worker's to judge. It must not pass for a bad path or machine.
+      brokenPaths().ifPresentOrElse(outcome::broken, rebalancing::tick);
+    }
+  }
+
+  /** Of the executors that have ended, reports the one that says most. Returns whether any has. */
+  private boolean reportExit() {
+    record Ended(String worker, ProcessExit exit) {}
+    Optional<Ended> worst =
+        IntStream.range(0, plan.members().size())
+            .boxed()
+            .flatMap(
+                member ->
+                    allocation
+                        .exitOf(plan.members().get(member), plan.executors().get(member))
+                        .map(exit -> new Ended(plan.nameOf(member), exit))
+                        .stream())
+            .max(Comparator.comparing(ended -> ended.exit.cause()));
+    worst.ifPresent(
+        ended ->
+            outcome.processExited(
+                RetryPolicy.describe(
+                    driver.stepPlace(), "the executor on " + ended.worker, ended.exit),
+                ended.exit));
+    return worst.isPresent();
+  }
+
+  private Optional<String> deaths() {
+    List<Member> gone =
+        plan.members().stream()
+            .filter(member -> !cluster.failureDetector().isAlive(member))
+            .toList();
+    return gone.isEmpty() ? Optional.empty() : Optional.of(names(gone) + " stopped answering");
+  }
+
+  /** Those to blame are alive, so they must be suspended, or the next epoch would have them too. */
+  private Optional<String> brokenPaths() {
+    List<Member> culprits = paths.tick(barrier.unreachable());
+    String reason = "could not be reached by all its peers";
+    culprits.forEach(culprit -> cluster.exclusions().suspend(culprit, reason));
+    return culprits.isEmpty() ? Optional.empty() : Optional.of(names(culprits) + " " + reason);
+  }
+
+  void close(boolean jobIsOver) {
+    scope.abort();
+    driver.close(jobIsOver);
+    tables.close();
+  }
+
+  /** Whether a worker that is no member has an executor ready for this job. */
+  boolean couldTakeIn(Member worker) {
+    return !has(worker) && allocation.executorOn(worker).isPresent();
+  }
+
+  /** What holds the epoch up, other than its workers; or empty. */
+  String delay() {
+    String saveProblem = saveProblem();
+    return saveProblem.isEmpty() ? driver.activity() : saveProblem;
+  }
+
+  boolean has(Member worker) {
+    return partitionCounts.containsKey(worker);
+  }
+
+  int partitionsOf(Member worker) {
+    return partitionCounts.getOrDefault(worker, 0);
+  }
+
+  /** The last round to reach its barrier. */
+  long round() {
+    return round;
+  }
+
+  void received(Connection from, Message.Envelope envelope) {
+    barrier.received(from, envelope);
+  }
+
+  void lost(String address) {
+    barrier.lost(address);
+  }
+
+  List<Status.Waiting> waitingFor() {
+    return barrier.waitingFor(member -> cluster.failureDetector().progress(member, stamp));
+  }
+
+  /** Why the checkpoint in flight is delayed, or empty. */
+  String saveProblem() {
+    return plan.members().stream()
+        .flatMap(member -> cluster.failureDetector().progress(member, stamp).stream())
+        .filter(progress -> !progress.saveProblem().isEmpty())
+        .map(progress -> "the checkpoint is delayed: " + progress.saveProblem())
+        .findFirst()
+        .orElse("");
+  }
+
+  /** Makes the move that was waiting for a checkpoint, if it has that now. */
+  void moveIfSaved() {
+    rebalancing.moveIfSaved();
+  }
+
+  /**
+   * How long each member's latest rounds took it for each of its partitions, where 1 is the median.
+   * Partitions that lose their owner go to the quick ones.
+   */
+  Map<Member, Double> relativeComputeTimes() {
+    Map<Member, Double> times = new HashMap<>();
+    for (Member member : plan.members()) {
+      cluster.failureDetector().progress(member, stamp).stream()
+          .flatMap(progress -> progress.timings().stream())
+          .mapToLong(Message.Timing::computeMicros)
+          .filter(micros -> micros > 0 && partitionsOf(member) > 0)
+          .average()
+          .ifPresent(micros -> times.put(member, micros / partitionsOf(member)));
+    }
+    List<Double> sorted = times.values().stream().sorted().toList();
+    times.replaceAll((_, time) -> time / sorted.get(sorted.size() / 2));
+    return times;
+  }
+
+  /** Up to three workers by name, for a cause. */
+  static String names(List<Member> workers) {
+    String first = workers.stream().limit(3).map(Member::name).collect(Collectors.joining(", "));
+    return workers.size() <= 3 ? first : first + " and " + (workers.size() - 3) + " more";
+  }
+
+  private static Plan planOf(
+      LeaderContext cluster, JobMetadata metadata, ExecutorAllocation allocation, long stamp) {
+    JobMetadata.Owners owners = metadata.owners.get().orElseThrow();
+    int workers = owners.members().size();
+    return new Plan(
+        metadata.id,
+        metadata.spec(),
+        metadata.job().staging(),
+        cluster.environment().network().address(),
+        owners.members(),
+        owners.members().stream().map(each -> allocation.executorOn(each).orElseThrow()).toList(),
+        owners.owners(),
+        metadata.inputs.get().map(JobMetadata.Inputs::epoch).orElse(stamp),
+        cluster.shuffleSettings().fanOut(),
+        cluster.shuffleSettings().columns(workers, owners.mostWorkers()),
+        cluster.shuffleSettings().windowBytes(workers));
+  }
+
+  /** The leader's side of the script, in the order in which it is called. */
+  private final class Progress implements DriverProxy.Listener {
+    @Override
+    public void loaded(List<InputTable.Loaded> inputs) {
+      if (metadata.inputs.get().isPresent()) {
+        return;
+      }
+      if (!inputs.isEmpty()) {
+        metadata.events.add(
+            "loaded",
+            EventFields.withSlowest(
+                EventFields.ofLoading(scope.nowNanos() - begunNanos, inputs),
+                barrier.takeSlowest()));
+      }
+      Term.Changes changes = new Term.Changes();
+      metadata.inputs.set(new JobMetadata.Inputs(stamp, inputs), changes);
+      cluster.term().write(metadata.events.flush(changes));
+    }
+
+    @Override
+    public void restored(RestoreCoordinator.Result result) {
+      if (result.isWhole()) {
+        rebalancing.restored();
+        checkpointScheduler.restored(
+            barrier, new ChainCompaction(plan, stamp, metadata.job().serves()));
+      }
+      outcome.restored(result, barrier.takeSlowest());
+    }
+
+    @Override
+    public void takeCalls(CompletableFuture<List<Request.Call>> next) {
+      calls.take(next);
+    }
+
+    @Override
+    public void leavingBarrier(CompletableFuture<Boolean> allowed) {
+      rebalancing.leavingBarrier(allowed);
+    }
+
+    @Override
+    public void aboutToPass() {
+      rebalancing.aboutToPass();
+    }
+
+    @Override
+    public void reached(ConsistentCut cut, boolean numbered, LiveRounds.Results results) {
+      round = cut.round();
+      metadata.events.add(
+          numbered ? "round" : "pass",
+          EventFields.withSlowest(results.details(), barrier.takeSlowest()));
+      calls.handled(results.replies());
+      if (results.hasRows()) {
+        checkpointScheduler.suspend();
+      } else {
+        checkpointScheduler.reached(cut, numbered);
+      }
+    }
+
+    @Override
+    public void note(String message) {
+      metadata.events.add("note", Field.of("message", message));
+    }
+
+    @Override
+    public void finished(Optional<Publication> publication) {
+      outcome.finished(publication);
+    }
+
+    @Override
+    public void failed(Failure failure) {
+      outcome.failed(failure);
+    }
+
+    @Override
+    public void driverExited(String place, ProcessExit exit) {
+      outcome.processExited(RetryPolicy.describe(place, "the driver", exit), exit);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package tessera.core.coordinator.job;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import tessera.core.coordinator.catalog.Catalog;
+import tessera.core.driver.DriverMessage;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Term;
+import tessera.core.published.WriteStep;
+import tessera.core.wire.EpochMessage;
+import tessera.core.wire.TableInfo;
+import tessera.core.wire.Wire;
+
+/** The published tables that one epoch reads, and the one that it writes. Lives on the loop. */
+final class EpochPublishedTables {
+  private final LeaderContext cluster;
+  private final JobMetadata metadata;
+  private final Set<String> followed = new TreeSet<>();
+  private Optional<Long> staged = Optional.empty();
+  private Optional<Catalog.Draft> draft = Optional.empty();
+
+  EpochPublishedTables(LeaderContext cluster, JobMetadata metadata) {
+    this.cluster = cluster;
+    this.metadata = metadata;
+  }
+
+  /**
+   * Pins the version that the job is to read, so that it is kept. Nothing waits for that write,
+   * because it comes before any write that could depend on it, and before any that could remove the
+   * version.
+   */
+  Optional<TableInfo> open(String name, boolean latest) {
+    if (latest) {
+      followed.add(name);
+    }
+    String key = keyOf(name, latest);
+    boolean settled = !latest && metadata.inputs.get().isPresent();
+    if (!settled && !isPinnedToLatest(name, latest)) {
+      Map<String, Long> next = new TreeMap<>(pins());
+      next.put(key, latestVersion(name));
+      Term.Changes changes = new Term.Changes();
+      metadata.pins.set(new JobMetadata.Pins(next), changes);
+      cluster.term().write(changes);
+    }
+    return cluster.catalog().info(pins().getOrDefault(key, 0L));
+  }
+
+  /** Whether a table that the job follows has been published or dropped since it was opened. */
+  boolean isAnyFollowedOutdated() {
+    return followed.stream().anyMatch(name -> !isPinnedToLatest(name, true));
+  }
+
+  private boolean isPinnedToLatest(String name, boolean follows) {
+    return pins().getOrDefault(keyOf(name, follows), 0L) == latestVersion(name);
+  }
+
+  /** A job may open one table in both ways. */
+  private static String keyOf(String name, boolean follows) {
+    return follows ? name + " latest" : name;
+  }
+
+  private long latestVersion(String name) {
+    return cluster.catalog().latest(name).map(TableInfo::version).orElse(0L);
+  }
+
+  private Map<String, Long> pins() {
+    return metadata.pins.get().map(JobMetadata.Pins::versions).orElse(Map.of());
+  }
+
+  /**
+   * Has the executors write the table's files. Nobody can read them until the job publishes them.
+   */
+  void write(DriverMessage.WriteTable table, Barrier barrier, Consumer<EpochMessage.Report> done) {
+    long dataset = cluster.catalog().stage();
+    staged = Optional.of(dataset);
+    byte[] order =
+        Wire.encode(WriteStep.Order.class, new WriteStep.Order(dataset, table.columns()));
+    barrier.run(
+        EpochMessage.StepKind.WRITE_TABLE,
+        0,
+        order,
+        Map.of(),
+        report -> {
+          WriteStep.Report written = Wire.decode(WriteStep.Report.class, report.report());
+          draft =
+              Optional.of(
+                  new Catalog.Draft(
+                      table.name(),
+                      metadata.spec().name(),
+                      dataset,
+                      table.columns(),
+                      table.files(),
+                      written));
+          done.accept(report);
+        });
+  }
+
+  /** The table that was written, which the caller must publish at once. */
+  Optional<Catalog.Draft> takeDraft() {
+    if (draft.isPresent()) {
+      staged = Optional.empty();
+    }
+    return draft;
+  }
+
+  void close() {
+    staged.ifPresent(cluster.catalog()::abandon);
+  }
+}

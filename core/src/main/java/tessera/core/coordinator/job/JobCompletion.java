@@ -1,0 +1,175 @@
+package tessera.core.coordinator.job;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.checkpoint.CheckpointDirectory;
+import tessera.core.coordinator.catalog.Catalog;
+import tessera.core.driver.program.History;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Term;
+import tessera.core.output.OutputDirectory;
+import tessera.core.output.Publication;
+import tessera.core.task.Scope;
+import tessera.core.wire.Event.Field;
+import tessera.core.wire.Failure;
+import tessera.core.wire.JobState;
+import tessera.core.wire.TableInfo;
+
+/**
+ * The end of a job: publishing its output, recording how it stopped, and removing what it leaves
+ * behind. Lives on the loop.
+ */
+final class JobCompletion {
+  private static final Logger LOG = LoggerFactory.getLogger(JobCompletion.class);
+  private static final int PUBLISH_ATTEMPTS = 10;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+
+  private final LeaderContext cluster;
+  private final JobMetadata metadata;
+  private final Runnable onStopped;
+  private final Scope scope;
+  private boolean stopping;
+  private boolean recordingTable;
+
+  JobCompletion(LeaderContext cluster, JobMetadata metadata, Runnable onStopped) {
+    this.cluster = cluster;
+    this.metadata = metadata;
+    this.onStopped = onStopped;
+    scope =
+        new Scope(
+            cluster.environment().scheduler(),
+            failure -> stop(JobState.FAILED, Optional.of(failure)));
+  }
+
+  /**
+   * The program has returned. One write publishes its table, and either records which output files
+   * won or ends the job. So no later leader runs the job again, and publishes twice.
+   */
+  void finish(Optional<Publication> publication, Optional<Catalog.Draft> table) {
+    Term.Changes changes = new Term.Changes();
+    List<Runnable> afterWrite = new ArrayList<>();
+    table.ifPresent(draft -> announce(cluster.catalog().publish(draft, changes, afterWrite)));
+    if (publication.isEmpty()) {
+      stop(JobState.DONE, Optional.empty(), changes, afterWrite);
+      return;
+    }
+    metadata.publication.set(publication.get(), changes);
+    recordingTable = table.isPresent();
+    afterWrite.add(() -> recordingTable = false);
+    afterWrite.add(() -> scope.start("publish", () -> publishPatiently(publication.get())));
+    cluster.term().write(metadata.events.flush(changes), () -> afterWrite.forEach(Runnable::run));
+  }
+
+  /** Records the end. Nobody is told of it before it is recorded and the files are tidy. */
+  void stop(JobState state, Optional<Failure> failure) {
+    stop(state, failure, new Term.Changes(), new ArrayList<>());
+  }
+
+  private void stop(
+      JobState state, Optional<Failure> failure, Term.Changes changes, List<Runnable> afterWrite) {
+    if (stopping) {
+      return;
+    }
+    stopping = true;
+    announce(state, failure);
+    metadata.ending.set(new JobMetadata.Ending(state, failure), changes);
+    List<String> directories = new ArrayList<>();
+    if (state == JobState.CANCELLED) {
+      // First, or a deposed leader could put the mark beside whichever parts were still there.
+      metadata.publication.get().map(output()::stagedMark).ifPresent(directories::add);
+    }
+    boolean resumable = state == JobState.FAILED;
+    if (!resumable) {
+      metadata.strip(changes);
+    }
+    if (!needsStaging(metadata) && !metadata.job().output().isEmpty()) {
+      directories.add(output().staging());
+    }
+    if (!resumable) {
+      sharedCheckpointFiles(cluster, metadata).ifPresent(directories::add);
+    }
+    metadata.events.flush(changes);
+    afterWrite.add(cluster.storageCleanup().list(changes, directories, onStopped));
+    cluster.term().write(changes, () -> afterWrite.forEach(Runnable::run));
+  }
+
+  /** The directory of the job's checkpoints, if they go to shared storage. */
+  static Optional<String> sharedCheckpointFiles(LeaderContext cluster, JobMetadata metadata) {
+    return CheckpointDirectory.shared(cluster.environment().files(), metadata.spec())
+        .map(CheckpointDirectory::location);
+  }
+
+  /** Whether going on with the job would need files that it has staged. */
+  static boolean needsStaging(JobMetadata metadata) {
+    return metadata.publication.get().isPresent()
+        || metadata
+            .checkpoint
+            .get()
+            .filter(manifest -> History.decode(manifest.history()).hasParts())
+            .isPresent();
+  }
+
+  /** Whether events that announce a write must be held back, because it is not yet durable. */
+  boolean isStopping() {
+    return stopping || recordingTable;
+  }
+
+  void close() {
+    scope.abort();
+  }
+
+  private void announce(TableInfo table) {
+    metadata.events.add(
+        "published",
+        Field.of("table", table.name()),
+        Field.of("version", table.version()),
+        Field.of("rows", table.rows()),
+        Field.of("bytes", table.bytes()),
+        Field.of("survives_lost_disks", table.copies() - 1));
+  }
+
+  private void announce(JobState state, Optional<Failure> failure) {
+    List<Field> fields = new ArrayList<>();
+    fields.add(Field.seconds("seconds", metadata.events.elapsedNanos()));
+    if (failure.isPresent()) {
+      Field message = Field.of("message", failure.get().message());
+      if (failure.get().kind() == Failure.Kind.VIOLATION) {
+        metadata.events.add("violation", message);
+      }
+      fields.add(message);
+      fields.add(Field.of("stack", failure.get().stack()));
+    }
+    metadata.events.add(state.name().toLowerCase(Locale.ROOT), fields);
+  }
+
+  private void publishPatiently(Publication publication) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        output().publish(publication);
+        scope.post(() -> stop(JobState.DONE, Optional.empty()));
+        return;
+      } catch (IOException e) {
+        if (attempt == PUBLISH_ATTEMPTS) {
+          throw e;
+        }
+        LOG.warn("cannot publish {} yet: {}", publication.location(), e.toString());
+        scope.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  private OutputDirectory output() {
+    return output(cluster, metadata);
+  }
+
+  static OutputDirectory output(LeaderContext cluster, JobMetadata metadata) {
+    return new OutputDirectory(
+        cluster.environment().files(), metadata.job().output(), metadata.job().staging());
+  }
+}

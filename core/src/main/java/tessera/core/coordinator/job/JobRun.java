@@ -1,0 +1,332 @@
+package tessera.core.coordinator.job;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.checkpoint.ReplicaSet;
+import tessera.core.coordinator.catalog.Catalog;
+import tessera.core.coordinator.checkpoint.CheckpointCoordinator;
+import tessera.core.coordinator.checkpoint.Rereplication;
+import tessera.core.driver.program.Calls;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Term;
+import tessera.core.output.Lease;
+import tessera.core.output.Publication;
+import tessera.core.spi.Network.Connection;
+import tessera.core.wire.CheckpointFileName;
+import tessera.core.wire.Failure;
+import tessera.core.wire.JobState;
+import tessera.core.wire.Member;
+import tessera.core.wire.Message;
+import tessera.core.wire.Processes;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+import tessera.core.wire.Status;
+
+/**
+ * One job on the leader, from when it is submitted, resumed or inherited until it stops. This is
+ * what clients and workers see of it. Lives on the loop.
+ *
+ * <pre>
+ * under way --the program returns--> publishing --> stopping --recorded and tidy--> stopped
+ *     `-------a bug, bad input or a cancel-------------^ ^------a failed job is cancelled--'
+ * </pre>
+ *
+ * <p>While it is under way, {@link Recovery} runs its epochs. Publishing and stopping are its
+ * {@link JobCompletion}. A failed job that is resumed gets a new run.
+ */
+public final class JobRun {
+  private static final Logger LOG = LoggerFactory.getLogger(JobRun.class);
+
+  private final LeaderContext cluster;
+  private final JobMetadata metadata;
+  private final Calls calls = new Calls();
+  private final Recovery recovery;
+  private final Optional<Lease> lease;
+  private final Rereplication rereplication;
+  private @Nullable JobCompletion completion;
+
+  /** The job's ending, but only once the metadata store is known to have it. */
+  private Optional<JobMetadata.Ending> ended;
+
+  /** The cause is why the job is not running already, should it have run before. */
+  public JobRun(LeaderContext cluster, JobMetadata metadata, String cause) {
+    this.cluster = cluster;
+    this.metadata = metadata;
+    ended = metadata.ending.get();
+    recovery = new Recovery(cluster, metadata, calls, cause, new RecoveryOutcome());
+    rereplication =
+        new Rereplication(
+            new SavedData(),
+            cluster.failureDetector(),
+            cluster.exclusions(),
+            cluster.term()::nextStamp);
+    boolean staging =
+        ended.isEmpty()
+            && !metadata.job().output().isEmpty()
+            && metadata.publication.get().isEmpty();
+    lease = staging ? Optional.of(startLease()) : Optional.empty();
+  }
+
+  private Lease startLease() {
+    return Lease.start(
+        cluster.environment().scheduler(),
+        cluster.environment().files(),
+        JobCompletion.output(cluster, metadata),
+        cluster.term().nextStamp(),
+        recovery::failed);
+  }
+
+  /** Looks after the job's checkpoint in every state from which the job may run again. */
+  public Rereplication rereplication() {
+    return rereplication;
+  }
+
+  public JobMetadata metadata() {
+    return metadata;
+  }
+
+  public String name() {
+    return metadata.spec().name();
+  }
+
+  /** A final state is shown only once it is recorded. */
+  public JobState state() {
+    return ended.map(JobMetadata.Ending::state).orElse(recovery.state());
+  }
+
+  /** Why the job failed, if it has stopped for that. */
+  public Optional<Failure> failure() {
+    return ended.flatMap(JobMetadata.Ending::failure);
+  }
+
+  /** Whether the job's last events are held back until they are recorded. */
+  public boolean isStopping() {
+    return completion != null && completion.isStopping();
+  }
+
+  /** Whether it has stopped, and is not on its way from failed to cancelled. */
+  public boolean isAtRest() {
+    return ended.isPresent() && !isStopping();
+  }
+
+  /** Whether going on with the job would need files that it has staged. */
+  public boolean needsStaging() {
+    return JobCompletion.needsStaging(metadata);
+  }
+
+  public void tick() {
+    recovery.tick();
+    rereplication.tick();
+  }
+
+  public void received(Connection from, Message.Envelope envelope) {
+    recovery.epoch().ifPresent(epoch -> epoch.received(from, envelope));
+  }
+
+  public void lost(String address) {
+    recovery.epoch().ifPresent(epoch -> epoch.lost(address));
+  }
+
+  /** A worker's heartbeat says that its part of an epoch failed. */
+  public void reported(Member worker, long failedEpoch, Failure failure) {
+    recovery.reported(worker, failedEpoch, failure);
+  }
+
+  /** A worker has said something of its executors, which the next epoch may be waiting for. */
+  public void executorsChanged() {
+    if (recovery.epoch().isEmpty()) {
+      recovery.tick();
+    }
+  }
+
+  /** The executor that every worker is to have for this job, if any. */
+  public Optional<Processes.Request> executorRequest() {
+    return recovery.executorRequest().filter(_ -> ended.isEmpty());
+  }
+
+  public void call(Request.Call call, Consumer<Reply> client) {
+    if (recovery.isOver()) {
+      client.accept(notRunning());
+    } else if (!metadata.job().serves()) {
+      client.accept(Reply.badInput(call.job() + " takes no outside reads or updates"));
+    } else {
+      calls.add(call, client);
+    }
+  }
+
+  /** Stops the job, unless it is too late for that. A failed job gives up its checkpoint. */
+  public void cancel() {
+    if (completion == null && mayRunAgain()) {
+      conclude().stop(JobState.CANCELLED, Optional.empty());
+    }
+  }
+
+  /**
+   * Adds to a write the erasing of this job, which has stopped, and returns what to run once that
+   * is done. If it failed, its checkpoint in shared storage goes too: nobody could free that later.
+   */
+  public Runnable erase(Term.Changes changes) {
+    metadata.erase(changes);
+    Optional<String> checkpointFiles = JobCompletion.sharedCheckpointFiles(cluster, metadata);
+    return state() == JobState.FAILED && checkpointFiles.isPresent()
+        ? cluster.storageCleanup().list(changes, List.of(checkpointFiles.get()), () -> {})
+        : () -> {};
+  }
+
+  /** The leader's term is over. */
+  public void close() {
+    recovery.end();
+    lease.ifPresent(Lease::close);
+    if (completion != null) {
+      completion.close();
+    }
+    calls.refuseAll(new Reply.NotLeader());
+  }
+
+  /** Whether the job still has partitions or checkpoint copies on a worker. */
+  public boolean needs(Member worker) {
+    boolean member = recovery.epoch().filter(epoch -> epoch.has(worker)).isPresent();
+    return member || (mayRunAgain() && !recovery.checkpoints().neededFrom(worker.name()).isEmpty());
+  }
+
+  public int partitionsOf(Member worker) {
+    return recovery.epoch().map(epoch -> epoch.partitionsOf(worker)).orElse(0);
+  }
+
+  /** What a worker must keep of this job; nothing once it is done or cancelled. */
+  public Optional<Message.JobDirective> directiveFor(Member worker) {
+    if (!mayRunAgain()) {
+      return Optional.empty();
+    }
+    // Between epochs every worker keeps what it has loaded, since the next one may want it.
+    boolean member = recovery.epoch().map(epoch -> epoch.has(worker)).orElse(!recovery.isOver());
+    CheckpointCoordinator checkpoints = recovery.checkpoints();
+    List<CheckpointFileName> keep = new ArrayList<>(checkpoints.neededFrom(worker.name()));
+    keep.addAll(rereplication.unfinishedOn(worker));
+    return Optional.of(
+        new Message.JobDirective(
+            metadata.id,
+            recovery.endedBefore(),
+            member,
+            checkpoints.settled(),
+            keep,
+            cluster.slowMachines().slowHosts()));
+  }
+
+  public Status.Job status() {
+    Optional<Epoch> epoch = recovery.epoch();
+    return status(
+        epoch.map(Epoch::delay).orElse(recovery.waitingFor()),
+        epoch.map(Epoch::waitingFor).orElse(List.of()),
+        isStopping() ? List.of() : metadata.events.tallies());
+  }
+
+  /** The status without events, and without anything that takes a look at every worker. */
+  public Status.Job summary() {
+    return status(recovery.waitingFor(), List.of(), List.of());
+  }
+
+  private Status.Job status(
+      String detail, List<Status.Waiting> awaited, List<Status.Tally> events) {
+    return new Status.Job(
+        name(),
+        metadata.id,
+        metadata.spec().code(),
+        state(),
+        recovery.round(),
+        recovery.checkpoints().recorded().map(Manifest::round).orElse(0L),
+        failure().map(Failure::message).orElse(detail),
+        awaited,
+        events);
+  }
+
+  private boolean mayRunAgain() {
+    return ended.isEmpty() || state() == JobState.FAILED;
+  }
+
+  private JobCompletion conclude() {
+    recovery.end();
+    lease.ifPresent(Lease::close);
+    calls.refuseAll(notRunning());
+    completion =
+        new JobCompletion(
+            cluster,
+            metadata,
+            () -> {
+              completion = null;
+              ended = metadata.ending.get();
+            });
+    return completion;
+  }
+
+  private Reply notRunning() {
+    return new Reply.Refused(new Failure(Failure.Kind.ERROR, name() + " is not running", ""));
+  }
+
+  private final class SavedData implements Rereplication.Dataset {
+    @Override
+    public long id() {
+      return metadata.id;
+    }
+
+    /**
+     * A batch job's epoch saves everything again as soon as it is set up. A job that is being
+     * resumed gets a new run, which must find the metadata store as it is.
+     */
+    @Override
+    public Optional<Manifest> manifest() {
+      boolean resuming = ended.isPresent() && metadata.ending.get().isEmpty();
+      boolean savesItself = recovery.epoch().isPresent() && !metadata.job().serves();
+      return resuming || savesItself || !metadata.spec().savesOnWorkers()
+          ? Optional.empty()
+          : metadata.checkpoint.get();
+    }
+
+    @Override
+    public Optional<List<Member>> writers() {
+      return recovery.epoch().map(epoch -> epoch.plan.members());
+    }
+
+    @Override
+    public int leastCopies() {
+      int members = writers().map(List::size).orElse(0);
+      return Math.max(Readiness.leastWorkers(metadata), Math.min(ReplicaSet.COPIES, members));
+    }
+
+    /** Tests make this small, so that small segments are copied in parts too. */
+    @Override
+    public int partBytes() {
+      return Math.max(64, cluster.shuffleSettings().inFlightBytes());
+    }
+
+    @Override
+    public void relocate(List<Manifest.Relocation> relocations) {
+      recovery.checkpointScheduler().relocate(relocations);
+    }
+
+    @Override
+    public void discardAbandoned() {
+      recovery.checkpoints().settle(cluster.term().nextStamp());
+    }
+  }
+
+  private final class RecoveryOutcome implements Recovery.Outcome {
+    @Override
+    public void finished(Optional<Publication> publication) {
+      Optional<Catalog.Draft> table = recovery.epoch().flatMap(epoch -> epoch.tables.takeDraft());
+      conclude().finish(publication, table);
+    }
+
+    @Override
+    public void failed(Failure failure) {
+      LOG.warn("{}: failed: {}", name(), failure.message());
+      conclude().stop(JobState.FAILED, Optional.of(failure));
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package tessera.core.coordinator.job;
+
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.checkpoint.RestoreCoordinator;
+import tessera.core.coordinator.checkpoint.CheckpointCoordinator;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Term;
+import tessera.core.task.Ticks;
+import tessera.core.wire.Event.Field;
+import tessera.core.wire.Failure;
+
+/**
+ * What a job does when part of its checkpoint is out of reach: one that has acknowledged outside
+ * updates waits for as long as it takes, and any other soon recomputes. Lives on the loop.
+ */
+final class MissingCheckpointFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(MissingCheckpointFiles.class);
+
+  /** How long a batch job waits for a checkpoint's holders before it recomputes instead. */
+  private static final int PATIENCE_TICKS = 12 * Ticks.PER_SECOND;
+
+  private final LeaderContext cluster;
+  private final JobMetadata metadata;
+  private final CheckpointCoordinator checkpoints;
+  private final Downtime downtime;
+  private long missedSinceTick = -1;
+
+  MissingCheckpointFiles(
+      LeaderContext cluster,
+      JobMetadata metadata,
+      CheckpointCoordinator checkpoints,
+      Downtime downtime) {
+    this.cluster = cluster;
+    this.metadata = metadata;
+    this.checkpoints = checkpoints;
+    this.downtime = downtime;
+  }
+
+  /** How a job that serves stops when a checkpoint file is lost for good. */
+  static Failure irreplaceable(String why) {
+    String message =
+        "the checkpoint cannot be restored, because "
+            + why
+            + ". It holds acknowledged updates, so the job stops; put a copy back and resume it, or cancel it";
+    return new Failure(Failure.Kind.ERROR, message, "");
+  }
+
+  /** Tells the job's watchers of the copies that were passed over. */
+  void noteBadCopies(RestoreCoordinator.Result result) {
+    for (RestoreCoordinator.BadCopy copy : result.bad()) {
+      metadata.events.add(
+          "bad_copy",
+          Field.of("checkpoint file", copy.checkpointFile().fileName()),
+          Field.of("holder", copy.holder()));
+    }
+  }
+
+  /** Whom the next epoch must wait for, if anyone. */
+  Optional<String> awaited() {
+    Optional<Manifest.CheckpointFile> missing =
+        metadata
+            .checkpoint
+            .get()
+            .flatMap(
+                manifest ->
+                    RestoreCoordinator.outOfReach(manifest, cluster.failureDetector().names()));
+    if (missing.isEmpty()) {
+      return Optional.empty();
+    }
+    List<String> absent =
+        missing.get().holders().stream()
+            .filter(holder -> !cluster.failureDetector().names().contains(holder))
+            .toList();
+    return keepWaiting("none of " + absent + " is answering")
+        ? Optional.of("waiting for any of " + absent + ", which hold part of its checkpoint")
+        : Optional.empty();
+  }
+
+  /** Returns whether to go on waiting. What can be recomputed is not waited for long. */
+  boolean keepWaiting(String why) {
+    long now = cluster.failureDetector().now();
+    missedSinceTick = missedSinceTick < 0 ? now : missedSinceTick;
+    if (metadata.job().serves() || now - missedSinceTick < PATIENCE_TICKS) {
+      return true;
+    }
+    giveUp(why);
+    return false;
+  }
+
+  /** Erases the checkpoint, so that the next epoch starts from the input. */
+  void giveUp(String why) {
+    String message =
+        "the checkpoint cannot be restored, because " + why + "; recomputing from the input";
+    LOG.warn("{}: {}", metadata.spec().name(), message);
+    metadata.events.add("checkpoint_lost", Field.of("message", message));
+    downtime.blame(message);
+    Term.Changes changes = new Term.Changes();
+    metadata.checkpoint.clear(changes);
+    cluster.term().write(metadata.events.flush(changes), checkpoints::erased);
+  }
+
+  /** The tables are restored, so a later loss gets the full patience again. */
+  void found() {
+    missedSinceTick = -1;
+  }
+}

@@ -1,0 +1,59 @@
+package tessera.core.coordinator.job;
+
+import java.util.Optional;
+import tessera.core.checkpoint.ReplicaSet;
+import tessera.core.coordinator.membership.FailureDetector;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.task.Ticks;
+import tessera.core.wire.Member;
+
+/** Whether a job's next epoch can begin with the workers that there are. */
+final class Readiness {
+  /** After a restart of everything, workers get this long to find the controller again. */
+  private static final int GATHERING_TICKS = 8 * Ticks.PER_SECOND;
+
+  private Readiness() {}
+
+  /**
+   * A job that takes outside updates never confirms them on one disk alone, if it once had enough
+   * workers for all its copies.
+   */
+  static int leastWorkers(JobMetadata metadata) {
+    boolean hadCopies =
+        metadata
+            .owners
+            .get()
+            .filter(owners -> owners.mostWorkers() >= ReplicaSet.COPIES)
+            .isPresent();
+    return metadata.job().serves() && metadata.spec().checkpoints().isEmpty() && hadCopies ? 2 : 1;
+  }
+
+  /** How many workers its next epoch needs. */
+  static int neededWorkers(JobMetadata metadata) {
+    return metadata.owners.get().isEmpty()
+        ? Math.max(1, metadata.spec().minWorkers())
+        : leastWorkers(metadata);
+  }
+
+  /**
+   * What the job is waiting for, if anything.
+   *
+   * @param inherited whether its last epoch was under another leader
+   */
+  static Optional<String> lack(
+      JobMetadata metadata, FailureDetector failureDetector, int eligible, boolean inherited) {
+    Optional<JobMetadata.Owners> before = metadata.owners.get();
+    int least = neededWorkers(metadata);
+    if (eligible < least) {
+      return Optional.of("waiting for workers: it needs " + least + " and has " + eligible);
+    }
+    boolean gathering = failureDetector.now() < GATHERING_TICKS && before.isPresent() && inherited;
+    if (gathering
+        && !before.get().members().stream()
+            .map(Member::name)
+            .allMatch(failureDetector.names()::contains)) {
+      return Optional.of("waiting for its workers to return");
+    }
+    return Optional.empty();
+  }
+}

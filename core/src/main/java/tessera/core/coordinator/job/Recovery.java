@@ -1,0 +1,337 @@
+package tessera.core.coordinator.job;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tessera.core.checkpoint.RestoreCoordinator;
+import tessera.core.coordinator.assignment.Assignment;
+import tessera.core.coordinator.checkpoint.CheckpointCoordinator;
+import tessera.core.driver.program.Calls;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Term;
+import tessera.core.output.Publication;
+import tessera.core.task.Ticks;
+import tessera.core.wire.Event.Field;
+import tessera.core.wire.Failure;
+import tessera.core.wire.JobState;
+import tessera.core.wire.Member;
+import tessera.core.wire.ProcessExit;
+import tessera.core.wire.Processes;
+
+/**
+ * Keeps a job going: whenever its epoch ends early, begins another from the recorded checkpoint.
+ * Lives on the loop.
+ *
+ * <pre>
+ * between epochs --ready--> setting up --restored--> running --the program returns--> over
+ *       ^                        |                      |
+ *       `---a death, an exit, a broken path, a storage failure, a missing checkpoint file, or a move
+ * </pre>
+ *
+ * <p>A failure that another epoch would not cure, or a cancel, leads from any state to "over".
+ * Every epoch starts from the metadata store alone, so a fault in the middle of a recovery is just
+ * another fault, and a new leader simply starts between epochs.
+ *
+ * <p>A fault goes through {@link #broken}, {@link #advance}, {@link #begin} and {@link #restored},
+ * which stand in that order.
+ */
+final class Recovery implements Epoch.Outcome {
+  /** Why there will be no further epoch. */
+  interface Outcome {
+    void finished(Optional<Publication> publication);
+
+    void failed(Failure failure);
+  }
+
+  /** How long holders that were out of reach are given before the next attempt. */
+  private static final int RESTORE_PAUSE_TICKS = 2 * Ticks.PER_SECOND;
+
+  private final LeaderContext cluster;
+  private final JobMetadata metadata;
+  private final Calls calls;
+  private final Outcome outcome;
+  private final WorkerSelection selection;
+  private final ExecutorAllocation allocation;
+  private final RetryPolicy retries;
+  private final CheckpointScheduler checkpointScheduler;
+  private final Downtime downtime;
+  private final MissingCheckpointFiles missingCheckpointFiles;
+  private final StorageFailures storageFailures;
+
+  private Map<Member, Double> computeTimes = Map.of();
+
+  /** Whether the next epoch evens out the partitions, although it follows a fault. */
+  private boolean evenOut;
+
+  private @Nullable Epoch epoch;
+  private JobState state = JobState.WAITING;
+  private String waitingFor = "";
+  private boolean hadEpoch;
+  private boolean over;
+  private long endedBefore;
+  private long lastEpochsRound;
+  private long notBeforeTick;
+
+  /** The cause is why the job is not running already, should it have run before. */
+  Recovery(
+      LeaderContext cluster, JobMetadata metadata, Calls calls, String cause, Outcome outcome) {
+    this.cluster = cluster;
+    this.metadata = metadata;
+    this.calls = calls;
+    this.outcome = outcome;
+    selection = new WorkerSelection(cluster, metadata);
+    checkpointScheduler =
+        new CheckpointScheduler(cluster, metadata, calls, this::checkpointRecorded);
+    downtime = new Downtime(cluster.environment().scheduler(), metadata);
+    missingCheckpointFiles =
+        new MissingCheckpointFiles(cluster, metadata, checkpointScheduler.checkpoints(), downtime);
+    storageFailures = new StorageFailures(cluster);
+    allocation = new ExecutorAllocation(cluster, metadata);
+    retries = new RetryPolicy(metadata.job().serves());
+    fence();
+
+    lastEpochsRound = metadata.lastRound();
+    over = metadata.ending.get().isPresent();
+    if (!over && metadata.owners.get().isPresent()) {
+      downtime.blame(cause);
+    }
+  }
+
+  void tick() {
+    if (!over) {
+      selection.announceVerdicts();
+    }
+    if (epoch != null) {
+      epoch.tick();
+      storageFailures.due().ifPresent(this::failed);
+    } else {
+      advance();
+    }
+  }
+
+  @Override
+  public void broken(String cause) {
+    endEpoch();
+    downtime.faulted(cause);
+    state = JobState.RECOVERING;
+    advance();
+  }
+
+  /** Between epochs: begins the next one, or says what it is waiting for. */
+  private void advance() {
+    // A write cannot be taken back, so a checkpoint that is being recorded is the one to restore.
+    if (over || checkpointScheduler.checkpoints().isRecording()) {
+      return;
+    }
+    if (metadata.publication.get().isPresent()) {
+      state = JobState.RUNNING;
+      outcome.finished(metadata.publication.get());
+      return;
+    }
+    List<Member> eligible = cluster.exclusions().eligible();
+    Optional<String> lack =
+        Readiness.lack(metadata, cluster.failureDetector(), eligible.size(), !hadEpoch)
+            .or(missingCheckpointFiles::awaited)
+            .or(() -> allocation.lackOfMemory(eligible));
+    if (lack.isPresent()) {
+      allocation.suspend();
+      state = JobState.WAITING;
+      if (!lack.get().equals(waitingFor)) {
+        metadata.events.add("waiting", Field.of("message", lack.get()));
+      }
+      waitingFor = lack.get();
+    } else if (cluster.failureDetector().now() >= notBeforeTick) {
+      allocation
+          .acquire(eligible)
+          .ifPresentOrElse(this::begin, () -> waitingFor = allocation.describeWait(eligible));
+    }
+  }
+
+  private void begin(List<Member> eligible) {
+    List<Member> members =
+        cluster
+            .ranks()
+            .seat(
+                selection.choose(eligible), metadata.owners.get().map(JobMetadata.Owners::members));
+    Term.Changes changes = new Term.Changes();
+    metadata.owners.set(
+        Assignment.of(
+            metadata,
+            members,
+            downtime.isMove() || evenOut,
+            worker -> computeTimes.getOrDefault(worker, 1.0)),
+        changes);
+    evenOut = false;
+    cluster.term().write(changes);
+    state = downtime.isOn() ? JobState.RECOVERING : JobState.RUNNING;
+    waitingFor = "";
+    hadEpoch = true;
+    epoch = new Epoch(cluster, metadata, checkpointScheduler, calls, selection, allocation, this);
+    endedBefore = epoch.stamp;
+    checkpointScheduler.checkpoints().beginRestore();
+    epoch.start();
+  }
+
+  @Override
+  public void restored(RestoreCoordinator.Result result, String slowestWorker) {
+    missingCheckpointFiles.noteBadCopies(result);
+    if (!result.isWhole() && checkpointScheduler.checkpoints().isRestoreOutdated()) {
+      broken("its checkpoint was re-replicated during the restore");
+    } else if (!result.lost().isEmpty()) {
+      lose(
+          "every copy of checkpoint file "
+              + result.lost().getFirst().fileName()
+              + " is missing or corrupt");
+    } else if (!result.unavailable().isEmpty()) {
+      String checkpointFile = result.unavailable().getFirst().fileName();
+      String why = "no good copy of checkpoint file " + checkpointFile + " is within reach";
+      endEpoch();
+      pause(missingCheckpointFiles.keepWaiting(why) ? RESTORE_PAUSE_TICKS : 0);
+      broken(why);
+    } else {
+      downtime.ended(slowestWorker);
+      missingCheckpointFiles.found();
+      state = JobState.RUNNING;
+    }
+  }
+
+  private void lose(String why) {
+    if (metadata.job().serves()) {
+      failed(MissingCheckpointFiles.irreplaceable(why));
+    } else {
+      endEpoch();
+      missingCheckpointFiles.giveUp(why);
+      advance();
+    }
+  }
+
+  @Override
+  public void outgrown(String cause) {
+    endEpoch();
+    downtime.moving(cause);
+    state = JobState.RECOVERING;
+    advance();
+  }
+
+  @Override
+  public void finished(Optional<Publication> publication) {
+    outcome.finished(publication);
+  }
+
+  /** A worker's failure counts if it is of this epoch, or is of a kind that outlasts its own. */
+  void reported(Member worker, long failedEpoch, Failure failure) {
+    boolean counts = (epoch != null && epoch.stamp == failedEpoch) || failure.isViolation();
+    if (counts && !storageFailures.gather(worker, failure)) {
+      failed(failure);
+    }
+  }
+
+  @Override
+  public void processExited(String description, ProcessExit exit) {
+    if (retries.mayRetry(exit.cause(), round())) {
+      broken(description);
+    } else {
+      failed(RetryPolicy.failure(description, exit));
+    }
+  }
+
+  /**
+   * What every worker is to be asked for. A job that is publishing its output keeps what it has.
+   */
+  Optional<Processes.Request> executorRequest() {
+    return allocation.request();
+  }
+
+  /** Storage may recover, so its failures are retried for a while. Any other stops the job. */
+  @Override
+  public void failed(Failure failure) {
+    if (over) {
+      return;
+    }
+    if (failure.kind() == Failure.Kind.STORAGE
+        && epoch != null
+        && storageFailures.mayRetry(epoch.round())) {
+      pause(storageFailures.pauseTicks());
+      broken(failure.message());
+    } else if (failure.kind() == Failure.Kind.MEMORY && selection.takeBackSlowWorkers()) {
+
+      evenOut = true;
+      broken(failure.message() + "; taking the slow workers back");
+    } else {
+      outcome.failed(failure);
+    }
+  }
+
+  /** Ends the epoch, and begins no other. */
+  void end() {
+    over = true;
+    endEpoch();
+    waitingFor = "";
+  }
+
+  boolean isOver() {
+    return over;
+  }
+
+  /** Waiting, recovering or running. Once it is over, whichever it was last. */
+  JobState state() {
+    return state;
+  }
+
+  /** What keeps the next epoch from beginning, or empty. */
+  String waitingFor() {
+    return waitingFor;
+  }
+
+  Optional<Epoch> epoch() {
+    return Optional.ofNullable(epoch);
+  }
+
+  /** Every epoch with a lower stamp has ended. Workers that are still in one leave it. */
+  long endedBefore() {
+    return endedBefore;
+  }
+
+  /** The last round to reach its barrier. */
+  long round() {
+    return epoch != null ? epoch.round() : lastEpochsRound;
+  }
+
+  CheckpointScheduler checkpointScheduler() {
+    return checkpointScheduler;
+  }
+
+  CheckpointCoordinator checkpoints() {
+    return checkpointScheduler.checkpoints();
+  }
+
+  private void checkpointRecorded() {
+    if (epoch != null) {
+      epoch.moveIfSaved();
+    } else {
+      advance();
+    }
+  }
+
+  private void pause(long ticks) {
+    notBeforeTick = cluster.failureDetector().now() + ticks;
+  }
+
+  private void endEpoch() {
+    if (epoch != null) {
+      lastEpochsRound = epoch.round();
+      computeTimes = epoch.relativeComputeTimes();
+      storageFailures.leaveOutCulprits(epoch.plan.members().size());
+      epoch.close(over);
+      epoch = null;
+      fence();
+    }
+  }
+
+  /** Nothing that an epoch has begun so far will be recorded. */
+  private void fence() {
+    endedBefore = cluster.term().nextStamp();
+    checkpointScheduler.epochEnded(endedBefore);
+  }
+}

@@ -1,0 +1,78 @@
+package tessera.core.coordinator.job;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.metadata.Term;
+import tessera.core.spi.Environment;
+import tessera.core.task.Scope;
+import tessera.core.wire.Wire;
+
+/**
+ * Removes the directories that stopped jobs leave in shared storage. They are listed in the
+ * metadata store until they are gone, so neither a change of leader nor a store that is down leaves
+ * them there for good. Lives on the loop.
+ */
+public final class StorageCleanup {
+  private static final Logger LOG = LoggerFactory.getLogger(StorageCleanup.class);
+  private static final String KEY = "leftovers-";
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(30);
+
+  private record Listed(List<String> directories) {}
+
+  private final Environment environment;
+  private final Term term;
+  private final Scope scope;
+
+  public StorageCleanup(Environment environment, Term term) {
+    this.environment = environment;
+    this.term = term;
+    scope = new Scope(environment.scheduler(), failure -> LOG.warn(failure.message()));
+  }
+
+  /** Takes up what earlier leaders did not finish. */
+  public void inherit() {
+    term.initial()
+        .forEach(
+            (key, bytes) -> {
+              if (key.startsWith(KEY)) {
+                remove(key, Wire.decode(Listed.class, bytes).directories, () -> {});
+              }
+            });
+  }
+
+  /**
+   * Adds to a write some directories that nothing will ever use again.
+   *
+   * @param tried runs after the first attempt to remove them, whether or not that worked
+   * @return what to run once the write is done
+   */
+  Runnable list(Term.Changes changes, List<String> directories, Runnable tried) {
+    String key = KEY + term.nextStamp();
+    changes.put(key, Listed.class, new Listed(directories));
+    return () -> remove(key, directories, tried);
+  }
+
+  public void close() {
+    scope.abort();
+  }
+
+  private void remove(String key, List<String> directories, Runnable tried) {
+    scope.start(
+        "tidy",
+        () -> {
+          try {
+            for (String directory : directories) {
+              environment.files().delete(directory);
+            }
+            scope.post(() -> term.write(new Term.Changes().delete(key)));
+          } catch (IOException | RuntimeException e) {
+            LOG.warn("cannot remove {}: {}", directories, e.toString());
+            environment.scheduler().schedule(RETRY_DELAY, () -> remove(key, directories, () -> {}));
+          }
+          scope.post(tried);
+        });
+  }
+}

@@ -1,0 +1,134 @@
+package tessera.core.coordinator.job;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import tessera.core.checkpoint.ReplicaSet;
+import tessera.core.coordinator.membership.SlowMachines;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.wire.Event.Field;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.Member;
+
+/**
+ * Which of the eligible workers one job should run on: all but the slow ones that it can spare.
+ * Lives on the loop.
+ *
+ * <p>A worker that is left out stays alive, keeps its checkpoint files and serves them to the next
+ * epoch, so nothing saved is lost. The job must keep enough workers for the copies of its later
+ * checkpoints, and enough memory for its tables.
+ */
+final class WorkerSelection {
+  /** If more than one worker in this many is slow, the rest of them stay. */
+  private static final int WORKERS_PER_SPARED = 4;
+
+  /** Room is left for buffers, for reloading, and for partitions that do not divide evenly. */
+  private static final double MOST_MEMORY_SHARE = 0.7;
+
+  private final LeaderContext cluster;
+  private final JobMetadata metadata;
+  private final Map<Member, Long> announcedSinceTick = new HashMap<>();
+
+  /** The most that the tables have been seen to hold. Between epochs they hold less. */
+  private long peakTableBytes;
+
+  private boolean leftAnyOut;
+  private boolean needsEveryone;
+
+  WorkerSelection(LeaderContext cluster, JobMetadata metadata) {
+    this.cluster = cluster;
+    this.metadata = metadata;
+  }
+
+  /** Tells the job's watchers of each new verdict. */
+  void announceVerdicts() {
+    for (SlowMachines.Verdict verdict : cluster.slowMachines().verdicts()) {
+      Long before = announcedSinceTick.put(verdict.worker(), verdict.sinceTick());
+      if (before == null || before != verdict.sinceTick()) {
+        metadata.events.add(
+            "slow_machine",
+            Field.of("worker", verdict.worker().name()),
+            Field.of("host", verdict.worker().host()),
+            Field.of("resource", verdict.resource().label()),
+            Field.of("message", verdict.measurement()));
+      }
+    }
+  }
+
+  /** The members for a new epoch. */
+  List<Member> choose(List<Member> eligible) {
+    List<Member> chosen = preferred(eligible);
+    leftAnyOut = chosen.size() < eligible.size();
+    return chosen;
+  }
+
+  /** Whom a new epoch would have. */
+  List<Member> preferred(List<Member> eligible) {
+    List<SlowMachines.Verdict> verdicts = cluster.slowMachines().verdicts();
+    if (verdicts.isEmpty() || needsEveryone) {
+      return eligible;
+    }
+    peakTableBytes = Math.max(peakTableBytes, tableBytes());
+    return without(
+        verdicts.stream().map(SlowMachines.Verdict::worker).toList(),
+        eligible,
+        metadata.job().serves(),
+        peakTableBytes,
+        this::heapBytesOf);
+  }
+
+  /** Leaves out slow workers, in their order, for as long as the rest are enough. */
+  static List<Member> without(
+      List<Member> slow,
+      List<Member> eligible,
+      boolean serves,
+      long tableBytes,
+      ToLongFunction<Member> heapBytesOf) {
+    int fewest =
+        Math.max(
+            ReplicaSet.COPIES - (serves ? 0 : 1),
+            eligible.size() - Math.max(1, eligible.size() / WORKERS_PER_SPARED));
+    long heapBytes = eligible.stream().mapToLong(heapBytesOf).sum();
+    List<Member> kept = new ArrayList<>(eligible);
+    for (Member worker : slow) {
+      long heapBytesLeft = heapBytes - heapBytesOf.applyAsLong(worker);
+      if (kept.size() > fewest
+          && tableBytes <= MOST_MEMORY_SHARE * heapBytesLeft
+          && kept.remove(worker)) {
+        heapBytes = heapBytesLeft;
+      }
+    }
+    return kept;
+  }
+
+  /**
+   * The job has run out of memory, which no estimate can rule out before its input is loaded.
+   * Returns whether slow workers were left out, in which case none is from now on.
+   */
+  boolean takeBackSlowWorkers() {
+    boolean any = leftAnyOut;
+    needsEveryone |= any;
+    leftAnyOut = false;
+    return any;
+  }
+
+  private boolean hasBudget() {
+    return metadata.spec().memoryBytes() != JobSpec.DEFAULT_MEMORY;
+  }
+
+  private long heapBytesOf(Member worker) {
+    return hasBudget() ? metadata.spec().memoryBytes() : worker.heapBytes();
+  }
+
+  /** A job without a budget shares its workers' memory with the other jobs. */
+  private long tableBytes() {
+    return cluster.failureDetector().heartbeats().stream()
+        .flatMap(heartbeat -> heartbeat.jobs().stream())
+        .filter(job -> job.job() == metadata.id || !hasBudget())
+        .flatMap(job -> job.tableBytes().values().stream())
+        .mapToLong(Long::longValue)
+        .sum();
+  }
+}

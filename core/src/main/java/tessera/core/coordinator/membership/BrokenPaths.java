@@ -1,0 +1,75 @@
+package tessera.core.coordinator.membership;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tessera.core.wire.Member;
+
+/**
+ * Watches one epoch for paths that do not work between machines that do, and finds the fewest
+ * workers that explain them all.
+ */
+public final class BrokenPaths {
+  /** Reports made while this controller was paused are replaced by fresh ones within this time. */
+  private static final int CONFIRMING_TICKS = 15;
+
+  /** The controller's end of a path has the empty name. */
+  private record Path(String from, String to) {}
+
+  private final FailureDetector failureDetector;
+  private final Exclusions exclusions;
+  private final List<Member> members;
+  private final long epoch;
+  private int reportedTicks;
+
+  public BrokenPaths(
+      FailureDetector failureDetector, Exclusions exclusions, List<Member> members, long epoch) {
+    this.failureDetector = failureDetector;
+    this.exclusions = exclusions;
+    this.members = members;
+    this.epoch = epoch;
+  }
+
+  /**
+   * Returns the workers to leave out, which is nearly always none.
+   *
+   * @param unreachable the workers that the controller's own streams cannot reach
+   */
+  public List<Member> tick(List<String> unreachable) {
+    List<Path> paths = new ArrayList<>();
+    unreachable.forEach(name -> paths.add(new Path("", name)));
+    for (Member member : members) {
+      failureDetector
+          .progress(member, epoch)
+          .ifPresent(
+              job -> job.unreachable().forEach(name -> paths.add(new Path(member.name(), name))));
+    }
+    reportedTicks = paths.isEmpty() ? 0 : reportedTicks + 1;
+    List<Member> culprits = new ArrayList<>();
+    while (reportedTicks > CONFIRMING_TICKS && !paths.isEmpty()) {
+      Member culprit = mostToBlame(paths);
+      culprits.add(culprit);
+      paths.removeIf(path -> path.from.equals(culprit.name()) || path.to.equals(culprit.name()));
+    }
+    return culprits;
+  }
+
+  /**
+   * Of a single path's two ends, the one that does not answer is to blame. Blaming the other would
+   * put a fresh worker in its seat to be blamed in turn, until none was left.
+   */
+  private Member mostToBlame(List<Path> paths) {
+    Map<String, Integer> blame = new HashMap<>();
+    for (Path path : paths) {
+      blame.merge(path.from, 2, Integer::sum);
+      blame.merge(path.to, 3, Integer::sum);
+    }
+    return Collections.max(
+        members,
+        Comparator.comparingInt((Member member) -> blame.getOrDefault(member.name(), 0))
+            .thenComparingInt(exclusions::strikes));
+  }
+}

@@ -1,0 +1,41 @@
+package tessera.core.coordinator.membership;
+
+import java.util.HashMap;
+import java.util.Map;
+import tessera.core.task.Ticks;
+import tessera.core.wire.Member;
+
+/**
+ * The workers that have lately left the roster. A heartbeat relay may still deliver their last
+ * heartbeats, which must not bring them back.
+ */
+final class DepartedWorkers {
+  private static final int REMEMBERED_TICKS = 600 * Ticks.PER_SECOND;
+
+  private record Departure(long beat, long deafUntilTick) {}
+
+  private final Map<Member, Departure> byWorker = new HashMap<>();
+
+  /** Until the given tick, even a later heartbeat is taken to have been sent before it left. */
+  void add(Member worker, long lastBeat, long deafUntilTick) {
+    byWorker.put(worker, new Departure(lastBeat, deafUntilTick));
+  }
+
+  void returned(Member worker) {
+    byWorker.remove(worker);
+  }
+
+  /** Whether a carried heartbeat may be an old one. If so, its later copies will be too. */
+  boolean dismisses(Member worker, long beat, long tick) {
+    Departure left = byWorker.get(worker);
+    if (left == null || (beat > left.beat && tick >= left.deafUntilTick)) {
+      return false;
+    }
+    add(worker, Math.max(left.beat, beat), left.deafUntilTick);
+    return true;
+  }
+
+  void expire(long tick) {
+    byWorker.values().removeIf(departure -> tick - departure.deafUntilTick > REMEMBERED_TICKS);
+  }
+}

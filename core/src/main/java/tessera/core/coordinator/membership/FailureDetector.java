@@ -1,0 +1,271 @@
+package tessera.core.coordinator.membership;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.task.Ticks;
+import tessera.core.wire.Member;
+import tessera.core.wire.Message;
+import tessera.core.wire.Message.Heartbeat;
+import tessera.core.wire.Processes;
+
+/**
+ * The workers that a controller hears from. Standbys keep one too, so that a new leader knows its
+ * workers at once. Lives on the loop.
+ *
+ * <pre>
+ * unknown --a heartbeat--> alive --three seconds of silence-------------------> gone
+ *                           ^ |--its connection closes, and its port refuses-->  |
+ *                           | `--another process speaks from its address------>  |
+ *                           `---------------its next heartbeat-------------------'
+ * </pre>
+ *
+ * <p>On a large cluster each heartbeat comes through several heartbeat relays, and the first copy
+ * counts. A copy may be late by any amount, so it never brings a worker back or displaces another
+ * process.
+ */
+public final class FailureDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
+  private static final int SILENT_TICKS = 3 * Ticks.PER_SECOND;
+
+  /** Larger clusters beat more slowly, so that a controller's load hardly grows. */
+  private static final int WORKERS_PER_EXTRA_TICK = 125;
+
+  /** How much later than due a heartbeat may be before its worker is summoned. */
+  private static final int OVERDUE_TICKS = Ticks.PER_SECOND;
+
+  /** The same, before the way that it was to come by no longer counts as working. */
+  private static final int WAY_OVERDUE_TICKS = 15;
+
+  private static final int SUMMONS_TICKS = 5;
+
+  /** A worker that has seen its heartbeat relays die calls by itself, and is given time to. */
+  private static final int HEAD_START_TICKS = 3;
+
+  /** Last heartbeats may still be on their way for this long after a refusal. */
+  private static final int IN_FLIGHT_TICKS = Ticks.PER_SECOND;
+
+  private static final class Entry {
+    final HeartbeatPaths paths = new HeartbeatPaths();
+    final Set<Member> namesakes = new HashSet<>();
+    Heartbeat heartbeat;
+    final long joinedTick;
+    long heardTick;
+    long nextSummonsTick;
+
+    Entry(Heartbeat heartbeat, long tick) {
+      this.heartbeat = heartbeat;
+      joinedTick = tick;
+      heardTick = tick;
+    }
+  }
+
+  private final Map<String, Entry> byName = new TreeMap<>();
+  private final DepartedWorkers departed = new DepartedWorkers();
+  private long tick;
+
+  /** Ticks since this controller started. Its timeouts are all counted in these. */
+  public long now() {
+    return tick;
+  }
+
+  /** Returns the workers that have just been silent for too long. */
+  public List<Member> tick() {
+    tick++;
+    int limit = SILENT_TICKS + heartbeatTicks();
+    byName
+        .values()
+        .forEach(entry -> entry.paths.expire(tick, WAY_OVERDUE_TICKS + heartbeatTicks()));
+    departed.expire(tick);
+    return remove(entry -> tick - entry.heardTick > limit, 0);
+  }
+
+  /**
+   * The addresses of the workers to summon now, because their heartbeat relays may have failed
+   * them.
+   */
+  public List<String> summon() {
+    List<String> addresses = new ArrayList<>();
+    for (Entry entry : byName.values()) {
+      boolean overdue = tick - entry.heardTick > OVERDUE_TICKS + heartbeatTicks();
+      if (entry.paths.wasEverIndirect()
+          && (overdue || entry.paths.isInDoubt())
+          && tick >= entry.nextSummonsTick) {
+        entry.nextSummonsTick = tick + SUMMONS_TICKS;
+        addresses.add(entry.heartbeat.worker().address());
+      }
+    }
+    return addresses;
+  }
+
+  /** Takes a heartbeat, unless it is from a second process that claims a live worker's name. */
+  public boolean heard(Heartbeat heartbeat) {
+    Member worker = heartbeat.worker();
+    Entry entry = byName.get(worker.name());
+    if (entry == null || entry.heartbeat.worker().incarnation() != worker.incarnation()) {
+      if (entry != null && !isAt(entry, worker.address())) {
+        warnOfNamesake(entry, worker);
+        return false;
+      }
+      remove(other -> isAt(other, worker.address()), IN_FLIGHT_TICKS);
+      entry = add(heartbeat);
+    }
+    entry.paths.carried(HeartbeatPaths.DIRECT, tick);
+    if (heartbeat.beat() >= entry.heartbeat.beat()) {
+      entry.heartbeat = heartbeat;
+      entry.heardTick = tick;
+    }
+    return true;
+  }
+
+  /** Takes a heartbeat that a heartbeat relay carried, and returns whether it is news. */
+  public boolean heardThrough(String heartbeatRelay, Heartbeat heartbeat) {
+    Optional<Entry> known = entryOf(heartbeat.worker());
+    if (known.isEmpty() && !admits(heartbeat)) {
+      return false;
+    }
+    Entry entry = known.orElseGet(() -> add(heartbeat));
+    entry.paths.carried(heartbeatRelay, tick);
+    if (heartbeat.beat() <= entry.heartbeat.beat()) {
+      return known.isEmpty();
+    }
+    entry.heartbeat = heartbeat;
+    entry.heardTick = tick;
+    return true;
+  }
+
+  /** This controller's attempt to connect to the address failed. */
+  public void refused(String address) {
+    remove(
+        entry -> isAt(entry, address) && entry.paths.refused(HeartbeatPaths.DIRECT, tick),
+        IN_FLIGHT_TICKS);
+  }
+
+  /** A heartbeat relay's attempt to connect to the worker was refused. */
+  public void refused(String heartbeatRelay, Member worker) {
+    entryOf(worker)
+        .filter(entry -> entry.paths.refused(heartbeatRelay, tick))
+        .ifPresent(dead -> remove(dead::equals, IN_FLIGHT_TICKS));
+  }
+
+  /** Whether a worker at the address should have a connection to this controller. */
+  public boolean expectsConnectionFrom(String address) {
+    return byName.values().stream()
+        .anyMatch(
+            entry ->
+                isAt(entry, address) && (entry.paths.isDirect() || !entry.paths.wasEverIndirect()));
+  }
+
+  /** The heartbeat relays that have lately carried a worker's heartbeats. */
+  public List<String> heartbeatRelaysOf(Member worker) {
+    return entryOf(worker).map(entry -> entry.paths.heartbeatRelays()).orElse(List.of());
+  }
+
+  boolean isHeardDirectly(Member worker) {
+    return entryOf(worker).filter(entry -> entry.paths.isDirect()).isPresent();
+  }
+
+  public Optional<String> addressOf(String name) {
+    return Optional.ofNullable(byName.get(name)).map(entry -> entry.heartbeat.worker().address());
+  }
+
+  public int heartbeatTicks() {
+    return 2 + byName.size() / WORKERS_PER_EXTRA_TICK;
+  }
+
+  /** The latest heartbeat of each live worker, in name order. */
+  public List<Heartbeat> heartbeats() {
+    return byName.values().stream().map(entry -> entry.heartbeat).toList();
+  }
+
+  /** The live workers, in name order. */
+  public List<Member> workers() {
+    return byName.values().stream().map(entry -> entry.heartbeat.worker()).toList();
+  }
+
+  public Set<String> names() {
+    return Collections.unmodifiableSet(byName.keySet());
+  }
+
+  /** Whether this very process is alive. */
+  public boolean isAlive(Member member) {
+    return entryOf(member).isPresent();
+  }
+
+  /** For how many ticks a worker has been alive without a break. */
+  public long ticksAlive(Member member) {
+    return entryOf(member).map(entry -> tick - entry.joinedTick).orElse(0L);
+  }
+
+  /** What a live worker last said about its executors. */
+  public Processes processes(Member member) {
+    return entryOf(member).map(entry -> entry.heartbeat.processes()).orElse(Processes.NONE);
+  }
+
+  /** What a live worker last said about one epoch. */
+  public Optional<Message.JobProgress> progress(Member member, long epoch) {
+    return entryOf(member)
+        .flatMap(
+            entry ->
+                entry.heartbeat.jobs().stream().filter(job -> job.epoch() == epoch).findFirst());
+  }
+
+  /** Whether a carried heartbeat may add its worker. */
+  private boolean admits(Heartbeat carried) {
+    Member worker = carried.worker();
+    if (departed.dismisses(worker, carried.beat(), tick)) {
+      return false;
+    }
+    return !byName.containsKey(worker.name())
+        && byName.values().stream().noneMatch(entry -> isAt(entry, worker.address()));
+  }
+
+  private static void warnOfNamesake(Entry entry, Member namesake) {
+    if (entry.namesakes.add(namesake)) {
+      LOG.warn(
+          "the worker at {} is ignored for as long as the one at {} answers, because both are named {}",
+          namesake.address(),
+          entry.heartbeat.worker().address(),
+          namesake.name());
+    }
+  }
+
+  private Entry add(Heartbeat heartbeat) {
+    Entry entry = new Entry(heartbeat, tick);
+    byName.put(heartbeat.worker().name(), entry);
+    departed.returned(heartbeat.worker());
+    return entry;
+  }
+
+  private List<Member> remove(Predicate<Entry> gone, int deafTicks) {
+    List<Entry> leaving = byName.values().stream().filter(gone).toList();
+    for (Entry entry : leaving) {
+      Member worker = entry.heartbeat.worker();
+      byName.remove(worker.name());
+      departed.add(worker, entry.heartbeat.beat(), tick + deafTicks);
+      for (Entry other : byName.values()) {
+        if (other.paths.drop(worker.address())) {
+          other.nextSummonsTick = tick + HEAD_START_TICKS;
+        }
+      }
+    }
+    return leaving.stream().map(entry -> entry.heartbeat.worker()).toList();
+  }
+
+  private static boolean isAt(Entry entry, String address) {
+    return entry.heartbeat.worker().address().equals(address);
+  }
+
+  private Optional<Entry> entryOf(Member member) {
+    return Optional.ofNullable(byName.get(member.name()))
+        .filter(entry -> entry.heartbeat.worker().incarnation() == member.incarnation());
+  }
+}

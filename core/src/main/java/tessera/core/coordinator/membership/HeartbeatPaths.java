@@ -1,0 +1,61 @@
+package tessera.core.coordinator.membership;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import tessera.core.task.Ticks;
+
+/** By which ways one controller has lately heard one worker, and who has found its port shut. */
+final class HeartbeatPaths {
+  /** The controller itself, as a way or as a witness. */
+  static final String DIRECT = "";
+
+  private static final int TESTIMONY_TICKS = Ticks.PER_SECOND;
+
+  private final Map<String, Long> carriedTicks = new TreeMap<>();
+  private final Map<String, Long> refusedTicks = new TreeMap<>();
+  private boolean everIndirect;
+
+  void carried(String way, long tick) {
+    carriedTicks.put(way, tick);
+    everIndirect |= !way.equals(DIRECT);
+  }
+
+  /** Forgets a heartbeat relay that has gone, and returns whether it was one of these ways. */
+  boolean drop(String heartbeatRelay) {
+    return carriedTicks.remove(heartbeatRelay) != null;
+  }
+
+  /** Forgets the ways that have carried nothing for too long, and old testimony. */
+  void expire(long tick, int patienceTicks) {
+    carriedTicks.values().removeIf(carried -> tick - carried > patienceTicks);
+    refusedTicks.values().removeIf(refused -> tick - refused > TESTIMONY_TICKS);
+  }
+
+  /**
+   * Notes that a node could not connect to the worker, and returns whether that proves it dead. One
+   * witness may only be cut off from it, so where there can be two, it takes two.
+   */
+  boolean refused(String witness, long tick) {
+    refusedTicks.put(witness, tick);
+    return refusedTicks.size() > 1 || (witness.equals(DIRECT) && heartbeatRelays().isEmpty());
+  }
+
+  List<String> heartbeatRelays() {
+    return carriedTicks.keySet().stream().filter(way -> !way.equals(DIRECT)).toList();
+  }
+
+  boolean isDirect() {
+    return carriedTicks.containsKey(DIRECT);
+  }
+
+  /** Whether the worker may have given up its own connection to the controller. */
+  boolean wasEverIndirect() {
+    return everIndirect;
+  }
+
+  boolean isInDoubt() {
+    return carriedTicks.isEmpty()
+        || refusedTicks.keySet().stream().anyMatch(witness -> !witness.equals(DIRECT));
+  }
+}

@@ -1,0 +1,137 @@
+package tessera.core.coordinator.membership;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tessera.api.Partitioner;
+import tessera.core.task.Ticks;
+import tessera.core.wire.Member;
+import tessera.core.wire.Message;
+
+/**
+ * The leader's choice of heartbeat relays: the workers that carry the others' heartbeats on a large
+ * cluster. Lives on the loop.
+ *
+ * <p>They stand on two diagonals of the grid that jobs exchange messages on, so every worker has
+ * two in its row and two in its column, and needs no new path. It uses three at once. An
+ * appointment lasts until the heartbeat relay is gone, and outlasts the leader that made it.
+ */
+public final class HeartbeatRelaySelection {
+  private static final int WAYS_EACH = 3;
+  private static final int DIAGONALS = 2;
+
+  /** Seats in the grid shift with every newcomer, so an idle cluster first stops growing. */
+  private static final int SETTLING_TICKS = 20 * Ticks.PER_SECOND;
+
+  private final FailureDetector failureDetector;
+  private final Exclusions exclusions;
+  private final int mostHeardDirectly;
+  private final Set<String> heartbeatRelays = new LinkedHashSet<>();
+  private final Map<Member, List<String>> chosen = new HashMap<>();
+  private final Map<String, Integer> seats = new HashMap<>();
+  private int columns = 1;
+
+  public HeartbeatRelaySelection(
+      FailureDetector failureDetector, Exclusions exclusions, int mostHeardDirectly) {
+    this.failureDetector = failureDetector;
+    this.exclusions = exclusions;
+    this.mostHeardDirectly = mostHeardDirectly;
+  }
+
+  /**
+   * Replaces heartbeat relays that have gone, and adds more as the cluster grows.
+   *
+   * @param seated the members of the largest job that has not stopped, in order
+   */
+  public void review(Optional<List<Member>> seated) {
+    List<Member> live = failureDetector.workers();
+    chosen.keySet().removeIf(worker -> !failureDetector.isAlive(worker));
+    if (live.size() <= mostHeardDirectly) {
+      heartbeatRelays.clear();
+      return;
+    }
+    if (heartbeatRelays.isEmpty()) {
+      live.forEach(worker -> heartbeatRelays.addAll(failureDetector.heartbeatRelaysOf(worker)));
+    }
+    heartbeatRelays.retainAll(live.stream().map(Member::address).collect(Collectors.toSet()));
+    boolean settled =
+        live.stream().allMatch(each -> failureDetector.ticksAlive(each) >= SETTLING_TICKS);
+    if (settled || seated.isPresent() || !heartbeatRelays.isEmpty()) {
+      int rows = (int) Math.round(Math.sqrt(live.size()));
+      appoint(
+          seated.orElseGet(exclusions::eligible),
+          Math.min(
+              DIAGONALS * rows, Math.max(Message.HeartbeatRoute.ENOUGH_WAYS, live.size() / 2)));
+    }
+  }
+
+  /** Tells a worker where to send its heartbeats. It keeps its old ways until the new ones work. */
+  public Message.HeartbeatRoute routeFor(Message.Heartbeat heartbeat) {
+    Member worker = heartbeat.worker();
+    List<String> working = failureDetector.heartbeatRelaysOf(worker);
+    List<String> wanted = heartbeatRelays.contains(worker.address()) ? List.of() : choose(worker);
+    boolean proven =
+        wanted.isEmpty()
+            ? failureDetector.isHeardDirectly(worker)
+            : wanted.stream().filter(working::contains).count()
+                >= Message.HeartbeatRoute.ENOUGH_WAYS;
+    List<String> used =
+        proven ? wanted : Stream.concat(wanted.stream(), working.stream()).distinct().toList();
+    return new Message.HeartbeatRoute(
+        worker, heartbeat.beat(), wanted.isEmpty() || !proven, used, working);
+  }
+
+  private void appoint(List<Member> members, int wanted) {
+    seats.clear();
+    members.forEach(member -> seats.put(member.address(), seats.size()));
+    columns = Math.max(1, (int) Math.ceil(Math.sqrt(members.size())));
+    for (int diagonal = 0; diagonal < columns; diagonal++) {
+      for (int row = 0; row < columns && heartbeatRelays.size() < wanted; row++) {
+        int seat = row * columns + (row + diagonal) % columns;
+        if (seat < members.size() && isFit(members.get(seat))) {
+          heartbeatRelays.add(members.get(seat).address());
+        }
+      }
+    }
+  }
+
+  private boolean isFit(Member worker) {
+    return failureDetector.isAlive(worker) && exclusions.reason(worker).isEmpty();
+  }
+
+  private List<String> choose(Member worker) {
+    List<String> ways =
+        new ArrayList<>(chosen.getOrDefault(worker, failureDetector.heartbeatRelaysOf(worker)));
+    ways.retainAll(heartbeatRelays);
+    if (ways.size() < WAYS_EACH) {
+      String own = worker.address();
+      heartbeatRelays.stream()
+          .filter(other -> !ways.contains(other))
+          .sorted(
+              Comparator.comparing((String other) -> !areNeighbours(own, other))
+                  .thenComparingLong(other -> Partitioner.mix((own + other).hashCode())))
+          .limit(WAYS_EACH - ways.size())
+          .toList()
+          .forEach(ways::add);
+    }
+    if (!ways.isEmpty()) {
+      chosen.put(worker, ways);
+    }
+    return ways;
+  }
+
+  private boolean areNeighbours(String one, String other) {
+    Integer first = seats.get(one);
+    Integer second = seats.get(other);
+    return first != null
+        && second != null
+        && (first / columns == second / columns || first % columns == second % columns);
+  }
+}

@@ -1,0 +1,149 @@
+package tessera.core.driver;
+
+import java.io.IOException;
+import java.util.Optional;
+import tessera.api.BadInputException;
+import tessera.api.Input;
+import tessera.api.Output;
+import tessera.api.Partitioner;
+import tessera.core.checkpoint.CheckpointDirectory;
+import tessera.core.job.Declarations;
+import tessera.core.job.Glob;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.output.Claims;
+import tessera.core.output.OutputDirectory;
+import tessera.core.output.Publication;
+import tessera.core.spi.Environment;
+import tessera.core.spi.FileStore;
+import tessera.core.wire.Failure;
+import tessera.core.wire.Frames;
+import tessera.core.wire.JobSpec;
+
+/** The checks that a job passes before it is recorded. They run on a task of its driver. */
+public final class Admission {
+  private static final long LEAST_MEMORY_BYTES = 32 << 20;
+
+  private Admission() {}
+
+  /**
+   * Checks a job and makes its directories, or throws {@link BadInputException}.
+   *
+   * @param stamp differs from that of every other attempt to admit this job
+   */
+  static JobMetadata.Submitted admit(
+      JobSpec spec, long stamp, Claims claims, Environment environment) {
+    Declarations job = check(spec, environment);
+    Optional<Output> output = job.declaredOutput();
+    long claim = 0;
+    if (output.isPresent()) {
+      long seed = Partitioner.mix(spec.submission()) + Partitioner.mix(stamp);
+      try {
+        claim =
+            claims.acquire(output.get().location(), output.get().overwrite(), spec.name(), seed);
+      } catch (IOException e) {
+        throw unusableOutput(e);
+      }
+    }
+    return new JobMetadata.Submitted(
+        spec,
+        output.map(Output::location).orElse(""),
+        claim,
+        !job.allServices().isEmpty(),
+        environment.jobs().needs(spec.code(), spec.jar()));
+  }
+
+  /** Checks that a failed job can go on with the files that it has staged, or has published. */
+  static JobMetadata.Submitted readmit(
+      JobMetadata.Submitted job,
+      Optional<Publication> publication,
+      Claims claims,
+      Environment environment) {
+    OutputDirectory output = new OutputDirectory(environment.files(), job.output(), job.staging());
+    if (publication.isEmpty()) {
+      check(job.spec(), environment);
+    }
+    try {
+      if (publication.isPresent() ? output.isPending(publication.get()) : output.isClaimed()) {
+        claims.reacquire(job.output());
+      } else {
+        requirePublished(job, environment);
+      }
+    } catch (IOException e) {
+      throw unusableOutput(e);
+    }
+    return job;
+  }
+
+  /** Checks that the job's output is there, and has not been replaced. Runs none of its code. */
+  public static JobMetadata.Submitted requirePublished(
+      JobMetadata.Submitted job, Environment environment) {
+    try {
+      Optional<String> problem =
+          new OutputDirectory(environment.files(), job.output(), job.staging()).whyNotPublished();
+      if (problem.isPresent()) {
+        throw new Failure.Expected(problem.get());
+      }
+    } catch (IOException e) {
+      throw unusableOutput(e);
+    }
+    return job;
+  }
+
+  private static BadInputException unusableOutput(IOException cause) {
+    return new BadInputException("cannot use the job's output: " + cause);
+  }
+
+  private static Declarations check(JobSpec spec, Environment environment) {
+    if (!spec.name().matches("[A-Za-z0-9][A-Za-z0-9._-]{0,99}")) {
+      throw new BadInputException(
+          "--name takes letters, digits, dots, dashes and underscores, not \""
+              + spec.name()
+              + "\"");
+    }
+    if (spec.jar().length > Frames.MAX_VALUE_BYTES) {
+      throw new BadInputException("a jar may have at most " + Frames.MAX_VALUE_BYTES + " bytes");
+    }
+    if (spec.partitions() < 0
+        || spec.partitions() > 1 << 16
+        || spec.checkpointEvery() < JobSpec.AUTOMATIC) {
+      throw new BadInputException(
+          "--partitions takes 1 to 65536, and --checkpoint-every 0 or more");
+    }
+    if (spec.memoryBytes() != JobSpec.DEFAULT_MEMORY && spec.memoryBytes() < LEAST_MEMORY_BYTES) {
+      throw new BadInputException("--memory takes at least " + (LEAST_MEMORY_BYTES >> 20) + "m");
+    }
+    Declarations job = Declarations.of(spec, environment.jobs());
+    try {
+      for (Input<?> input : job.allInputs()) {
+        for (String location : input.locations()) {
+          checkInput(
+              location,
+              job.declaredOutput().filter(_ -> !input.mayBeOutput()),
+              environment.files());
+        }
+      }
+      Optional<CheckpointDirectory> checkpoints =
+          CheckpointDirectory.shared(environment.files(), spec);
+      if (checkpoints.isPresent()) {
+        environment.files().makeDirectory(checkpoints.get().location());
+      }
+    } catch (IOException e) {
+      throw new BadInputException("cannot use the job's input, output or checkpoints: " + e);
+    }
+    return job;
+  }
+
+  private static void checkInput(String input, Optional<Output> output, FileStore files)
+      throws IOException {
+    if (input.startsWith("generated:")) {
+      return;
+    }
+    for (FileStore.Entry match : Glob.expand(files, input)) {
+      if (output.isPresent() && files.liesIn(match.location(), output.get().location())) {
+        throw new BadInputException(
+            match.location()
+                + " lies in the output directory, and would be replaced; choose another --output");
+      }
+    }
+  }
+}

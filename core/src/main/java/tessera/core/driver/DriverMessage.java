@@ -1,0 +1,115 @@
+package tessera.core.driver;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tessera.api.Row;
+import tessera.core.checkpoint.RestoreCoordinator;
+import tessera.core.driver.program.History;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.output.Claims;
+import tessera.core.output.Publication;
+import tessera.core.process.ProcessPool;
+import tessera.core.spi.Launcher;
+import tessera.core.step.InputTable;
+import tessera.core.wire.EpochMessage;
+import tessera.core.wire.Failure;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.Plan;
+import tessera.core.wire.Request;
+import tessera.core.wire.TableInfo;
+
+/**
+ * What the leader and a job's driver send each other. A lease of a driver is for one admission or
+ * one epoch, so no message needs to say which.
+ *
+ * <pre>
+ * Admit    is answered by Admitted.
+ * RunEpoch is answered by Begin, Step..., Loaded, Step, Restored, then for each round
+ *          [TakeCalls,] [AboutToPass,] Step, Reached, and at last Finished.
+ * </pre>
+ *
+ * <p>The driver waits for a {@link StepDone} after Begin and each Step, and for {@link Calls} after
+ * TakeCalls. OpenTable, while loading, is answered by {@link TableOpened}, and WriteTable, before
+ * Finished, by StepDone. It may send a Note or Failed at any time.
+ */
+public final class DriverMessage {
+  /** How every driver is started. */
+  public static final Launcher.Options OPTIONS =
+      new Launcher.Options(Launcher.Role.DRIVER, 0, false);
+
+  /** Above the largest heap that a driver is given, so only memory off the heap reaches it. */
+  private static final long LIMIT_BYTES = 5L << 30;
+
+  private DriverMessage() {}
+
+  public static ProcessPool.Demand demand(JobSpec spec, long codeId) {
+    return new ProcessPool.Demand(spec.name(), OPTIONS, codeId, LIMIT_BYTES);
+  }
+
+  /** From the leader. */
+  public sealed interface ToDriver {}
+
+  /** From the driver. */
+  public sealed interface ToLeader {}
+
+  /**
+   * Check a job, and claim its output.
+   *
+   * @param resumed present if it has failed, and goes on with the files that it has staged
+   */
+  public record Admit(JobSpec spec, long stamp, Claims.Known claims, Optional<Resumed> resumed)
+      implements ToDriver {}
+
+  /** What the metadata store has of a failed job. */
+  public record Resumed(JobMetadata.Submitted job, Optional<Publication> publication) {}
+
+  /** Run an epoch's {@link DriverEpoch}. */
+  public record RunEpoch(long epoch, Plan plan, DriverEpoch.Start start) implements ToDriver {}
+
+  /** The workers' combined report on the open step. */
+  public record StepDone(EpochMessage.Report report) implements ToDriver {}
+
+  /** The outside requests that the next round is to handle. */
+  public record Calls(List<Request.Call> calls, boolean tablesChanged) implements ToDriver {}
+
+  /** The version of a published table that the job is to read, if there is one. */
+  public record TableOpened(Optional<TableInfo> table) implements ToDriver {}
+
+  /** The job may be recorded. */
+  public record Admitted(JobMetadata.Submitted job) implements ToLeader {}
+
+  /** The admission or the script threw. */
+  public record Failed(Failure failure) implements ToLeader {}
+
+  /** Have every executor join the epoch. */
+  public record Begin() implements ToLeader {}
+
+  /** Run a step. The place, such as "round 7, kernel rank", is for messages about it. */
+  public record Step(
+      String place, EpochMessage.StepKind kind, int input, byte[] common, Map<Integer, byte[]> own)
+      implements ToLeader {}
+
+  public record Loaded(List<InputTable.Loaded> inputs) implements ToLeader {}
+
+  public record Restored(RestoreCoordinator.Result result) implements ToLeader {}
+
+  public record OpenTable(String name, boolean latest) implements ToLeader {}
+
+  /** Have the executors write the rows that are to be published when the job has finished. */
+  public record WriteTable(String name, List<Row.Type> columns, Map<String, byte[]> files)
+      implements ToLeader {}
+
+  public record TakeCalls() implements ToLeader {}
+
+  public record AboutToPass() implements ToLeader {}
+
+  /** A barrier. The history is given as its change since the last such message. */
+  public record Reached(
+      long round, boolean numbered, History.Delta history, LiveRounds.Results results)
+      implements ToLeader {}
+
+  public record Note(String message) implements ToLeader {}
+
+  public record Finished(Optional<Publication> publication) implements ToLeader {}
+}

@@ -1,0 +1,88 @@
+package tessera.core.driver;
+
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.output.Claims;
+import tessera.core.process.ChildEndpoint;
+import tessera.core.spi.Environment;
+import tessera.core.spi.Launcher;
+import tessera.core.spi.ParentChannel;
+import tessera.core.task.Scope;
+import tessera.core.wire.Failure;
+import tessera.core.wire.Wire;
+
+/**
+ * A driver. Under each lease it admits one job, or runs one epoch of a job's program; {@link
+ * DriverMessage} has the protocol. It talks only to its controller. Lives on the loop.
+ */
+public final class DriverNode implements ChildEndpoint.Role {
+  /** Leaves room for the envelope around a message. */
+  private static final int MOST_MESSAGE_BYTES = Launcher.MAX_MESSAGE_BYTES - 64;
+
+  private final Environment environment;
+  private final ChildEndpoint controller;
+  private Scope scope;
+  private @Nullable LeaderProxy leader;
+
+  public DriverNode(Environment environment, ParentChannel parent) {
+    this.environment = environment;
+    controller = new ChildEndpoint(environment.scheduler(), parent, this);
+    scope = new Scope(environment.scheduler(), _ -> {});
+  }
+
+  public void start() {
+    controller.start();
+  }
+
+  @Override
+  public void received(byte[] message) {
+    switch (Wire.decode(DriverMessage.ToDriver.class, message)) {
+      case DriverMessage.Admit admit -> admit(admit, scope);
+      case DriverMessage.RunEpoch epoch -> {
+        leader = new LeaderProxy(scope, this::send);
+        leader.start(environment, epoch);
+      }
+      case DriverMessage.StepDone done -> Objects.requireNonNull(leader).received(done);
+      case DriverMessage.TableOpened opened -> Objects.requireNonNull(leader).received(opened);
+      case DriverMessage.Calls calls -> Objects.requireNonNull(leader).received(calls);
+    }
+  }
+
+  @Override
+  public CompletableFuture<?> reset() {
+    Scope last = scope;
+    last.abort();
+    leader = null;
+    scope = new Scope(environment.scheduler(), failure -> send(new DriverMessage.Failed(failure)));
+    return last.ended();
+  }
+
+  private void admit(DriverMessage.Admit admit, Scope tasks) {
+    tasks.start(
+        "admit",
+        () -> {
+          Claims claims = new Claims(environment.files(), admit.claims(), tasks::sleep);
+          JobMetadata.Submitted job =
+              admit
+                  .resumed()
+                  .map(old -> Admission.readmit(old.job(), old.publication(), claims, environment))
+                  .orElseGet(
+                      () -> Admission.admit(admit.spec(), admit.stamp(), claims, environment));
+          tasks.post(() -> send(new DriverMessage.Admitted(job)));
+        });
+  }
+
+  private void send(DriverMessage.ToLeader message) {
+    byte[] bytes = Wire.encode(DriverMessage.ToLeader.class, message);
+    if (bytes.length > MOST_MESSAGE_BYTES) {
+      String why =
+          "the program's state and files take %d MiB, and at most %d can be kept for a recovery"
+              .formatted(bytes.length >> 20, MOST_MESSAGE_BYTES >> 20);
+      send(new DriverMessage.Failed(new Failure(Failure.Kind.ERROR, why, "")));
+    } else {
+      controller.send(bytes);
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package tessera.core.driver;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import tessera.core.driver.program.Dispatch;
+import tessera.core.driver.program.History;
+import tessera.core.driver.program.Rounds;
+import tessera.core.job.Declarations;
+import tessera.core.job.RoundCommand;
+import tessera.core.job.RoundReport;
+import tessera.core.kernel.RoundResults;
+import tessera.core.step.InputTable;
+import tessera.core.step.Placement;
+import tessera.core.task.Scope;
+import tessera.core.wire.EpochMessage.Report;
+import tessera.core.wire.EpochMessage.StepKind;
+import tessera.core.wire.Event.Field;
+import tessera.core.wire.Failure;
+import tessera.core.wire.Plan;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+import tessera.core.wire.Wire;
+
+/**
+ * Runs a program's rounds on an epoch's workers, once it has caught up with its history. Used on
+ * the {@link DriverEpoch}'s task.
+ */
+public final class LiveRounds implements Rounds {
+  /** What the rounds tell and ask the loop. Never called once the epoch has ended. */
+  interface Listener {
+    void takeCalls(CompletableFuture<List<Request.Call>> calls);
+
+    /** The next step is a pass, which is where jobs write their output. */
+    void aboutToPass();
+
+    void reached(ConsistentCut cut, boolean numbered, Results results);
+
+    void note(String message);
+  }
+
+  /**
+   * What a round has for its watchers, and for the clients whose calls it took.
+   *
+   * @param hasRows whether executors now hold rows to publish, which a checkpoint would leave out
+   */
+  public record Results(List<Field> details, List<Reply> replies, boolean hasRows) {}
+
+  private final DriverEpoch.Handles handles;
+  private final Declarations job;
+  private final List<InputTable.Loaded> inputs;
+  private final String staging;
+  private final Listener listener;
+  private final Runnable onTablesChanged;
+  private final Scope scope;
+  private final Placement placement;
+
+  /** Whether a worker has so many neighbours that a trip through the tree beats telling each. */
+  private final boolean pollsPay;
+
+  /** Those that sent no message when they last ran. */
+  private final Set<Integer> quietKernels = new HashSet<>();
+
+  private Results latest = new Results(List.of(), List.of(), false);
+  private long partSuffixes;
+
+  /** The staging directory is empty if the job has no output. */
+  public LiveRounds(
+      DriverEpoch.Handles handles,
+      Declarations job,
+      List<InputTable.Loaded> inputs,
+      String staging,
+      Listener listener,
+      Runnable onTablesChanged) {
+    this.onTablesChanged = onTablesChanged;
+    this.handles = handles;
+    this.job = job;
+    this.inputs = inputs;
+    this.staging = staging;
+    this.listener = listener;
+    scope = handles.scope();
+    Plan plan = handles.plan();
+    placement = plan.placement();
+    pollsPay = 2 * (Math.sqrt(plan.members().size()) - 1) > plan.fanOut();
+  }
+
+  @Override
+  public RoundReport.Outcome run(RoundCommand command, boolean numbered) {
+    List<Request.Call> calls =
+        command.kernel() == RoundCommand.SERVE ? scope.call(listener::takeCalls) : List.of();
+    if (command.kernel() == RoundCommand.SERVE && handles.steps().haveTablesChanged()) {
+      onTablesChanged.run();
+    }
+    long startNanos = scope.nowNanos();
+    Dispatch dispatch = new Dispatch(job, placement, calls);
+    Map<Integer, byte[]> own = dispatch.orders();
+
+    if (!numbered && !staging.isEmpty()) {
+      scope.post(listener::aboutToPass);
+    }
+    Report step = runOnWorkers(command, own);
+    RoundReport report = Wire.decode(RoundReport.class, step.report());
+    try {
+      RoundResults.check(job, report);
+    } catch (RuntimeException e) {
+      throw new Failure.At("round " + command.round(), e);
+    }
+    List<Reply> replies = dispatch.replies(report);
+    long nanos = scope.nowNanos() - startNanos;
+    boolean wroteRows =
+        job.published()
+            .filter(table -> report.outcome().longs()[table.rows().index()] > 0)
+            .isPresent();
+    latest =
+        new Results(
+            EventFields.ofRound(job, command.round(), nanos, step, report.outcome()),
+            replies,
+            latest.hasRows || wroteRows);
+    return report.outcome();
+  }
+
+  @Override
+  public void reached(long round, boolean numbered, History history) {
+    Results results = latest;
+    scope.post(() -> listener.reached(new ConsistentCut(round, history), numbered, results));
+  }
+
+  @Override
+  public void note(String message) {
+    scope.post(() -> listener.note(message));
+  }
+
+  @Override
+  public int partitions() {
+    return placement.partitions();
+  }
+
+  @Override
+  public long count(int input, String name) {
+    return Objects.requireNonNull(inputs.get(input).counts().get(name), name);
+  }
+
+  @Override
+  public String nextPartSuffix() {
+    return "-" + Long.toHexString(handles.epoch()) + "-" + ++partSuffixes;
+  }
+
+  @Override
+  public String staging() {
+    return staging;
+  }
+
+  private Report runOnWorkers(RoundCommand command, Map<Integer, byte[]> own) {
+    StepKind kind = quietKernels.remove(command.kernel()) ? StepKind.QUIET_ROUND : StepKind.ROUND;
+    String place =
+        "round "
+            + command.round()
+            + (command.kernel() == RoundCommand.SERVE
+                ? ", serving"
+                : ", kernel " + job.allKernels().get(command.kernel()).name());
+    Report step =
+        handles.steps().run(place, kind, 0, Wire.encode(RoundCommand.class, command), own);
+    if (pollsPay && step.bytesSent() == 0) {
+      quietKernels.add(command.kernel());
+    }
+    return step;
+  }
+}

@@ -1,0 +1,141 @@
+package tessera.core.driver.program;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+
+/**
+ * A job's outside requests, from their arrival until a checkpoint covers them. Lives on the loop.
+ *
+ * <pre>
+ * waiting --take--> in a round --barrier--> handled --cut--> covered --settle--> answered on record
+ *    ^-------------------------- rewind, when the epoch ends ----'
+ * </pre>
+ *
+ * <p>Reads go this way too. The write that records the checkpoint proves that the leader still led,
+ * and so that the answer was current.
+ */
+public final class Calls {
+  private static final long MOST_OPEN_BYTES = 96 << 20;
+  private static final long MOST_ROUND_BYTES = 8 << 20;
+
+  /** No round begins while this much is held back, or a slow checkpoint could fill the heap. */
+  private static final long MOST_HELD_REPLY_BYTES = 64 << 20;
+
+  /** One client's call. It gets its reply when its round reaches the barrier. */
+  private static final class Call {
+    private final Request.Call request;
+    private final Consumer<Reply> client;
+    private final long bytes;
+    private Reply reply = new Reply.Busy();
+
+    Call(Request.Call request, Consumer<Reply> client) {
+      this.request = request;
+      this.client = client;
+      bytes = request.bytes();
+    }
+  }
+
+  private final List<Call> open = new ArrayList<>();
+  private long openBytes;
+  private long heldReplyBytes;
+
+  // How many of the open calls, from the first, have come at least so far.
+  private int taken;
+  private int handled;
+  private int covered;
+
+  private @Nullable CompletableFuture<List<Request.Call>> taker;
+
+  public void add(Request.Call request, Consumer<Reply> client) {
+    Call call = new Call(request, client);
+    if (call.bytes > Request.Call.MOST_BYTES) {
+      client.accept(
+          Reply.badInput(
+              "a call may hold at most " + Request.Call.MOST_BYTES + " bytes; split it"));
+    } else if (openBytes + call.bytes > MOST_OPEN_BYTES) {
+      client.accept(new Reply.Busy());
+    } else {
+      open.add(call);
+      openBytes += call.bytes;
+      offer();
+    }
+  }
+
+  /** Completes the future with the next round's calls, as soon as there are any. */
+  public void take(CompletableFuture<List<Request.Call>> next) {
+    taker = next;
+    offer();
+  }
+
+  /** The round that took the last calls has reached its barrier, with these replies. */
+  public void handled(List<Reply> replies) {
+    for (Reply reply : replies) {
+      open.get(handled++).reply = reply;
+      heldReplyBytes += bytesOf(reply);
+    }
+  }
+
+  /** Whether replies are waiting for a checkpoint to begin. */
+  public boolean needsCheckpoint() {
+    return handled > covered;
+  }
+
+  /** A checkpoint begins, which covers all that has been handled. */
+  public void cut() {
+    covered = handled;
+  }
+
+  /** That checkpoint is being recorded. Returns what to run once it has been. */
+  public Runnable settle() {
+    List<Call> settled = List.copyOf(open.subList(0, covered));
+    open.subList(0, covered).clear();
+    settled.forEach(call -> openBytes -= call.bytes);
+    settled.forEach(call -> heldReplyBytes -= bytesOf(call.reply));
+    taken -= covered;
+    handled -= covered;
+    covered = 0;
+    offer();
+    return () -> settled.forEach(call -> call.client.accept(call.reply));
+  }
+
+  /** The epoch has ended, so whatever was not settled never happened. */
+  public void rewind() {
+    taken = 0;
+    handled = 0;
+    covered = 0;
+    heldReplyBytes = 0;
+    taker = null;
+  }
+
+  /** Answers every open call, none of which has had any effect. */
+  public void refuseAll(Reply reply) {
+    rewind();
+    open.forEach(call -> call.client.accept(reply));
+    open.clear();
+    openBytes = 0;
+  }
+
+  private static long bytesOf(Reply reply) {
+    return reply instanceof Reply.Served(List<byte[]> replies)
+        ? replies.stream().mapToLong(Reply.Served::bytesOf).sum()
+        : 0;
+  }
+
+  private void offer() {
+    if (taker == null || taken == open.size() || heldReplyBytes >= MOST_HELD_REPLY_BYTES) {
+      return;
+    }
+    int from = taken;
+    for (long bytes = 0; taken < open.size() && bytes < MOST_ROUND_BYTES; ) {
+      bytes += open.get(taken++).bytes;
+    }
+    CompletableFuture<List<Request.Call>> next = taker;
+    taker = null;
+    next.complete(open.subList(from, taken).stream().map(call -> call.request).toList());
+  }
+}

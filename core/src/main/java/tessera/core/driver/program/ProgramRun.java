@@ -1,0 +1,279 @@
+package tessera.core.driver.program;
+
+import java.util.Deque;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Aggregate;
+import tessera.api.Codec;
+import tessera.api.Controller;
+import tessera.api.DoubleAggregate;
+import tessera.api.Input;
+import tessera.api.Kernel;
+import tessera.api.LongAggregate;
+import tessera.api.Output;
+import tessera.api.Partitioner;
+import tessera.api.Shared;
+import tessera.core.driver.program.History.Looped;
+import tessera.core.driver.program.History.Products;
+import tessera.core.driver.program.History.Ran;
+import tessera.core.job.Declarations;
+import tessera.core.job.RoundCommand;
+import tessera.core.job.RoundReport;
+import tessera.core.kernel.RoundResults;
+import tessera.core.kernel.view.IllegalCall;
+
+/** One run of a program, in one epoch: first through its history, and then for real. */
+public final class ProgramRun implements Controller {
+  private static final String PART = "part-";
+
+  private final Declarations job;
+  private final Rounds rounds;
+
+  /** What is left of the recorded history. Once it is empty, rounds are real. */
+  private final Deque<History.Entry> replay;
+
+  private final Map<Integer, byte[]> shared = new TreeMap<>();
+
+  /** The shared values that this epoch's workers have not been sent yet. */
+  private final Map<Integer, byte[]> unsent = new TreeMap<>();
+
+  private final long[] sharedChecksums;
+  private final RoundReport.Outcome nothing;
+  private final IllegalCall illegalCall = new IllegalCall();
+  private @Nullable Thread thread;
+  private History history = History.EMPTY;
+  private Products products = Products.NONE;
+  private RoundReport.Outcome last;
+  private long round;
+
+  public ProgramRun(Declarations job, Rounds rounds, History recorded) {
+    this.job = job;
+    this.rounds = rounds;
+    replay = recorded.entries();
+    sharedChecksums = new long[job.allShared().size()];
+    nothing = RoundResults.empty(job);
+    last = nothing;
+  }
+
+  /** Runs the program to its end, on the calling task. */
+  public void run() {
+    thread = Thread.currentThread();
+    try {
+      job.program().run(this);
+    } finally {
+      thread = null;
+    }
+    illegalCall.check();
+    if (!replay.isEmpty()) {
+      throw diverged("ended");
+    }
+  }
+
+  /** Each output file that kernels wrote, by final name, with its staged name. */
+  public Map<String, String> parts() {
+    return products.parts();
+  }
+
+  /** The program's own output files, by name. */
+  public Map<String, byte[]> files() {
+    return products.files();
+  }
+
+  @Override
+  public <A> void round(Kernel<A> kernel, A argument) {
+    step(kernel.name(), kernel.index(), kernel.argument().encode(argument), true);
+  }
+
+  @Override
+  public <A> void pass(Kernel<A> kernel, A argument) {
+    step(kernel.name(), kernel.index(), kernel.argument().encode(argument), false);
+  }
+
+  @Override
+  public void serve() {
+    if (job.allServices().isEmpty()) {
+      throw new IllegalStateException("serve() would wait for ever: the job declares no service");
+    }
+    step("serve", RoundCommand.SERVE, new byte[0], true);
+  }
+
+  @Override
+  public <S> S loop(Codec<S> codec, S initial, Predicate<S> condition, UnaryOperator<S> step) {
+    checkThread();
+    History before = history;
+    S state = replay.isEmpty() ? initial : codec.decode(skipFinishedSteps());
+    while (true) {
+      history =
+          before.then(new Looped(codec.encode(state), round, new TreeMap<>(shared), products));
+      last = nothing;
+      if (!condition.test(state)) {
+        return state;
+      }
+      state = step.apply(state);
+      if (!replay.isEmpty()) {
+        throw diverged("ended a step of a loop");
+      }
+    }
+  }
+
+  @Override
+  public long get(LongAggregate aggregate) {
+    return last.longs()[aggregate.index()];
+  }
+
+  @Override
+  public double get(DoubleAggregate aggregate) {
+    return RoundResults.value(aggregate, last.doubles()[aggregate.index()]);
+  }
+
+  @Override
+  public <T> Optional<T> get(Aggregate<T> aggregate) {
+    return Optional.ofNullable(last.objects().get(aggregate.index()))
+        .map(aggregate.codec()::decode);
+  }
+
+  @Override
+  public <T> void set(Shared<T> handle, T value) {
+    checkThread();
+    share(handle.index(), handle.codec().encode(value));
+  }
+
+  @Override
+  public long count(Input<?> input, String name) {
+    return rounds.count(input.index(), name);
+  }
+
+  @Override
+  public int partitions() {
+    return rounds.partitions();
+  }
+
+  @Override
+  public void write(Output output, String fileName, byte[] content) {
+    checkThread();
+    if (!fileName.matches("[A-Za-z0-9][A-Za-z0-9._-]*")
+        || job.allOutputs().stream().map(Output::partPrefix).anyMatch(fileName::startsWith)) {
+      throw new IllegalArgumentException(
+          "\"" + fileName + "\" is not a plain file name, or is a part's");
+    }
+    products = products.withFile(fileName, content.clone());
+  }
+
+  @Override
+  public void note(String message) {
+    checkThread();
+    if (replay.isEmpty()) {
+      rounds.note(message);
+    }
+  }
+
+  /** Calls from several threads would race, and a replay could not repeat their order. */
+  private void checkThread() {
+    if (!Thread.currentThread().equals(thread)) {
+      throw illegalCall.record(
+          "the program used its controller from the thread \"%s\"; only the program's own thread may, until the program returns"
+              .formatted(Thread.currentThread().getName()));
+    }
+    illegalCall.check();
+  }
+
+  /** Runs a round or a pass, unless the history already says what came of it. */
+  private void step(String name, int kernel, byte[] argument, boolean numbered) {
+    checkThread();
+    round += numbered ? 1 : 0;
+    long fingerprint = fingerprint(kernel, argument);
+    if (replay.isEmpty()) {
+      RoundCommand command = command(kernel, argument);
+      RoundReport.Outcome outcome = rounds.run(command, numbered);
+      unsent.clear();
+      observe(
+          new Ran(fingerprint, outcome, outcome.parts().length == 0 ? "" : command.partSuffix()));
+      rounds.reached(round, numbered, history);
+    } else if (replay.remove() instanceof Ran ran && ran.fingerprint() == fingerprint) {
+      observe(ran);
+    } else {
+      throw diverged("ran " + name + " with another argument, or in place of something else,");
+    }
+  }
+
+  private long fingerprint(int kernel, byte[] argument) {
+    long fingerprint = Partitioner.mix(Partitioner.mix(round) + kernel) + checksum(argument);
+    for (long checksum : sharedChecksums) {
+      fingerprint = Partitioner.mix(fingerprint) + checksum;
+    }
+    return fingerprint;
+  }
+
+  private RoundCommand command(int kernel, byte[] argument) {
+    return new RoundCommand(
+        round,
+        kernel,
+        argument,
+        unsent,
+        rounds.staging() + "/" + PART,
+        rounds.nextPartSuffix(),
+        products.writingRounds());
+  }
+
+  private void observe(Ran ran) {
+    history = history.then(ran);
+    last = ran.outcome();
+    if (last.parts().length > 0) {
+      products = products.withRound(partsOf(ran));
+    }
+  }
+
+  /** The final and staged names of what a round wrote. Only the first to write has plain names. */
+  private Map<String, String> partsOf(Ran ran) {
+    int earlier = products.writingRounds();
+    Map<String, String> parts = new TreeMap<>();
+    for (int number : ran.outcome().parts()) {
+      Output output = job.allOutputs().get(number / partitions());
+      String part = output.partPrefix() + RoundCommand.digitsOf(number % partitions());
+      String name = earlier == 0 ? part : part + "-" + earlier;
+      parts.put(
+          name + job.outputFormat().extension() + job.outputCompression().extension(),
+          PART
+              + RoundCommand.digitsOf(number)
+              + ran.outcome().keptParts().getOrDefault(number, ran.partSuffix()));
+    }
+    return parts;
+  }
+
+  /** Takes up the recorded start of a loop's latest step, and returns its encoded state. */
+  private byte[] skipFinishedSteps() {
+    if (!(replay.remove() instanceof Looped looped)) {
+      throw diverged("began a loop");
+    }
+    round = looped.round();
+    products = looped.products();
+    looped.shared().forEach(this::share);
+    return looped.state();
+  }
+
+  private void share(int index, byte[] value) {
+    shared.put(index, value);
+    unsent.put(index, value);
+    sharedChecksums[index] = checksum(value);
+  }
+
+  private static long checksum(byte[] bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    return (long) bytes.length << 32 | crc.getValue();
+  }
+
+  private IllegalStateException diverged(String did) {
+    return new IllegalStateException(
+        "the program is not deterministic: replayed after a fault, it "
+            + did
+            + " at round "
+            + round
+            + ", unlike the first time. Decide only from options and from what the controller returns");
+  }
+}

@@ -1,0 +1,123 @@
+package tessera.core.job;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import tessera.api.BadInputException;
+import tessera.api.Options;
+
+/** A job's options, which remember what was asked of them so that the rest can be refused. */
+public final class Arguments implements Options {
+  private final List<String> words;
+  private final String directory;
+  private final BitSet used = new BitSet();
+  private final Set<String> known = new TreeSet<>();
+
+  public Arguments(List<String> words, String directory) {
+    this.words = words;
+    this.directory = directory;
+  }
+
+  @Override
+  public boolean flag(String name) {
+    known.add(name);
+    int at = words.indexOf(name);
+    if (at >= 0) {
+      used.set(at);
+    }
+    return at >= 0;
+  }
+
+  @Override
+  public Optional<String> optionalText(String name) {
+    return values(name, 1).stream().findFirst();
+  }
+
+  private List<String> values(String name, int most) {
+    known.add(name);
+    List<String> values = new ArrayList<>();
+    for (int at = 0; at < words.size() && values.size() < most; at++) {
+      if (words.get(at).startsWith(name + "=")) {
+        used.set(at);
+        values.add(words.get(at).substring(name.length() + 1));
+      } else if (words.get(at).equals(name)) {
+        if (at + 1 == words.size() || words.get(at + 1).startsWith("--")) {
+          throw new BadInputException(name + " needs a value");
+        }
+        used.set(at, at + 2);
+        values.add(words.get(at + 1));
+      }
+    }
+    return values;
+  }
+
+  @Override
+  public Optional<String> optionalLocation(String name) {
+    return optionalText(name).map(text -> toLocation(name, text));
+  }
+
+  @Override
+  public List<String> locations(String name) {
+    List<String> values = values(name, Integer.MAX_VALUE);
+    return values.isEmpty()
+        ? Options.super.locations(name)
+        : values.stream().map(text -> toLocation(name, text)).toList();
+  }
+
+  private String toLocation(String name, String text) {
+    if (text.isBlank()) {
+      throw new BadInputException(name + " needs a path or URI");
+    }
+    return resolve(directory, text);
+  }
+
+  /** A URI as it is, or a path made absolute; only a root ends with a slash. */
+  public static String resolve(String directory, String location) {
+    // Hadoop writes hdfs:/path and file:/path too, which must not pass for relative paths.
+    if (location.matches("(?s)([a-z][a-z0-9]*://|(hdfs|viewfs|s3a?):/|generated:).*")
+        && !location.startsWith("file://")) {
+      return location.replaceFirst("(?<=[^:/])/+$", "");
+    }
+    String path = location.replaceFirst("^file:(//|(?=/))", "");
+    return Path.of(directory).resolve(path).normalize().toString();
+  }
+
+  /** Refuses the first word that the job did not ask for. */
+  void refuseUnused() {
+    int at = used.nextClearBit(0);
+    if (at >= words.size()) {
+      return;
+    }
+    String word = words.get(at).replaceFirst("=.*", "");
+    if (known.contains(word)) {
+      throw new BadInputException(word + " is given twice, or with a value that it does not take");
+    }
+    String advice =
+        known.stream()
+            .filter(name -> distance(name, word) <= 2)
+            .min(Comparator.comparingInt(name -> distance(name, word)))
+            .map(name -> "did you mean " + name + "?")
+            .orElse("this job takes " + (known.isEmpty() ? "none" : String.join(", ", known)));
+    throw new BadInputException("unknown option " + word + "; " + advice);
+  }
+
+  /** How many single-letter edits turn one word into the other. */
+  private static int distance(String from, String to) {
+    int[] row = IntStream.rangeClosed(0, to.length()).toArray();
+    for (int i = 0; i < from.length(); i++) {
+      int diagonal = row[0]++;
+      for (int j = 0; j < to.length(); j++) {
+        int replaced = diagonal + (from.charAt(i) == to.charAt(j) ? 0 : 1);
+        diagonal = row[j + 1];
+        row[j + 1] = Math.min(replaced, Math.min(row[j], diagonal) + 1);
+      }
+    }
+    return row[to.length()];
+  }
+}

@@ -1,0 +1,245 @@
+package tessera.core.job;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
+import tessera.api.Aggregate;
+import tessera.api.BadInputException;
+import tessera.api.Codec;
+import tessera.api.Column;
+import tessera.api.Derived;
+import tessera.api.DoubleAggregate;
+import tessera.api.DoubleTable;
+import tessera.api.Input;
+import tessera.api.Job;
+import tessera.api.Kernel;
+import tessera.api.Keys;
+import tessera.api.Lifetime;
+import tessera.api.LongAggregate;
+import tessera.api.LongTable;
+import tessera.api.Merge;
+import tessera.api.ObjectTable;
+import tessera.api.Options;
+import tessera.api.Output;
+import tessera.api.Partition;
+import tessera.api.Partitioner;
+import tessera.api.PublishedInput;
+import tessera.api.Service;
+import tessera.api.Shared;
+import tessera.api.Table;
+import tessera.api.Tables;
+import tessera.api.VectorTable;
+
+/** What a job's {@link Job#declare} is handed. It numbers each handle within its kind. */
+final class Declarer implements Tables {
+  final List<Table> tables = new ArrayList<>();
+  final List<Input<?>> inputs = new ArrayList<>();
+  final List<LongAggregate> longAggregates = new ArrayList<>();
+  final List<DoubleAggregate> doubleAggregates = new ArrayList<>();
+  final List<Aggregate<?>> aggregates = new ArrayList<>();
+  final List<Shared<?>> shared = new ArrayList<>();
+  final List<Derived<?>> derived = new ArrayList<>();
+  final List<Kernel<?>> kernels = new ArrayList<>();
+  final List<Service<?, ?>> services = new ArrayList<>();
+
+  /** The main output comes first, even if the job declared only others. */
+  final List<Output> outputs = new ArrayList<>();
+
+  Optional<Declarations.Published> published = Optional.empty();
+
+  private final Options options;
+  private final Set<String> names = new HashSet<>();
+  private boolean closed;
+
+  Declarer(Options options) {
+    this.options = options;
+  }
+
+  /** Refuses any more: every node must have the same handles, whichever kernels it has run. */
+  void close() {
+    closed = true;
+    if (published.isPresent() && !services.isEmpty()) {
+      throw new BadInputException(
+          "--publish is for jobs that end by themselves, and this one serves");
+    }
+  }
+
+  Optional<Output> declaredOutput() {
+    return outputs.stream().findFirst().filter(each -> !each.location().isEmpty());
+  }
+
+  @Override
+  public LongTable longs(String name, Keys keys, Merge.OfLongs merge, Lifetime lifetime) {
+    return add(tables, name, new LongTable(tables.size(), name, keys, merge, lifetime));
+  }
+
+  @Override
+  public DoubleTable doubles(String name, Keys keys, Merge.OfDoubles merge, Lifetime lifetime) {
+    return add(tables, name, new DoubleTable(tables.size(), name, keys, merge, lifetime));
+  }
+
+  @Override
+  public VectorTable vectors(
+      String name, Keys keys, int length, Merge.OfDoubles merge, Lifetime lifetime) {
+    if (length < 1) {
+      throw new IllegalArgumentException("table " + name + " needs vectors of at least 1 element");
+    }
+    return add(tables, name, new VectorTable(tables.size(), name, keys, length, merge, lifetime));
+  }
+
+  @Override
+  public <K, V> ObjectTable<K, V> objects(
+      String name,
+      Codec<K> keyCodec,
+      Codec<V> valueCodec,
+      ToLongFunction<K> placement,
+      Partitioner partitioner,
+      BinaryOperator<V> merge,
+      Lifetime lifetime) {
+    return add(
+        tables,
+        name,
+        new ObjectTable<>(
+            tables.size(), name, keyCodec, valueCodec, placement, partitioner, merge, lifetime));
+  }
+
+  @Override
+  public <V> ObjectTable<Long, V> objects(
+      String name, Keys keys, Codec<V> valueCodec, BinaryOperator<V> merge, Lifetime lifetime) {
+    return add(
+        tables,
+        name,
+        new ObjectTable<>(
+            tables.size(), name, Codec.LONG, valueCodec, Long::longValue, keys, merge, lifetime));
+  }
+
+  @Override
+  public <I extends Input<?>> I input(IntFunction<I> handle) {
+    I input = handle.apply(inputs.size());
+    return add(inputs, input.name(), input);
+  }
+
+  @Override
+  public LongAggregate longAggregate(String name, Merge.OfLongs merge) {
+    return add(longAggregates, name, new LongAggregate(longAggregates.size(), name, merge));
+  }
+
+  @Override
+  public DoubleAggregate doubleAggregate(String name, Merge.OfDoubles merge) {
+    return add(doubleAggregates, name, new DoubleAggregate(doubleAggregates.size(), name, merge));
+  }
+
+  @Override
+  public <T> Aggregate<T> aggregate(String name, Codec<T> codec, BinaryOperator<T> merge) {
+    return add(aggregates, name, new Aggregate<>(aggregates.size(), name, codec, merge));
+  }
+
+  @Override
+  public <T> Shared<T> shared(String name, Codec<T> codec) {
+    return add(shared, name, new Shared<>(shared.size(), name, codec));
+  }
+
+  @Override
+  public <T> Derived<T> derived(String name, Function<Partition, T> build) {
+    return add(derived, name, new Derived<>(derived.size(), name, build));
+  }
+
+  @Override
+  public <A> Kernel<A> kernel(String name, Codec<A> argument, Kernel.Body<A> body) {
+    return add(kernels, name, new Kernel<>(kernels.size(), name, argument, body));
+  }
+
+  @Override
+  public <Q, R> Service<Q, R> service(
+      String name,
+      Codec<Q> requestCodec,
+      Codec<R> replyCodec,
+      ToLongFunction<Q> placement,
+      Partitioner partitioner,
+      Service.Handler<Q, R> handler) {
+    return add(
+        services,
+        name,
+        new Service<>(
+            services.size(), name, requestCodec, replyCodec, placement, partitioner, handler));
+  }
+
+  @Override
+  public Output output() {
+    if (outputs.isEmpty()) {
+      checkOpen("the output");
+      Optional<String> table =
+          options.optionalText("--publish").map(PublishedInput::requireValidName);
+      published =
+          table.map(
+              name ->
+                  new Declarations.Published(name, longAggregate("published_rows", Merge.sum())));
+      outputs.add(
+          new Output(
+              table.isEmpty()
+                  ? options.location("--output")
+                  : options.optionalLocation("--output").orElse(""),
+              options.flag("--overwrite"),
+              Output.Format.from(options),
+              Output.Compression.from(options)));
+    }
+    return outputs.getFirst();
+  }
+
+  @Override
+  public Output output(List<Column> columns) {
+    checkOpen("the output");
+    if (!output().columns().isEmpty()) {
+      throw new IllegalArgumentException("the columns of the main output are declared twice");
+    }
+    outputs.set(0, outputOf(0, "", columns));
+    return outputs.getFirst();
+  }
+
+  @Override
+  public Output output(String name, List<Column> columns) {
+    if (!name.matches("[a-z][a-z0-9_]{0,63}") || name.equals("part")) {
+      throw new IllegalArgumentException(
+          "an output's name is lower-case letters, digits and underscores, and not \"part\"; found \""
+              + name
+              + "\"");
+    }
+    if (output().location().isEmpty()) {
+      throw new BadInputException("this job needs the option --output, for its output " + name);
+    }
+    // Apart from the names of tables, since an output is often named after one.
+    return add(outputs, name + " (an output)", outputOf(outputs.size(), name, columns));
+  }
+
+  private Output outputOf(int index, String name, List<Column> columns) {
+    if (columns.stream().map(column -> column.name().toLowerCase(Locale.ROOT)).distinct().count()
+        < columns.size()) {
+      throw new IllegalArgumentException("two of the columns " + columns + " have the same name");
+    }
+    Output main = output();
+    return new Output(
+        main.location(), main.overwrite(), main.format(), main.compression(), index, name, columns);
+  }
+
+  private <T> T add(List<? super T> kind, String name, T handle) {
+    checkOpen(name);
+    if (!names.add(name)) {
+      throw new IllegalArgumentException("the name \"" + name + "\" is declared twice");
+    }
+    kind.add(handle);
+    return handle;
+  }
+
+  private void checkOpen(String name) {
+    if (closed) {
+      throw new IllegalStateException(name + " must be declared in declare(), not later");
+    }
+  }
+}

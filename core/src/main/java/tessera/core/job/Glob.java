@@ -1,0 +1,104 @@
+package tessera.core.job;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import tessera.api.BadInputException;
+import tessera.core.spi.FileStore;
+import tessera.core.spi.FileStore.Entry;
+
+/**
+ * Expands {@code *}, {@code ?}, {@code [a-z]}, {@code [!a-z]} and <code>{one,two}</code>, each
+ * within one part of a path, on any store. A location that exists as it is written is not a glob.
+ */
+public final class Glob {
+  private static final Pattern WILDCARD = Pattern.compile("[*?\\[{]");
+  private static final Pattern ROOT = Pattern.compile("^([a-z][a-z0-9]*://[^/]*)?");
+
+  private Glob() {}
+
+  /** What the location names, in name order. Throws {@link BadInputException} if nothing. */
+  public static List<Entry> expand(FileStore files, String location) throws IOException {
+    Entry literal = files.describe(location).orElse(null);
+    if (literal != null) {
+      return List.of(literal);
+    }
+    // An IPv6 address has brackets too.
+    int pathStart = location.length() - ROOT.matcher(location).replaceFirst("").length();
+    var wildcard = WILDCARD.matcher(location);
+    int slash = wildcard.find(pathStart) ? location.lastIndexOf('/', wildcard.start()) : -1;
+    if (slash < 0) {
+      throw new BadInputException(location + ": no such file or directory");
+    }
+    String base = location.substring(0, slash + 1).replaceFirst("(?<=[^:/])/$", "");
+    List<Entry> matches = List.of(new Entry(base, true, 0, ""));
+    for (String part : location.substring(slash + 1).split("/", -1)) {
+      matches = part.isEmpty() ? matches : children(files, matches, part, location);
+    }
+    if (matches.isEmpty()) {
+      throw new BadInputException(location + ": no file or directory matches");
+    }
+    return matches;
+  }
+
+  /** Whether the name marks a file that is not data, such as {@code _SUCCESS}. */
+  public static boolean isHidden(String name) {
+    return name.startsWith("_") || name.startsWith(".");
+  }
+
+  private static List<Entry> children(
+      FileStore files, List<Entry> parents, String part, String location) throws IOException {
+    Pattern pattern;
+    try {
+      pattern = Pattern.compile(toRegex(part), Pattern.DOTALL);
+    } catch (PatternSyntaxException _) {
+      throw new BadInputException(
+          "%s: no such file or directory, and \"%s\" is not a valid glob"
+              .formatted(location, part));
+    }
+    List<Entry> matches = new ArrayList<>();
+    for (Entry parent : parents) {
+      for (Entry child : parent.directory() ? files.list(parent.location()) : List.<Entry>of()) {
+        if (pattern.matcher(child.name()).matches()
+            && (isHidden(part) || !isHidden(child.name()))) {
+          matches.add(child);
+        }
+      }
+    }
+    return matches;
+  }
+
+  private static String toRegex(String glob) {
+    StringBuilder regex = new StringBuilder();
+    int openBraces = 0;
+    boolean inClass = false;
+    for (int i = 0; i < glob.length(); i++) {
+      char next = glob.charAt(i);
+      if (inClass) {
+        boolean negates = glob.charAt(i - 1) == '[' && (next == '!' || next == '^');
+        inClass = next != ']';
+        regex.append(negates ? "^" : next == '-' || next == ']' ? next : escaped(next));
+        continue;
+      }
+      inClass = next == '[';
+      regex.append(
+          switch (next) {
+            case '*' -> ".*";
+            case '?' -> ".";
+            case '[' -> "[";
+            case '{' -> "(?:";
+            case ',' -> openBraces > 0 ? "|" : ",";
+            case '}' -> ")";
+            default -> escaped(next);
+          });
+      openBraces += next == '{' ? 1 : next == '}' ? -1 : 0;
+    }
+    return regex.toString();
+  }
+
+  private static String escaped(char literal) {
+    return (literal < 128 && !Character.isLetterOrDigit(literal) ? "\\" : "") + literal;
+  }
+}

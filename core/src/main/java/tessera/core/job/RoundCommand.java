@@ -1,0 +1,38 @@
+package tessera.core.job;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What every worker is told about a round.
+ *
+ * @param round its number; for a pass, that of the round before it
+ * @param kernel the kernel's index, or {@link #SERVE}
+ * @param shared encoded values, by index, that were set since the epoch's previous round
+ * @param partPrefix the location that a staged output file is named by, with the part's number in
+ *     five or more digits and then {@code partSuffix} after it
+ * @param writingRound how many of the program's rounds before this one wrote output files
+ */
+public record RoundCommand(
+    long round,
+    int kernel,
+    byte[] argument,
+    Map<Integer, byte[]> shared,
+    String partPrefix,
+    String partSuffix,
+    int writingRound) {
+  /** In place of a kernel: each service handles the {@link Calls} that a worker alone is told. */
+  public static final int SERVE = -1;
+
+  /** How a number stands in the name of an output file. */
+  public static String digitsOf(int partition) {
+    String digits = Integer.toString(partition);
+    return "0".repeat(Math.max(0, 5 - digits.length())) + digits;
+  }
+
+  /** One worker's outside requests for a round, in the order of their arrival. */
+  public record Calls(List<Call> calls) {}
+
+  /** An encoded request, and the number that its reply goes by. */
+  public record Call(int id, int service, int partition, byte[] request) {}
+}

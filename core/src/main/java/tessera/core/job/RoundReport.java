@@ -1,0 +1,29 @@
+package tessera.core.job;
+
+import java.util.Map;
+
+/**
+ * What came of a round.
+ *
+ * @param replies encoded, by {@link RoundCommand.Call#id}; without the last ones if they do not all
+ *     fit
+ * @param magnitudes whatever the tables need to check exact sums against their bounds
+ */
+public record RoundReport(Outcome outcome, Map<Integer, byte[]> replies, long[] magnitudes) {
+  /**
+   * The part that the program can observe, which is recorded.
+   *
+   * @param longs each long aggregate
+   * @param doubles each double aggregate, in the bits that its merge works on
+   * @param objects the other aggregates that had an update, encoded, by index
+   * @param parts the numbers of the output files that were written, which are durable. A part's
+   *     number is its output's index times the number of partitions, plus its partition
+   * @param keptParts those of them whose file an earlier epoch wrote, and how its name ends
+   */
+  public record Outcome(
+      long[] longs,
+      long[] doubles,
+      Map<Integer, byte[]> objects,
+      int[] parts,
+      Map<Integer, String> keptParts) {}
+}

@@ -1,0 +1,182 @@
+package tessera.core.kernel;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import tessera.api.Aggregate;
+import tessera.api.DoubleAggregate;
+import tessera.api.LongAggregate;
+import tessera.core.job.Declarations;
+import tessera.core.job.RoundReport;
+import tessera.core.table.primitive.Fold;
+import tessera.core.wire.Reply;
+import tessera.core.wire.WireException;
+
+/**
+ * A {@link RoundReport} in the making, for a thread, a worker or many. Its magnitudes are those of
+ * the double aggregates and then those of the tables.
+ */
+final class Accumulators {
+  /** Keeps what two threads write for every page out of one cache line. */
+  private static final int PADDING = 16;
+
+  private final Declarations job;
+  private final Fold[] longFolds;
+  private final Fold[] doubleFolds;
+  private final int magnitudeCount;
+  private final long[] longs;
+  private final long[] doubles;
+  private final long[] magnitudes;
+  private final Map<Integer, Object> objects = new TreeMap<>();
+  private final Map<Integer, byte[]> replies = new HashMap<>();
+  private final TreeSet<Integer> parts = new TreeSet<>();
+  private final Map<Integer, String> keptParts = new HashMap<>();
+
+  Accumulators(Declarations job) {
+    this.job = job;
+    longFolds = job.allLongAggregates().stream().map(RoundResults::foldOf).toArray(Fold[]::new);
+    doubleFolds = job.allDoubleAggregates().stream().map(RoundResults::foldOf).toArray(Fold[]::new);
+    magnitudeCount = doubleFolds.length + job.allTables().size();
+    longs = identities(longFolds);
+    doubles = identities(doubleFolds);
+    magnitudes = new long[magnitudeCount + PADDING];
+  }
+
+  private static long[] identities(Fold[] folds) {
+    long[] values = new long[folds.length + PADDING];
+    Arrays.setAll(values, i -> i < folds.length ? folds[i].identity() : 0);
+    return values;
+  }
+
+  void update(LongAggregate aggregate, long value) {
+    int index = aggregate.index();
+    longs[index] = longFolds[index].apply(longs[index], value);
+  }
+
+  void update(DoubleAggregate aggregate, double value) {
+    int index = aggregate.index();
+    Fold fold = doubleFolds[index];
+    long bits = fold.toBits(value);
+    doubles[index] = fold.apply(doubles[index], bits);
+    if (fold.isExact()) {
+      addMagnitude(index, Math.abs(bits));
+    }
+  }
+
+  <T> void update(Aggregate<T> aggregate, T value) {
+    T before = valueOf(aggregate);
+    T after = before == null ? value : aggregate.merge().apply(before, value);
+    if (after == null) {
+      String what =
+          before == null ? "the update of \"%s\" is null" : "the merge of \"%s\" returned null";
+      throw new NullPointerException(what.formatted(aggregate.name()));
+    }
+    objects.put(aggregate.index(), after);
+  }
+
+  /** Notes a durable output file, and how its name ends if an earlier epoch wrote it. */
+  void addPart(int number, Optional<String> keptSuffix) {
+    parts.add(number);
+    keptSuffix.ifPresent(suffix -> keptParts.put(number, suffix));
+  }
+
+  void addReplies(Map<Integer, byte[]> more) {
+    replies.putAll(more);
+  }
+
+  void addTableMagnitude(int table, long magnitude) {
+    addMagnitude(doubleFolds.length + table, magnitude);
+  }
+
+  private void addMagnitude(int index, long magnitude) {
+    magnitudes[index] = Fold.addMagnitudes(magnitudes[index], magnitude);
+  }
+
+  /** Takes in a thread's tally, and its objects with it. */
+  void add(Accumulators other) {
+    addNumbers(other.longs, other.doubles, other.magnitudes);
+    other.objects.keySet().forEach(index -> addObject(job.allAggregates().get(index), other));
+    parts.addAll(other.parts);
+    keptParts.putAll(other.keptParts);
+  }
+
+  void add(RoundReport report) {
+    RoundReport.Outcome outcome = report.outcome();
+    if (outcome.longs().length != longFolds.length
+        || outcome.doubles().length != doubleFolds.length
+        || report.magnitudes().length != magnitudeCount) {
+      throw new WireException("a report does not fit this job's declarations");
+    }
+    addNumbers(outcome.longs(), outcome.doubles(), report.magnitudes());
+    outcome.objects().forEach((index, bytes) -> addEncoded(job.allAggregates().get(index), bytes));
+    Arrays.stream(outcome.parts()).forEach(parts::add);
+    keptParts.putAll(outcome.keptParts());
+    replies.putAll(report.replies());
+  }
+
+  private void addNumbers(long[] moreLongs, long[] moreDoubles, long[] moreMagnitudes) {
+    for (int i = 0; i < longFolds.length; i++) {
+      longs[i] = longFolds[i].apply(longs[i], moreLongs[i]);
+    }
+    for (int i = 0; i < doubleFolds.length; i++) {
+      doubles[i] = doubleFolds[i].apply(doubles[i], moreDoubles[i]);
+    }
+    for (int i = 0; i < magnitudeCount; i++) {
+      addMagnitude(i, moreMagnitudes[i]);
+    }
+  }
+
+  private <T> void addObject(Aggregate<T> aggregate, Accumulators other) {
+    update(aggregate, other.valueOf(aggregate));
+  }
+
+  private <T> void addEncoded(Aggregate<T> aggregate, byte[] bytes) {
+    update(aggregate, aggregate.codec().decode(bytes));
+  }
+
+  RoundReport report() {
+    Map<Integer, byte[]> encoded = new TreeMap<>();
+    objects.keySet().forEach(index -> encoded.put(index, encode(job.allAggregates().get(index))));
+    return new RoundReport(
+        new RoundReport.Outcome(
+            Arrays.copyOf(longs, longFolds.length),
+            Arrays.copyOf(doubles, doubleFolds.length),
+            encoded,
+            parts.stream().mapToInt(Integer::intValue).toArray(),
+            keptParts),
+        repliesThatFit(),
+        Arrays.copyOf(magnitudes, magnitudeCount));
+  }
+
+  /**
+   * Outside clients decide how much is asked of a round, so too much must not fail it. The earliest
+   * replies are kept at every level of the tree, so the first call loses none to the others.
+   */
+  private Map<Integer, byte[]> repliesThatFit() {
+    long room = Reply.Served.MOST_BYTES;
+    if (replies.values().stream().mapToLong(Reply.Served::bytesOf).sum() <= room) {
+      return replies;
+    }
+    Map<Integer, byte[]> kept = new HashMap<>();
+    for (Map.Entry<Integer, byte[]> reply : new TreeMap<>(replies).entrySet()) {
+      room -= Reply.Served.bytesOf(reply.getValue());
+      if (room < 0) {
+        break;
+      }
+      kept.put(reply.getKey(), reply.getValue());
+    }
+    return kept;
+  }
+
+  private <T> byte[] encode(Aggregate<T> aggregate) {
+    return aggregate.codec().encode(valueOf(aggregate));
+  }
+
+  @SuppressWarnings({"unchecked", "NullAway"}) // Only this handle's updates are under its index.
+  private <T> T valueOf(Aggregate<T> aggregate) {
+    return (T) objects.get(aggregate.index());
+  }
+}

@@ -1,0 +1,43 @@
+package tessera.core.kernel;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.ServiceLoader;
+import tessera.api.Input;
+import tessera.core.job.Declarations;
+import tessera.core.spi.Environment;
+import tessera.core.spi.FileStore;
+
+/** Implements some kinds of {@link Input}. A library lists its provider as a service. */
+public interface InputProvider {
+  /** An empty table for the handle, if it is of a kind that this provider implements. */
+  Optional<KernelInput> open(Input<?> handle, Environment environment);
+
+  /**
+   * Samples the handle's files, if it is of a kind that this provider implements and workers hold.
+   */
+  Optional<InputEstimate> estimate(Input<?> handle, FileStore files) throws IOException;
+
+  /** Those of all installed libraries. */
+  static Iterable<InputProvider> installed() {
+    return ServiceLoader.load(InputProvider.class, InputProvider.class.getClassLoader());
+  }
+
+  /** A job's input tables, as yet empty, in the order declared. */
+  static List<KernelInput> openAll(Declarations job, Environment environment) {
+    return job.allInputs().stream().map(handle -> find(handle, environment)).toList();
+  }
+
+  private static KernelInput find(Input<?> handle, Environment environment) {
+    for (InputProvider provider : installed()) {
+      Optional<KernelInput> table = provider.open(handle, environment);
+      if (table.isPresent()) {
+        return table.get();
+      }
+    }
+    throw new IllegalArgumentException(
+        "no installed library implements the input table \"%s\", a %s"
+            .formatted(handle.name(), handle.getClass().getName()));
+  }
+}

@@ -1,0 +1,84 @@
+package tessera.core.kernel;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Optional;
+import java.util.function.Function;
+import tessera.api.Input;
+import tessera.core.kernel.view.KernelRun;
+import tessera.core.rpc.Forwarder;
+import tessera.core.step.InputTable;
+import tessera.core.step.Placement;
+import tessera.core.table.KeyRanges;
+import tessera.core.table.OwnedTables;
+import tessera.core.wire.WireException;
+
+/** An input table, with what kernels and other tables need of it once it is loaded. */
+public interface KernelInput extends InputTable {
+  /** The table's keys, if other tables can be dense over them or colocated with them. */
+  default Optional<KeyRanges> keys() {
+    return Optional.empty();
+  }
+
+  /** How an executor reaches nodes outside its epoch. */
+  record Nodes(Forwarder requests, String leader) {}
+
+  /** Called on a worker at the start of each epoch, before any step. */
+  default void connect(Nodes nodes) {}
+
+  /** Whether it is loaded again, between rounds of serving, when a published table changes. */
+  default boolean followsLatest() {
+    return false;
+  }
+
+  /** Connects the loaded table to one worker's mutable tables, for one epoch. */
+  Views attach(OwnedTables tables, Placement placement, int worker);
+
+  /**
+   * Begins a remote read of an input table, for {@link tessera.core.step.TaskThread#ask}. What the
+   * caller adds is given to {@link Views#answer} on the other worker.
+   */
+  static ByteBuffer question(Input<?> input, int bytes) {
+    return ByteBuffer.allocate(Integer.BYTES + bytes)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(~input.index());
+  }
+
+  /** How kernels use the table during one epoch. */
+  @FunctionalInterface
+  interface Views {
+    /** The kernel's partition, of the type that the table's handle names. Asked for once a run. */
+    Object view(KernelRun run);
+
+    /** Answers a {@link KernelInput#question}. Called on several threads at once. */
+    default byte[] answer(ByteBuffer question) {
+      throw new WireException("this input table has no remote reads");
+    }
+
+    /** The same views, with other answers to questions. */
+    default Views answering(Function<ByteBuffer, byte[]> answers) {
+      Views views = this;
+      return new Views() {
+        @Override
+        public Object view(KernelRun run) {
+          return views.view(run);
+        }
+
+        @Override
+        public Optional<PreparedExchange> exchange() {
+          return views.exchange();
+        }
+
+        @Override
+        public byte[] answer(ByteBuffer question) {
+          return answers.apply(question);
+        }
+      };
+    }
+
+    /** Carries the values that kernels send through their views, if they can send any. */
+    default Optional<PreparedExchange> exchange() {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package tessera.core.kernel;
+
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Aggregate;
+import tessera.api.Derived;
+import tessera.api.DoubleAggregate;
+import tessera.api.DoubleTable;
+import tessera.api.Input;
+import tessera.api.LongAggregate;
+import tessera.api.LongTable;
+import tessera.api.ObjectTable;
+import tessera.api.Output;
+import tessera.api.Partition;
+import tessera.api.Shared;
+import tessera.api.Table;
+import tessera.api.VectorTable;
+import tessera.core.kernel.view.DoubleView;
+import tessera.core.kernel.view.KernelRun;
+import tessera.core.kernel.view.LongView;
+import tessera.core.kernel.view.ObjectView;
+import tessera.core.kernel.view.VectorView;
+
+/** One partition, as one run of a kernel sees it. */
+final class KernelPartition implements Partition {
+  private final TaskContext taskContext;
+  private final long round;
+  private final KernelRun run;
+  private final Accumulators accumulators;
+  private final Function<Output, Output.Lines> lines;
+
+  // Made on first use, so that a kernel may ask for one in its innermost loop.
+  private final @Nullable Object[] tableViews;
+  private final @Nullable Object[] inputViews;
+
+  KernelPartition(
+      TaskContext taskContext,
+      long round,
+      KernelRun run,
+      Accumulators accumulators,
+      Function<Output, Output.Lines> lines) {
+    this.taskContext = taskContext;
+    this.round = round;
+    this.run = run;
+    this.accumulators = accumulators;
+    this.lines = lines;
+    tableViews = new Object[taskContext.tables().all().size()];
+    inputViews = new Object[taskContext.inputs().size()];
+  }
+
+  @Override
+  public int index() {
+    return run.partition();
+  }
+
+  @Override
+  public long round() {
+    return round;
+  }
+
+  @Override
+  public long nanoTime() {
+    return run.thread().nowNanos();
+  }
+
+  @Override
+  public int count() {
+    return taskContext.placement().partitions();
+  }
+
+  @Override
+  public LongTable.View of(LongTable table) {
+    return tableViews[table.index()] instanceof LongView view
+        ? view
+        : keep(table.index(), new LongView(run, table));
+  }
+
+  @Override
+  public DoubleTable.View of(DoubleTable table) {
+    return tableViews[table.index()] instanceof DoubleView view
+        ? view
+        : keep(table.index(), new DoubleView(run, table));
+  }
+
+  @Override
+  public VectorTable.View of(VectorTable table) {
+    return tableViews[table.index()] instanceof VectorView view
+        ? view
+        : keep(table.index(), new VectorView(run, table));
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // It was made from this very handle.
+  public <K, V> ObjectTable.View<K, V> of(ObjectTable<K, V> table) {
+    return tableViews[table.index()] instanceof ObjectView<?, ?> view
+        ? (ObjectView<K, V>) view
+        : keep(table.index(), new ObjectView<>(run, table));
+  }
+
+  private <T> T keep(int table, T view) {
+    run.checkRunning();
+    tableViews[table] = view;
+    return view;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // An input table makes views of the type that its handle names.
+  public <V> V of(Input<V> input) {
+    run.checkRunning();
+    Object view = inputViews[input.index()];
+    if (view == null) {
+      view = taskContext.inputs().get(input.index()).view(run);
+      inputViews[input.index()] = view;
+    }
+    return (V) view;
+  }
+
+  @Override
+  public Output.Lines of(Output output) {
+    run.checkRunning();
+    return lines.apply(output);
+  }
+
+  @Override
+  public <T> T get(Shared<T> shared) {
+    return taskContext.get(shared);
+  }
+
+  @Override
+  public <T> T get(Derived<T> derived) {
+    run.checkRunning();
+    return taskContext.get(derived, this);
+  }
+
+  @Override
+  public void update(LongAggregate aggregate, long value) {
+    run.checkRunning();
+    accumulators.update(aggregate, value);
+  }
+
+  @Override
+  public void update(DoubleAggregate aggregate, double value) {
+    run.checkRunning();
+    accumulators.update(aggregate, value);
+  }
+
+  @Override
+  public <T> void update(Aggregate<T> aggregate, T value) {
+    run.checkRunning();
+    accumulators.update(aggregate, value);
+  }
+
+  @Override
+  public void keep(Table table) {
+    run.checkRunning();
+    taskContext.tables().all().get(table.index()).partition(index()).keep();
+  }
+}

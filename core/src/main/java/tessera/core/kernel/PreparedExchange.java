@@ -1,0 +1,35 @@
+package tessera.core.kernel;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import tessera.core.step.Step;
+import tessera.core.step.TaskThreads;
+import tessera.core.table.ShuffleMessages;
+
+/**
+ * Updates whose keys sender and receiver agreed on at loading, so that a round sends only values.
+ * Its messages begin with {@link ShuffleMessages.Kind#PREPARED} and the index of its input table,
+ * and are handed over from just after that header. The methods are called as those of a {@link
+ * Step} are.
+ */
+public interface PreparedExchange {
+  /** Sends what is still to be sent, once all of this worker's kernels have returned. */
+  void send(TaskThreads threads) throws IOException;
+
+  /** Merges values into the pending version of their table, or keeps them for {@link #finish}. */
+  void receive(ByteBuffer message);
+
+  /** Is offered a message that this worker relays, to combine it with others. */
+  boolean hold(ByteBuffer message, int slot);
+
+  /** Sends what was held. */
+  void release(TaskThreads threads) throws IOException;
+
+  /**
+   * Merges what it has kept for a partition. Called once all has arrived, just before the commit.
+   */
+  void finish(int partition);
+
+  /** The memory that its buffers take, roughly. Callable from any thread. */
+  long bytes();
+}

@@ -1,0 +1,50 @@
+package tessera.core.kernel;
+
+import java.util.List;
+import tessera.api.DoubleAggregate;
+import tessera.api.DoubleTable;
+import tessera.api.LongAggregate;
+import tessera.api.Table;
+import tessera.api.VectorTable;
+import tessera.core.job.Declarations;
+import tessera.core.job.RoundReport;
+import tessera.core.table.primitive.Fold;
+
+/** What the controller needs to make sense of a round's report. */
+public final class RoundResults {
+  private RoundResults() {}
+
+  /** The outcome of a round that did nothing. */
+  public static RoundReport.Outcome empty(Declarations job) {
+    return new Accumulators(job).report().outcome();
+  }
+
+  /** The value of one of {@link RoundReport.Outcome#doubles}. */
+  public static double value(DoubleAggregate aggregate, long bits) {
+    return foldOf(aggregate).toDouble(bits);
+  }
+
+  /** Throws {@link ArithmeticException} if the round took an exact sum past its bound. */
+  public static void check(Declarations job, RoundReport report) {
+    List<DoubleAggregate> aggregates = job.allDoubleAggregates();
+    for (DoubleAggregate aggregate : aggregates) {
+      foldOf(aggregate).check(report.magnitudes()[aggregate.index()]);
+    }
+    for (Table table : job.allTables()) {
+      long magnitude = report.magnitudes()[aggregates.size() + table.index()];
+      if (table instanceof DoubleTable doubles) {
+        Fold.ofDoubles(table.name(), doubles.merge()).check(magnitude);
+      } else if (table instanceof VectorTable vectors) {
+        Fold.ofDoubles(table.name(), vectors.merge()).check(magnitude);
+      }
+    }
+  }
+
+  static Fold foldOf(LongAggregate aggregate) {
+    return Fold.ofLongs(aggregate.name(), aggregate.merge());
+  }
+
+  static Fold foldOf(DoubleAggregate aggregate) {
+    return Fold.ofDoubles(aggregate.name(), aggregate.merge());
+  }
+}

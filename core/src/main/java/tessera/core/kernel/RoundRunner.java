@@ -1,0 +1,138 @@
+package tessera.core.kernel;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import tessera.api.Input;
+import tessera.core.job.Declarations;
+import tessera.core.job.RoundCommand;
+import tessera.core.kernel.output.Parts;
+import tessera.core.kernel.output.WrittenParts;
+import tessera.core.published.RowCollector;
+import tessera.core.spi.Environment;
+import tessera.core.step.HotKey;
+import tessera.core.step.Placement;
+import tessera.core.step.Snapshot;
+import tessera.core.step.Step;
+import tessera.core.step.TableState;
+import tessera.core.table.OwnedTable;
+import tessera.core.table.ShuffleMessages;
+import tessera.core.table.partition.TablePartition;
+import tessera.core.wire.Wire;
+
+/** A worker's share of a job's tables, and the rounds that change them, for one epoch. */
+public final class RoundRunner implements TableState {
+  private final TaskContext taskContext;
+  private final Parts parts;
+  private final Optional<RowCollector> published;
+  private final AtomicLong rounds = new AtomicLong();
+
+  /** The inputs are loaded, and in the order declared. */
+  public RoundRunner(
+      Declarations job,
+      Placement placement,
+      int worker,
+      List<KernelInput> inputs,
+      WrittenParts written,
+      Optional<RowCollector> published,
+      Environment environment) {
+    this(
+        new TaskContext(job, placement, worker, inputs),
+        new Parts(
+            environment.files(),
+            job.outputFormat(),
+            job.outputCompression(),
+            environment.output(),
+            written),
+        published);
+  }
+
+  RoundRunner(TaskContext taskContext, Parts parts) {
+    this(taskContext, parts, Optional.empty());
+  }
+
+  private RoundRunner(TaskContext taskContext, Parts parts, Optional<RowCollector> published) {
+    this.published = published;
+    this.taskContext = taskContext;
+    this.parts = parts;
+  }
+
+  @Override
+  public void restore(int table, int partition, InputStream segment) throws IOException {
+    partition(table, partition).restore(segment);
+  }
+
+  @Override
+  public Step round(byte[] common, byte[] own) {
+    RoundCommand command = Wire.decode(RoundCommand.class, common);
+    List<RoundCommand.Call> calls =
+        own.length == 0 ? List.of() : Wire.decode(RoundCommand.Calls.class, own).calls();
+    rounds.incrementAndGet();
+    return new RoundStep(taskContext, command, calls, parts, published);
+  }
+
+  @Override
+  public byte[] answer(byte[] question) {
+    ByteBuffer in = ByteBuffer.wrap(question).order(ByteOrder.LITTLE_ENDIAN);
+    int input = question.length < Integer.BYTES ? -1 : ~in.getInt(0);
+    if (input >= 0 && input < taskContext.inputs().size()) {
+      return taskContext.inputs().get(input).answer(in.position(Integer.BYTES));
+    }
+    List<OwnedTable<?>> tables = taskContext.tables().all();
+    return tables.get(ShuffleMessages.readBelow(in, tables.size())).answer(in);
+  }
+
+  @Override
+  public List<Snapshot> snapshot() {
+    List<Snapshot> snapshots = new ArrayList<>();
+    for (OwnedTable<?> table : taskContext.tables().all()) {
+      for (int partition : taskContext.partitions()) {
+        snapshots.add(table.partition(partition).snapshot(table.index(), partition));
+      }
+    }
+    return snapshots;
+  }
+
+  @Override
+  public Snapshot renew(int table, int partition, int position) {
+    return partition(table, partition).renew(table, partition, position);
+  }
+
+  private TablePartition partition(int table, int partition) {
+    return taskContext.tables().all().get(table).partition(partition);
+  }
+
+  @Override
+  public Map<String, Long> bytes() {
+    Map<String, Long> bytes = new LinkedHashMap<>();
+    for (OwnedTable<?> table : taskContext.tables().all()) {
+      long total = taskContext.bytesInThreads(table.index());
+      for (int partition : taskContext.partitions()) {
+        total += table.bytes(partition);
+      }
+      bytes.put(table.name(), total);
+    }
+    for (Input<?> input : taskContext.job().allInputs()) {
+      taskContext
+          .inputs()
+          .get(input.index())
+          .exchange()
+          .ifPresent(exchange -> bytes.put(input.name(), exchange.bytes()));
+    }
+    return bytes;
+  }
+
+  @Override
+  public List<HotKey> hotKeys() {
+    return taskContext.tables().all().stream()
+        .flatMap(table -> table.sample().hotKeys(table.name(), rounds.get()).stream())
+        .toList();
+  }
+}

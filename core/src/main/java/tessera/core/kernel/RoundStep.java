@@ -1,0 +1,262 @@
+package tessera.core.kernel;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import tessera.api.Kernel;
+import tessera.api.Output;
+import tessera.api.Partition;
+import tessera.api.PublishedInput;
+import tessera.core.job.RoundCommand;
+import tessera.core.job.RoundReport;
+import tessera.core.kernel.output.PartitionParts;
+import tessera.core.kernel.output.Parts;
+import tessera.core.kernel.view.KernelRun;
+import tessera.core.published.RowCollector;
+import tessera.core.published.RowEncoder;
+import tessera.core.step.Aborted;
+import tessera.core.step.Activity;
+import tessera.core.step.Step;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
+import tessera.core.table.Fragments;
+import tessera.core.table.OwnedTable;
+import tessera.core.table.ShuffleMessages;
+import tessera.core.wire.Failure;
+import tessera.core.wire.Wire;
+import tessera.core.wire.WireException;
+
+/**
+ * One worker's part in a round. It runs the kernels, then sends what their threads still hold, then
+ * the values of prepared exchanges. Messages merge into pending versions all the while, and the
+ * barrier commits those.
+ */
+final class RoundStep implements Step {
+  private final TaskContext taskContext;
+  private final RoundCommand command;
+  private final ServiceCalls calls;
+  private final Parts parts;
+  private final Optional<RowCollector> published;
+  private final Fragments fragments = new Fragments();
+  private final Map<Integer, Accumulators> tallyByThread = new ConcurrentSkipListMap<>();
+  private final Set<Integer> busy = new ConcurrentSkipListSet<>();
+  private volatile String phase = "starting";
+
+  RoundStep(
+      TaskContext taskContext,
+      RoundCommand command,
+      List<RoundCommand.Call> calls,
+      Parts parts,
+      Optional<RowCollector> published) {
+    this.published = published;
+    this.taskContext = taskContext;
+    this.command = command;
+    this.calls = new ServiceCalls(taskContext.job(), calls);
+    this.parts = parts;
+  }
+
+  @Override
+  public void send(TaskThreads threads) throws IOException {
+    try {
+      command.shared().forEach(taskContext::setShared);
+      boolean serving = command.kernel() == RoundCommand.SERVE;
+      int[] partitions = serving ? calls.partitions() : taskContext.partitions();
+      Consumer<Partition> body =
+          serving ? calls::handle : bodyOf(taskContext.job().allKernels().get(command.kernel()));
+      phase =
+          serving
+              ? "serving"
+              : "in kernel " + taskContext.job().allKernels().get(command.kernel()).name();
+      threads.forEach(
+          partitions.length, (thread, item) -> runKernel(body, partitions[item], thread));
+      phase = "sending updates";
+      List<Integer> used = List.copyOf(tallyByThread.keySet());
+      threads.forEach(
+          used.size(),
+          (thread, item) -> taskContext.threadContext(used.get(item)).endRound(thread));
+      for (PreparedExchange exchange : taskContext.exchanges()) {
+        exchange.send(threads);
+      }
+    } catch (RuntimeException e) {
+      throw blame("", e);
+    }
+  }
+
+  /** The kernels of a worker share one decoded argument. */
+  private <A> Consumer<Partition> bodyOf(Kernel<A> kernel) {
+    A argument = kernel.argument().decode(command.argument());
+    return partition -> kernel.body().run(partition, argument);
+  }
+
+  private void runKernel(Consumer<Partition> body, int index, TaskThread thread) {
+    Accumulators accumulators =
+        tallyByThread.computeIfAbsent(thread.index(), _ -> new Accumulators(taskContext.job()));
+    KernelRun run =
+        new KernelRun(
+            index,
+            thread,
+            taskContext.tables(),
+            taskContext.threadContext(thread.index()),
+            taskContext.illegalCall());
+    PartitionParts files =
+        new PartitionParts(
+            parts,
+            command,
+            run,
+            taskContext.placement().partitions(),
+            taskContext.job().allOutputs());
+    busy.add(index);
+    try (files) {
+      thread.at("round " + command.round() + ", partition " + index);
+      Optional<RowEncoder> rows =
+          published.map(
+              each ->
+                  each.lines(
+                      taskContext.job().declaredOutput().map(files::of),
+                      run::checkRunning,
+                      thread));
+      // Only the main output is published.
+      Function<Output, Output.Lines> lines =
+          output -> output.index() == 0 && rows.isPresent() ? rows.get() : files.of(output);
+      body.accept(new KernelPartition(taskContext, command.round(), run, accumulators, lines));
+      rows.ifPresent(
+          each ->
+              accumulators.update(
+                  taskContext.job().published().orElseThrow().rows(), each.finish()));
+      run.checkHandedOver();
+      taskContext.threadContext(thread.index()).endKernel();
+      files.commit(accumulators::addPart);
+    } catch (Aborted e) {
+      throw e;
+    } catch (Throwable e) {
+
+      String where = ", partition " + index;
+      throw run.inputFailure()
+          .or(files::failure)
+          .map(cause -> at(where, cause))
+          .orElseGet(() -> blame(where, e));
+    } finally {
+      run.end();
+      busy.remove(index);
+    }
+  }
+
+  @Override
+  public void receive(ByteBuffer message) {
+    try {
+      ShuffleMessages.Kind kind = ShuffleMessages.readKind(message);
+      switch (kind) {
+        case UPDATES, REMOVALS, PUTS, ELEMENTS ->
+            addressee(taskContext.tables().all(), message).receive(kind, message);
+        case PREPARED -> exchangeFor(message).receive(message);
+        case FRAGMENT -> fragments.receive(message).ifPresent(this::receive);
+      }
+    } catch (RuntimeException e) {
+      throw blame("", e);
+    }
+  }
+
+  @Override
+  public boolean hold(ByteBuffer message, int slot) {
+    try {
+      return ShuffleMessages.readKind(message) == ShuffleMessages.Kind.PREPARED
+          && exchangeFor(message).hold(message, slot);
+    } catch (RuntimeException e) {
+      throw blame("", e);
+    }
+  }
+
+  @Override
+  public void release(TaskThreads threads) throws IOException {
+    for (PreparedExchange exchange : taskContext.exchanges()) {
+      exchange.release(threads);
+    }
+  }
+
+  private PreparedExchange exchangeFor(ByteBuffer message) {
+    return addressee(taskContext.inputs(), message)
+        .exchange()
+        .orElseThrow(() -> new WireException("values arrived for an input table that takes none"));
+  }
+
+  private static <T> T addressee(List<T> all, ByteBuffer message) {
+    return all.get(ShuffleMessages.readBelow(message, all.size()));
+  }
+
+  @Override
+  public byte[] finish(TaskThreads threads) throws IOException {
+    try {
+      int[] partitions = taskContext.partitions();
+      phase = "committing";
+      threads.forEach(partitions.length, (thread, item) -> commit(partitions[item], thread));
+      taskContext.illegalCall().check();
+      Accumulators total = new Accumulators(taskContext.job());
+      tallyByThread.values().forEach(total::add);
+      total.addReplies(calls.replies());
+      for (OwnedTable<?> table : taskContext.tables().all()) {
+        total.addTableMagnitude(table.index(), table.takeMagnitude());
+      }
+      return Wire.encode(RoundReport.class, total.report());
+    } catch (RuntimeException e) {
+      throw blame("", e);
+    }
+  }
+
+  private void commit(int partition, TaskThread thread) {
+    busy.add(partition);
+    try {
+      for (PreparedExchange exchange : taskContext.exchanges()) {
+        exchange.finish(partition);
+      }
+      for (OwnedTable<?> table : taskContext.tables().all()) {
+        thread.checkAborted();
+        table.commit(partition);
+      }
+    } catch (RuntimeException e) {
+
+      throw blame(", partition " + partition, e);
+    } finally {
+      busy.remove(partition);
+    }
+  }
+
+  @Override
+  public Optional<Activity> activity() {
+    return Optional.of(new Activity(phase, List.copyOf(busy)));
+  }
+
+  @Override
+  public byte[] combine(byte[] report, byte[] other) {
+    try {
+      Accumulators total = new Accumulators(taskContext.job());
+      total.add(Wire.decode(RoundReport.class, report));
+      total.add(Wire.decode(RoundReport.class, other));
+      return Wire.encode(RoundReport.class, total.report());
+    } catch (RuntimeException e) {
+      throw blame("", e);
+    }
+  }
+
+  /** Says where the job's own code threw. Its I/O errors are bugs, not faults to recover from. */
+  private Failure.At blame(String where, Throwable thrown) {
+    if (thrown instanceof Failure.At placed) {
+      return placed;
+    }
+    if (thrown instanceof PublishedInput.Unavailable) {
+      return at(where, thrown);
+    }
+    boolean looksLikeStorage = Failure.of(thrown).kind() == Failure.Kind.STORAGE;
+    return at(where, looksLikeStorage ? new IllegalStateException(thrown) : thrown);
+  }
+
+  private Failure.At at(String where, Throwable cause) {
+    return new Failure.At("round " + command.round() + where, cause);
+  }
+}

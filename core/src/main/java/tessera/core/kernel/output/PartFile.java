@@ -1,0 +1,147 @@
+package tessera.core.kernel.output;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Output;
+import tessera.core.spi.FileStore;
+import tessera.core.spi.OutputServices;
+
+/**
+ * A partition's output file for one round, which exists only if a line is written. Closing it
+ * abandons the file unless it was committed.
+ *
+ * <p>The store fails inside a kernel's call, and the kernel may catch that. So the first failure is
+ * kept, and every later write and the commit throw it again.
+ */
+abstract sealed class PartFile implements Closeable permits PartLines, PartRows {
+  /** Something that a format does to the open file. */
+  interface Writing {
+    void to(OutputStream file) throws IOException;
+  }
+
+  private final FileStore files;
+  private final String location;
+  private FileStore.@Nullable Writer writer;
+  private @Nullable IOException failure;
+
+  /** Leads to the writer while there is one, so that {@link #release} never waits for the store. */
+  private final OutputStream stream =
+      new OutputStream() {
+        @Override
+        public void write(int value) throws IOException {
+          write(new byte[] {(byte) value}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+          if (writer != null) {
+            writer.write(bytes, offset, length);
+          }
+        }
+      };
+
+  PartFile(FileStore files, String location) {
+    this.files = files;
+    this.location = location;
+  }
+
+  static PartFile of(
+      FileStore files,
+      String location,
+      Output.Format format,
+      Output.Compression compression,
+      List<String> columnNames,
+      OutputServices services) {
+    return switch (format) {
+      case TEXT -> new PartLines(files, location, (byte) ' ', compression, services);
+      case TSV -> new PartLines(files, location, (byte) '\t', compression, services);
+      case PARQUET -> new PartRows(files, location, services.parquet(), columnNames);
+    };
+  }
+
+  abstract void add(long value);
+
+  void addInt32(int value) {
+    add(value);
+  }
+
+  void addUnsignedInt32(int value) {
+    addUnsigned(Integer.toUnsignedLong(value));
+  }
+
+  abstract void add(double value);
+
+  abstract void add(byte[] text, int offset, int length);
+
+  /** Throws if these bytes would not stay within their line. */
+  void checkField(byte[] text, int offset, int length) {}
+
+  abstract void addUnsigned(long value);
+
+  abstract void endLine();
+
+  /** Writes all that the format still holds, an unfinished line included. */
+  abstract void finish();
+
+  /** Frees what the format holds outside the heap. */
+  void release() throws IOException {}
+
+  /** Makes the file if this is the first write. */
+  final void write(Writing writing) {
+    checkSound();
+    try {
+      if (writer == null) {
+        writer = files.create(location);
+      }
+      writing.to(stream);
+    } catch (IOException e) {
+      throw fail(e);
+    } catch (UncheckedIOException e) {
+      throw fail(Objects.requireNonNull(e.getCause()));
+    }
+  }
+
+  /** Makes the file durable, and says whether there is one. */
+  final boolean commit() {
+    checkSound();
+    finish();
+    FileStore.Writer whole = writer;
+    if (whole == null) {
+      return false;
+    }
+    write(_ -> whole.commit());
+    writer = null;
+    return true;
+  }
+
+  /** Remembers that the file cannot be whole, and returns what to throw. */
+  final UncheckedIOException fail(IOException cause) {
+    failure = Objects.requireNonNullElse(failure, cause);
+    return new UncheckedIOException(failure);
+  }
+
+  /** What the store threw, even if the kernel caught that and threw something else, or nothing. */
+  final Optional<IOException> failure() {
+    return Optional.ofNullable(failure);
+  }
+
+  private void checkSound() {
+    if (failure != null) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  @Override
+  public final void close() throws IOException {
+    try (FileStore.Writer _ = writer) {
+      writer = null;
+      release();
+    }
+  }
+}

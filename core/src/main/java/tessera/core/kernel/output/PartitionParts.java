@@ -1,0 +1,95 @@
+package tessera.core.kernel.output;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Output;
+import tessera.core.job.RoundCommand;
+import tessera.core.kernel.view.KernelRun;
+
+/**
+ * The files that one run of a kernel writes: at most one for each output. Closing abandons those
+ * that were not committed.
+ */
+public final class PartitionParts implements Closeable {
+  private final Parts parts;
+  private final RoundCommand command;
+  private final KernelRun run;
+  private final int partitions;
+  private final List<Output> outputs;
+  private final Output.@Nullable Lines[] linesByOutput;
+  private final Map<Integer, ComparedPart> byNumber = new TreeMap<>();
+  private final List<CheckedLines> checked = new ArrayList<>();
+
+  public PartitionParts(
+      Parts parts, RoundCommand command, KernelRun run, int partitions, List<Output> outputs) {
+    this.parts = parts;
+    this.command = command;
+    this.run = run;
+    this.partitions = partitions;
+    this.outputs = outputs;
+    linesByOutput = new Output.Lines[Math.max(1, outputs.size())];
+  }
+
+  /** Cheap enough for a kernel's innermost loop. */
+  public Output.Lines of(Output handle) {
+    Output.Lines lines = linesByOutput[handle.index()];
+    if (lines == null) {
+      // A handle on the main output may be older than the declaration of its columns.
+      lines = open(outputs.isEmpty() ? handle : outputs.get(handle.index()));
+      linesByOutput[handle.index()] = lines;
+    }
+    return lines;
+  }
+
+  private Output.Lines open(Output output) {
+    int number = output.index() * partitions + run.partition();
+    ComparedPart part = parts.of(command, run, number, output.columns());
+    byNumber.put(number, part);
+    if (output.columns().isEmpty()) {
+      return part;
+    }
+    checked.add(new CheckedLines(output, part, run));
+    return checked.getLast();
+  }
+
+  /**
+   * Makes the files durable, and reports each by its number, with how the name ends of an earlier
+   * file that stands in for it.
+   */
+  public void commit(BiConsumer<Integer, Optional<String>> report) {
+    checked.forEach(CheckedLines::finish);
+    byNumber.forEach(
+        (number, part) -> {
+          if (part.commit()) {
+            report.accept(number, parts.settle(part, command, number));
+          }
+        });
+  }
+
+  /** What the store threw, whatever the kernel did about it. */
+  public Optional<IOException> failure() {
+    return byNumber.values().stream().flatMap(part -> part.failure().stream()).findFirst();
+  }
+
+  @Override
+  public void close() throws IOException {
+    IOException first = null;
+    for (ComparedPart part : byNumber.values()) {
+      try {
+        part.close();
+      } catch (IOException e) {
+        first = first == null ? e : first;
+      }
+    }
+    if (first != null) {
+      throw first;
+    }
+  }
+}

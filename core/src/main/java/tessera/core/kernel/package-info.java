@@ -1,0 +1,7 @@
+/**
+ * A round as one worker runs it. {@link tessera.core.kernel.RoundRunner} is the way in. A kernel
+ * sees it through {@link tessera.core.kernel.KernelPartition}, which hands out views of tables
+ * ({@code view}) and of inputs ({@link tessera.core.kernel.KernelInput}), and its output files
+ * ({@code part}).
+ */
+package tessera.core.kernel;

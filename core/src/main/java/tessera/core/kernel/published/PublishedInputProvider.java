@@ -1,0 +1,26 @@
+package tessera.core.kernel.published;
+
+import java.util.Optional;
+import tessera.api.Input;
+import tessera.api.PublishedInput;
+import tessera.core.kernel.InputEstimate;
+import tessera.core.kernel.InputProvider;
+import tessera.core.kernel.KernelInput;
+import tessera.core.spi.Environment;
+import tessera.core.spi.FileStore;
+
+/** Implements {@link PublishedInput}. */
+public final class PublishedInputProvider implements InputProvider {
+  @Override
+  public Optional<KernelInput> open(Input<?> handle, Environment environment) {
+    return handle instanceof PublishedInput input
+        ? Optional.of(new PublishedInputTable(input, environment.scheduler()))
+        : Optional.empty();
+  }
+
+  /** Executors hold none of it. */
+  @Override
+  public Optional<InputEstimate> estimate(Input<?> handle, FileStore files) {
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,2 @@
+/** A published table as a job's input. */
+package tessera.core.kernel.published;

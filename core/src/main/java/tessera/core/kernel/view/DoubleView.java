@@ -1,0 +1,57 @@
+package tessera.core.kernel.view;
+
+import tessera.api.DoubleTable;
+import tessera.api.PendingRead;
+import tessera.core.table.partition.NumberPartition;
+
+/** A table of doubles, as one kernel sees it. */
+public final class DoubleView extends NumberView implements DoubleTable.View {
+  public DoubleView(KernelRun run, DoubleTable table) {
+    super(run, table);
+  }
+
+  @Override
+  public double get(long key) {
+    return fold.toDouble(reads().get(key));
+  }
+
+  @Override
+  public void update(long key, double value) {
+    updates().update(key, fold.toBits(value));
+  }
+
+  @Override
+  public void put(long key, double value) {
+    updates().put(new long[] {key, fold.toBits(value)});
+  }
+
+  @Override
+  public PendingRead<double[]> fetch(long... keys) {
+    return fetch(
+        keys,
+        bits -> {
+          double[] values = new double[bits.length];
+          for (int i = 0; i < bits.length; i++) {
+            values[i] = fold.toDouble(bits[i]);
+          }
+          return values;
+        });
+  }
+
+  @Override
+  public void forEach(DoubleTable.Visitor visitor) {
+    own().forEach(fromBits(visitor));
+  }
+
+  @Override
+  public void forEachChanged(DoubleTable.Visitor visitor) {
+    own().forEachChanged(fromBits(visitor));
+  }
+
+  private NumberPartition.Visitor fromBits(DoubleTable.Visitor visitor) {
+    return (key, values, at) -> {
+      visited();
+      visitor.visit(key, fold.toDouble(values[at]));
+    };
+  }
+}

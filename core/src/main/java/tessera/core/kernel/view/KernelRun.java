@@ -1,0 +1,123 @@
+package tessera.core.kernel.view;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tessera.core.step.TaskThread;
+import tessera.core.table.OwnedTables;
+import tessera.core.table.access.ThreadContext;
+
+/** One run of a kernel on one partition: what its views work with, and whether they still may. */
+public final class KernelRun {
+  private final int partition;
+  private final TaskThread thread;
+  private final OwnedTables tables;
+  private final ThreadContext threadContext;
+  private final IllegalCall illegalCall;
+  private int unfinishedHandovers;
+  private @Nullable RuntimeException inputFailure;
+
+  /**
+   * The kernel's thread, until the kernel returns. It need not be volatile: any other thread is
+   * refused whichever value it sees.
+   */
+  private @Nullable Thread owner = Thread.currentThread();
+
+  /** Made on the kernel's thread. The bench is the thread's own. */
+  public KernelRun(
+      int partition,
+      TaskThread thread,
+      OwnedTables tables,
+      ThreadContext threadContext,
+      IllegalCall illegalCall) {
+    this.partition = partition;
+    this.thread = thread;
+    this.tables = tables;
+    this.threadContext = threadContext;
+    this.illegalCall = illegalCall;
+    threadContext.attach(thread);
+  }
+
+  public int partition() {
+    return partition;
+  }
+
+  public TaskThread thread() {
+    return thread;
+  }
+
+  public OwnedTables tables() {
+    return tables;
+  }
+
+  ThreadContext threadContext() {
+    return threadContext;
+  }
+
+  /**
+   * Begins to pass on values in a way that may throw into the kernel half done. A kernel that
+   * caught that would lose some in silence, or send those of the round before.
+   */
+  public void beginHandover() {
+    unfinishedHandovers++;
+  }
+
+  public void endHandover() {
+    unfinishedHandovers--;
+  }
+
+  /**
+   * Remembers that the kernel was given only part of an input, and returns the failure to throw.
+   * The round then ends with it, whatever the kernel does about it.
+   */
+  public RuntimeException failInput(RuntimeException failure) {
+    if (inputFailure == null) {
+      inputFailure = failure;
+    }
+    return failure;
+  }
+
+  public Optional<Throwable> inputFailure() {
+    return Optional.ofNullable(inputFailure);
+  }
+
+  /** Called once the kernel has returned. */
+  public void checkHandedOver() {
+    illegalCall.check();
+    if (inputFailure != null) {
+      throw inputFailure;
+    }
+    if (unfinishedHandovers > 0) {
+      throw new IllegalStateException(
+          "a kernel caught an exception that left its updates half sent, and went on");
+    }
+  }
+
+  public void end() {
+    owner = null;
+  }
+
+  /** The views buffer without locks, in memory that the thread's next kernel uses too. */
+  @SuppressWarnings("ReferenceEquality")
+  public void checkRunning() {
+    if (owner != Thread.currentThread()) {
+      throw refusal();
+    }
+  }
+
+  /** Returns an error to throw, which fails the job even if the kernel catches it. */
+  public IllegalStateException misuse(String message) {
+    return illegalCall.record(message);
+  }
+
+  private IllegalStateException refusal() {
+    if (owner == null) {
+      return misuse(
+          "partition %d was used after its kernel had returned; a partition and its views last only while their kernel runs"
+              .formatted(partition));
+    }
+    return misuse(
+        ("partition %d was used from the thread \"%s\", but only its kernel's own thread may use it; let a parallel stream"
+                + " or other threads compute, and read, update and write on the kernel's thread")
+            .formatted(partition, Thread.currentThread().getName()));
+  }
+}

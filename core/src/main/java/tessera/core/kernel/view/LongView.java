@@ -1,0 +1,49 @@
+package tessera.core.kernel.view;
+
+import tessera.api.LongTable;
+import tessera.api.PendingRead;
+import tessera.core.table.partition.NumberPartition;
+
+/** A table of longs, as one kernel sees it. */
+public final class LongView extends NumberView implements LongTable.View {
+  public LongView(KernelRun run, LongTable table) {
+    super(run, table);
+  }
+
+  @Override
+  public long get(long key) {
+    return reads().get(key);
+  }
+
+  @Override
+  public void update(long key, long value) {
+    updates().update(key, value);
+  }
+
+  @Override
+  public void put(long key, long value) {
+    updates().put(new long[] {key, value});
+  }
+
+  @Override
+  public PendingRead<long[]> fetch(long... keys) {
+    return fetch(keys, bits -> bits);
+  }
+
+  @Override
+  public void forEach(LongTable.Visitor visitor) {
+    own().forEach(fromBits(visitor));
+  }
+
+  @Override
+  public void forEachChanged(LongTable.Visitor visitor) {
+    own().forEachChanged(fromBits(visitor));
+  }
+
+  private NumberPartition.Visitor fromBits(LongTable.Visitor visitor) {
+    return (key, values, at) -> {
+      visited();
+      visitor.visit(key, values[at]);
+    };
+  }
+}

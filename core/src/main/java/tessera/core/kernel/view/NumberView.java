@@ -1,0 +1,84 @@
+package tessera.core.kernel.view;
+
+import java.util.function.Function;
+import tessera.api.LongKeyed;
+import tessera.api.PendingRead;
+import tessera.api.Table;
+import tessera.core.table.access.NumberReads;
+import tessera.core.table.access.NumberUpdates;
+import tessera.core.table.partition.NumberPartition;
+import tessera.core.table.primitive.Fold;
+
+/** What the views of longs, doubles and vectors share: all but turning values into bits. */
+abstract class NumberView implements LongKeyed {
+  private static final int VISITS_BETWEEN_CHECKS = 1 << 10;
+
+  final Fold fold;
+  private final KernelRun run;
+  private final NumberPartition own;
+  private final NumberUpdates updates;
+  private final NumberReads reads;
+  private int visits;
+
+  NumberView(KernelRun run, Table table) {
+    this.run = run;
+    fold = run.tables().numbers(table).fold();
+    own = run.tables().numbers(table).partition(run.partition());
+    updates = run.threadContext().numberUpdates(table);
+    updates.beginKernel(own);
+    reads = run.threadContext().numberReads(table);
+  }
+
+  final NumberUpdates updates() {
+    run.checkRunning();
+    return updates;
+  }
+
+  final NumberReads reads() {
+    run.checkRunning();
+    visited();
+    return reads;
+  }
+
+  final NumberPartition own() {
+    run.checkRunning();
+    return own;
+  }
+
+  /** The function turns the values' bits, one value after another, into what the kernel gets. */
+  final <T> PendingRead<T> fetch(long[] keys, Function<long[], T> convert) {
+    run.thread().checkAborted();
+    NumberReads.Batch batch = reads().fetch(keys);
+    return () -> {
+      run.checkRunning();
+      return convert.apply(batch.await());
+    };
+  }
+
+  /** Lets a recovery break into a long scan. */
+  final void visited() {
+    if (++visits % VISITS_BETWEEN_CHECKS == 0) {
+      run.thread().checkAborted();
+    }
+  }
+
+  @Override
+  public final boolean contains(long key) {
+    return reads().contains(key);
+  }
+
+  @Override
+  public final void prefetch(long... keys) {
+    reads().prefetch(keys);
+  }
+
+  @Override
+  public final void remove(long key) {
+    updates().remove(key);
+  }
+
+  @Override
+  public final long size() {
+    return own().size();
+  }
+}

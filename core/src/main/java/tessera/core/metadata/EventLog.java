@@ -1,0 +1,160 @@
+package tessera.core.metadata;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import tessera.core.spi.Scheduler;
+import tessera.core.wire.Event;
+import tessera.core.wire.Status;
+import tessera.core.wire.Wire;
+
+/**
+ * A job's events. They are recorded in pages, soon after they happen, so that they outlast a
+ * leader. Old pages go, but their rarer events are kept a good while longer.
+ */
+public final class EventLog {
+  private static final int PAGE_EVENTS = 200;
+  private static final int MOST_PAGES = 100;
+  private static final int MOST_OLD_EVENTS = 1000;
+  private static final int MOST_PER_ANSWER = 5000;
+  private static final int MOST_TEXT = 2000;
+  private static final Set<String> ROUTINE = Set.of("round", "pass", "checkpoint", "note");
+
+  /** The page of rarer events from pages that have gone. */
+  private static final long OLD = 0;
+
+  private record Page(List<Event> events) {}
+
+  private final Term term;
+  private final Scheduler scheduler;
+  private final String prefix;
+  private final NavigableMap<Long, List<Event>> pages = new TreeMap<>();
+  private final Set<Long> unwritten = new TreeSet<>();
+  private final Map<String, Status.Tally> tallies = new TreeMap<>();
+  private final Consumer<Event> listener;
+  private final long originNanos;
+
+  EventLog(Term term, Scheduler scheduler, String prefix, Consumer<Event> listener) {
+    this.listener = listener;
+    this.term = term;
+    this.scheduler = scheduler;
+    this.prefix = prefix;
+    term.initial()
+        .forEach(
+            (key, bytes) -> {
+              if (key.startsWith(prefix)) {
+                long number = Long.parseLong(key.substring(prefix.length()));
+                pages.put(number, new ArrayList<>(Wire.decode(Page.class, bytes).events));
+              }
+            });
+    pages.values().forEach(page -> page.forEach(this::count));
+    double seconds =
+        last(_ -> true).flatMap(event -> event.get("at")).map(Double::parseDouble).orElse(0.0);
+    originNanos = scheduler.nowNanos() - (long) (seconds * 1e9);
+  }
+
+  /** For how long the job has run. Time without a leader is not counted. */
+  public long elapsedNanos() {
+    return scheduler.nowNanos() - originNanos;
+  }
+
+  public void add(String kind, Event.Field... fields) {
+    add(kind, List.of(fields));
+  }
+
+  /** Adds an event, with the job's age in seconds as {@code at}. */
+  public void add(String kind, List<Event.Field> fields) {
+    if (pages.isEmpty() || pages.lastEntry().getValue().size() >= PAGE_EVENTS) {
+      pages.put(pages.isEmpty() ? OLD + 1 : pages.lastKey() + 1, new ArrayList<>());
+    }
+    List<Event.Field> all = new ArrayList<>();
+    fields.forEach(field -> all.add(shortened(field)));
+    all.add(Event.Field.seconds("at", elapsedNanos()));
+    Event event = new Event(term.nextStamp(), kind, all);
+    pages.lastEntry().getValue().add(event);
+    count(event);
+    listener.accept(event);
+    unwritten.add(pages.lastKey());
+    if (pages.size() > MOST_PAGES) {
+      dropOldestPage();
+    }
+  }
+
+  /** The first few thousand events after a serial. */
+  public List<Event> after(long serial) {
+    return pages.values().stream()
+        .filter(page -> !page.isEmpty() && page.getLast().serial() > serial)
+        .flatMap(List::stream)
+        .filter(event -> event.serial() > serial)
+        .limit(MOST_PER_ANSWER)
+        .toList();
+  }
+
+  public Optional<Event> last(Predicate<Event> wanted) {
+    return pages.reversed().values().stream()
+        .flatMap(page -> page.reversed().stream())
+        .filter(wanted)
+        .findFirst();
+  }
+
+  /** By kind. After a change of leader, routine events whose pages have gone no longer count. */
+  public List<Status.Tally> tallies() {
+    return List.copyOf(tallies.values());
+  }
+
+  public boolean hasUnwritten() {
+    return !unwritten.isEmpty();
+  }
+
+  /** Adds to a write the pages that have changed. */
+  public Term.Changes flush(Term.Changes changes) {
+    for (long number : unwritten) {
+      List<Event> page = pages.get(number);
+      if (page == null) {
+        changes.delete(prefix + number);
+      } else {
+        changes.put(prefix + number, Page.class, new Page(page));
+      }
+    }
+    unwritten.clear();
+    return changes;
+  }
+
+  void erase(Term.Changes changes) {
+    unwritten.addAll(pages.keySet());
+    pages.clear();
+    flush(changes);
+  }
+
+  private void count(Event event) {
+    tallies.merge(
+        event.kind(),
+        new Status.Tally(1, event),
+        (before, _) -> new Status.Tally(before.count() + 1, event));
+  }
+
+  private void dropOldestPage() {
+    Map.Entry<Long, List<Event>> oldest = pages.higherEntry(OLD);
+    pages.remove(oldest.getKey());
+    unwritten.add(oldest.getKey());
+    List<Event> old = pages.computeIfAbsent(OLD, _ -> new ArrayList<>());
+    if (old.addAll(
+        oldest.getValue().stream().filter(event -> !ROUTINE.contains(event.kind())).toList())) {
+      old.subList(0, Math.max(0, old.size() - MOST_OLD_EVENTS)).clear();
+      unwritten.add(OLD);
+    }
+  }
+
+  private static Event.Field shortened(Event.Field field) {
+    return field.value().length() <= MOST_TEXT
+        ? field
+        : Event.Field.of(field.name(), field.value().substring(0, MOST_TEXT) + "...");
+  }
+}

@@ -1,0 +1,133 @@
+package tessera.core.metadata;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.output.Publication;
+import tessera.core.spi.JobLoader;
+import tessera.core.spi.Scheduler;
+import tessera.core.step.InputTable;
+import tessera.core.wire.Event;
+import tessera.core.wire.Failure;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.JobState;
+import tessera.core.wire.Member;
+
+/** All that the metadata store holds of one job: enough for another leader to carry on with it. */
+public final class JobMetadata {
+  private static final Logger LOG = LoggerFactory.getLogger(JobMetadata.class);
+
+  private static final String SUBMITTED = "job-";
+
+  /**
+   * A job that was accepted.
+   *
+   * @param output its output directory, or empty
+   * @param staging the number of its claim on that directory
+   * @param serves whether it takes outside updates, which nothing could make again
+   */
+  public record Submitted(
+      JobSpec spec, String output, long staging, boolean serves, JobLoader.Needs needs) {}
+
+  /**
+   * Who had the partitions last, so that a new leader can leave them there.
+   *
+   * @param mostWorkers the most that the job has ever had
+   */
+  public record Owners(List<Member> members, int[] owners, int mostWorkers) {}
+
+  /** How the inputs were cut, and in which epoch. */
+  public record Inputs(long epoch, List<InputTable.Loaded> loaded) {}
+
+  /** The versions of published tables that are kept for the job; 0 for one that did not exist. */
+  public record Pins(Map<String, Long> versions) {}
+
+  /** How the job stopped. */
+  public record Ending(JobState state, Optional<Failure> failure) {}
+
+  public final long id;
+  public final MetadataEntry<Submitted> submitted;
+  public final MetadataEntry<Owners> owners;
+  public final MetadataEntry<Inputs> inputs;
+  public final MetadataEntry<Manifest> checkpoint;
+  public final MetadataEntry<Publication> publication;
+  public final MetadataEntry<Ending> ending;
+  public final MetadataEntry<Pins> pins;
+  public final EventLog events;
+
+  /** Reads what the term inherited of a job, which is nothing if the job is new. */
+  public JobMetadata(Term term, Scheduler scheduler, long id) {
+    this.id = id;
+    Map<String, byte[]> initial = term.initial();
+    submitted = new MetadataEntry<>(initial, SUBMITTED + id, Submitted.class);
+    owners = new MetadataEntry<>(initial, "owners-" + id, Owners.class);
+    inputs = new MetadataEntry<>(initial, "inputs-" + id, Inputs.class);
+    checkpoint = new MetadataEntry<>(initial, "checkpoint-" + id, Manifest.class);
+    publication = new MetadataEntry<>(initial, "publication-" + id, Publication.class);
+    ending = new MetadataEntry<>(initial, "ending-" + id, Ending.class);
+    pins = new MetadataEntry<>(initial, "pins-" + id, Pins.class);
+    events = new EventLog(term, scheduler, "events-" + id + "-", this::log);
+  }
+
+  /** Rounds and checkpoints may come many times a second, and would crowd all else out. */
+  private void log(Event event) {
+    if (!Set.of("round", "pass", "checkpoint").contains(event.kind())) {
+      StringJoiner line = new StringJoiner(" ").add(event.kind());
+      event.fields().forEach(field -> line.add(field.name() + "=" + field.value()));
+      LOG.info("{}: {}", spec().name(), line);
+    }
+  }
+
+  /** Every job that the term inherited, oldest first. */
+  public static List<JobMetadata> inherited(Term term, Scheduler scheduler) {
+    return term.initial().keySet().stream()
+        .filter(key -> key.startsWith(SUBMITTED))
+        .map(key -> Long.parseLong(key.substring(SUBMITTED.length())))
+        .sorted()
+        .map(id -> new JobMetadata(term, scheduler, id))
+        .toList();
+  }
+
+  public Submitted job() {
+    return submitted.get().orElseThrow();
+  }
+
+  public JobSpec spec() {
+    return job().spec();
+  }
+
+  public boolean hasPinned(long version) {
+    return pins.get().filter(each -> each.versions.containsValue(version)).isPresent();
+  }
+
+  /** The latest round that the job's events tell of, or 0. */
+  public long lastRound() {
+    return events
+        .last(event -> event.kind().equals("round"))
+        .flatMap(event -> event.get("round"))
+        .map(Long::parseLong)
+        .orElse(0L);
+  }
+
+  /** Drops what only running the job again would need. */
+  public void strip(Term.Changes changes) {
+    Stream.of(owners, inputs, pins, checkpoint, publication).forEach(entry -> entry.clear(changes));
+    submitted.set(
+        new Submitted(
+            spec().withoutJar(), job().output(), job().staging(), job().serves(), job().needs()),
+        changes);
+  }
+
+  /** Drops everything. The job can still be described afterwards. */
+  public void erase(Term.Changes changes) {
+    strip(changes);
+    events.erase(changes);
+    changes.delete(SUBMITTED + id).delete("ending-" + id);
+  }
+}

@@ -1,0 +1,34 @@
+package tessera.core.metadata;
+
+import java.util.Map;
+import java.util.Optional;
+import tessera.core.wire.Wire;
+
+/** One entry of the metadata store, with the value that it has or is about to have. */
+public final class MetadataEntry<T> {
+  private final String key;
+  private final Class<T> type;
+  private Optional<T> value;
+
+  MetadataEntry(Map<String, byte[]> initial, String key, Class<T> type) {
+    this.key = key;
+    this.type = type;
+    value = Optional.ofNullable(initial.get(key)).map(bytes -> Wire.decode(type, bytes));
+  }
+
+  public Optional<T> get() {
+    return value;
+  }
+
+  public void set(T next, Term.Changes changes) {
+    value = Optional.of(next);
+    changes.put(key, type, next);
+  }
+
+  public void clear(Term.Changes changes) {
+    if (value.isPresent()) {
+      value = Optional.empty();
+      changes.delete(key);
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package tessera.core.metadata;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import tessera.core.spi.MetadataStore;
+import tessera.core.wire.Message;
+import tessera.core.wire.Wire;
+
+/**
+ * One leader's term: its fenced writes, and the stamps that name its jobs, epochs, checkpoints and
+ * events. Each stamp is greater than all before it, in this term and in earlier ones, without any
+ * being written down. Lives on the loop.
+ */
+public final class Term {
+  /** Of the metadata store, and of the checkpoints that it points at. */
+  public static final int FORMAT = 5;
+
+  private static final int COUNTER_BITS = 38;
+  private static final String HEAD = "head";
+
+  /** Every release must be able to read this, so it never changes. */
+  private record Head(int format, long revision) {}
+
+  private final MetadataStore metadata;
+  private final long author;
+  private final Head inherited;
+  private long stamp;
+
+  /** Writes are numbered through all terms. This is the revision of the last to be begun. */
+  private long issued;
+
+  /** The revision of the last write that is known to be durable. Only this is told to workers. */
+  private long written;
+
+  private boolean over;
+
+  /** The author is a number that no other term has had. */
+  public Term(MetadataStore metadata, long author) {
+    this.author = author;
+    this.metadata = metadata;
+    byte[] head = metadata.initial().get(HEAD);
+    inherited = head == null ? new Head(FORMAT, 0) : Wire.decode(Head.class, head);
+    issued = inherited.revision;
+    written = issued;
+    stamp = metadata.term() << COUNTER_BITS;
+  }
+
+  /** The term in which a stamp was made. */
+  public static long of(long stamp) {
+    return stamp >>> COUNTER_BITS;
+  }
+
+  public long nextStamp() {
+    return ++stamp;
+  }
+
+  /** How far the metadata store has come, for workers to remember. */
+  public Message.MetadataVersion mark() {
+    return new Message.MetadataVersion(metadata.term(), written, author);
+  }
+
+  /** Why this release cannot use the metadata store, if it cannot. */
+  public Optional<String> incompatibility() {
+    return inherited.format == FORMAT
+        ? Optional.empty()
+        : Optional.of(
+            "the saved jobs and checkpoints are in format %d, and this release reads %d; finish them with the release that started them"
+                .formatted(inherited.format, FORMAT));
+  }
+
+  /** Whether a worker that has not yet heard from this leader has seen more than it inherited. */
+  public boolean isBehind(Message.MetadataVersion seen) {
+    return seen.term() >= metadata.term() || seen.revision() > inherited.revision;
+  }
+
+  public Map<String, byte[]> initial() {
+    return metadata.initial();
+  }
+
+  /** Writes atomically and in order. {@code done} never runs once the term is over. */
+  public void write(Changes changes, Runnable done) {
+    long revision = ++issued;
+    changes.put(HEAD, Head.class, new Head(FORMAT, revision));
+    metadata.write(
+        changes.puts,
+        changes.deletes,
+        () -> {
+          written = revision;
+          if (!over) {
+            done.run();
+          }
+        });
+  }
+
+  /** The same, for a write that nothing waits for. */
+  public void write(Changes changes) {
+    write(changes, () -> {});
+  }
+
+  /**
+   * Runs the action if the metadata store still takes this term's writes. It changes nothing there.
+   */
+  public void confirm(Runnable done) {
+    Head head = new Head(inherited.format, issued);
+    metadata.write(Map.of(HEAD, Wire.encode(Head.class, head)), Set.of(), done);
+  }
+
+  /** This leader must act on nothing more, though writes that it began may still land. */
+  public void end() {
+    over = true;
+  }
+
+  /** What one write does. */
+  public static final class Changes {
+    private final Map<String, byte[]> puts = new TreeMap<>();
+    private final Set<String> deletes = new TreeSet<>();
+
+    public <T> Changes put(String key, Class<T> type, T value) {
+      deletes.remove(key);
+      puts.put(key, Wire.encode(type, value));
+      return this;
+    }
+
+    public Changes delete(String key) {
+      puts.remove(key);
+      deletes.add(key);
+      return this;
+    }
+  }
+}

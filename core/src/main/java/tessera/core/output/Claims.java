@@ -1,0 +1,140 @@
+package tessera.core.output;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.BadInputException;
+import tessera.api.Partitioner;
+import tessera.core.spi.FileStore;
+
+/**
+ * Admits one job at a time to an output directory. Methods block.
+ *
+ * <p>A job numbers its claim above all that it sees, makes it, and lists the directory again. If
+ * another has appeared meanwhile, it withdraws and starts over. So of any two claims that stand,
+ * the higher was made later, and its job will find the lower when it publishes. That needs nothing
+ * of the store but that a listing shows what was made before it.
+ *
+ * <p>A job is refused while another claim's {@link Lease} is being renewed. Taking a live job for
+ * dead costs that job its work at worst, since {@link OutputDirectory} does not rely on leases.
+ */
+public final class Claims {
+  private static final Logger LOG = LoggerFactory.getLogger(Claims.class);
+
+  /** A claim's number is a generation, and then this many bits that are unique to the attempt. */
+  private static final int UNIQUE_BITS = 48;
+
+  private static final long LAST_GENERATION = -1L >>> UNIQUE_BITS;
+  private static final Duration POLL = Duration.ofMillis(250);
+  private static final int MAX_BACKOFF_MILLIS = 500;
+  private static final int MAX_ATTEMPTS = 8;
+
+  /**
+   * The claims of this cluster's own jobs, whose leases need no watching.
+   *
+   * @param running each with its job's name
+   */
+  public record Known(Map<Long, String> running, List<Long> stopped) {}
+
+  private final FileStore files;
+  private final Known known;
+  private final Consumer<Duration> sleep;
+
+  public Claims(FileStore files, Known known, Consumer<Duration> sleep) {
+    this.files = files;
+    this.known = known;
+    this.sleep = sleep;
+  }
+
+  /**
+   * Claims an output and returns the claim's number, or throws {@link BadInputException}.
+   *
+   * @param seed differs between any two calls, on any cluster
+   */
+  public long acquire(String location, boolean overwrite, String job, long seed)
+      throws IOException {
+    if (files.describe(location).filter(entry -> !entry.directory()).isPresent()) {
+      throw new BadInputException(location + " is a file; --output needs a directory");
+    }
+    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      List<FileStore.Entry> present = files.list(location);
+      OutputDirectory.refuseContent(location, overwrite, present);
+      List<Long> earlier = claimsAmong(present);
+      refuseRunning(location, earlier);
+      long unique = Partitioner.mix(seed + attempt) >>> (Long.SIZE - UNIQUE_BITS);
+      long claim = nextGeneration(location, earlier) << UNIQUE_BITS | unique;
+      OutputDirectory output = new OutputDirectory(files, location, claim);
+      output.create(job);
+      present = files.list(location);
+      boolean contested =
+          claimsAmong(present).stream().anyMatch(each -> each != claim && !earlier.contains(each));
+      boolean filled = !overwrite && claimsAmong(present).size() < present.size();
+      if (!contested && !filled && output.isClaimed()) {
+        return claim;
+      }
+      files.delete(output.staging());
+      sleep.accept(Duration.ofMillis(unique % MAX_BACKOFF_MILLIS));
+    }
+    throw inUse("another job", location);
+  }
+
+  /** Refuses to go on with a stopped job's claim while another job is writing there. */
+  public void reacquire(String location) throws IOException {
+    refuseRunning(location, claimsAmong(files.list(location)));
+  }
+
+  /** Returns once each claim is gone, has a stopped job, or has let its lease expire. */
+  private void refuseRunning(String location, List<Long> claims) throws IOException {
+    Map<String, List<String>> leases = new TreeMap<>();
+    for (long claim : claims) {
+      String running = known.running.get(claim);
+      if (running != null) {
+        throw inUse(running, location);
+      }
+      if (!known.stopped.contains(claim)) {
+        String staging = new OutputDirectory(files, location, claim).staging();
+        LOG.info("waiting up to {} s for a lease renewal in {}", Lease.TERM.toSeconds(), staging);
+        leases.put(staging, Lease.renewalsAmong(files.list(staging)));
+      }
+    }
+    for (long poll = 0; poll < Lease.TERM.dividedBy(POLL) && !leases.isEmpty(); poll++) {
+      sleep.accept(POLL);
+      for (Map.Entry<String, List<String>> lease : List.copyOf(leases.entrySet())) {
+        List<FileStore.Entry> staged = files.list(lease.getKey());
+        if (!lease.getValue().containsAll(Lease.renewalsAmong(staged))) {
+          throw inUse(OutputDirectory.owner(staged).orElse("another job"), location);
+        }
+        if (staged.isEmpty()) {
+          leases.remove(lease.getKey());
+        }
+      }
+    }
+  }
+
+  private static long nextGeneration(String location, List<Long> claims) {
+    long highest = claims.stream().mapToLong(claim -> claim >>> UNIQUE_BITS).max().orElse(0);
+    if (highest == LAST_GENERATION) {
+      throw new BadInputException(
+          "remove the _staging directories that stopped jobs have left in " + location);
+    }
+    return highest + 1;
+  }
+
+  private static List<Long> claimsAmong(List<FileStore.Entry> entries) {
+    return entries.stream().map(OutputDirectory::claimOf).flatMap(Optional::stream).toList();
+  }
+
+  private static BadInputException inUse(String job, String location) {
+    return new BadInputException(
+        job
+            + " is writing to "
+            + location
+            + "; wait for it, cancel it, or choose another --output");
+  }
+}

@@ -1,0 +1,82 @@
+package tessera.core.output;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.spi.FileStore;
+import tessera.core.spi.Scheduler;
+import tessera.core.task.Scope;
+import tessera.core.wire.Failure;
+
+/**
+ * Shows other clusters that a claim's job is alive, until it is closed. Each renewal is an empty
+ * file with a new name in the staging directory, so no clocks are compared and no data is written.
+ */
+public final class Lease {
+  private static final Logger LOG = LoggerFactory.getLogger(Lease.class);
+  private static final String RENEWAL = "_lease-";
+  private static final Duration PERIOD = Duration.ofSeconds(2);
+
+  /** A claim that is watched for this long without a renewal counts as abandoned. */
+  static final Duration TERM = Duration.ofSeconds(10);
+
+  private final FileStore files;
+  private final OutputDirectory output;
+  private final Scope scope;
+
+  private Lease(
+      Scheduler scheduler, FileStore files, OutputDirectory output, Consumer<Failure> onRevoked) {
+    this.files = files;
+    this.output = output;
+    scope = new Scope(scheduler, onRevoked);
+  }
+
+  /**
+   * Starts renewing the lease of a claim that has not begun to publish.
+   *
+   * @param stamp differs from that of every other lease on this claim
+   * @param onRevoked runs on the loop if the claim is found to be gone
+   */
+  public static Lease start(
+      Scheduler scheduler,
+      FileStore files,
+      OutputDirectory output,
+      long stamp,
+      Consumer<Failure> onRevoked) {
+    Lease lease = new Lease(scheduler, files, output, onRevoked);
+    String prefix = output.staging() + "/" + RENEWAL + Long.toHexString(stamp) + "-";
+    lease.scope.start("lease", () -> lease.keepRenewing(prefix));
+    return lease;
+  }
+
+  public void close() {
+    scope.abort();
+  }
+
+  static List<String> renewalsAmong(List<FileStore.Entry> staged) {
+    return staged.stream()
+        .map(FileStore.Entry::name)
+        .filter(name -> name.startsWith(RENEWAL))
+        .toList();
+  }
+
+  private void keepRenewing(String prefix) {
+    for (long renewal = 1; ; renewal++) {
+      scope.sleep(PERIOD);
+      try {
+        if (files.describe(output.bin()).isEmpty()) {
+          throw output.revoked();
+        }
+        try (FileStore.Writer file = files.create(prefix + renewal)) {
+          file.commit();
+        }
+        files.delete(prefix + (renewal - 1));
+      } catch (IOException e) {
+        LOG.debug("cannot renew the lease in {}: {}", output.staging(), e.toString());
+      }
+    }
+  }
+}

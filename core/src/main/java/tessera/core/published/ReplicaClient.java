@@ -1,0 +1,137 @@
+package tessera.core.published;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import tessera.core.rpc.Forwarder;
+import tessera.core.spi.Scheduler;
+import tessera.core.wire.CheckpointFileName;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+import tessera.core.wire.Wire;
+
+/**
+ * Reads shards from their holders. It asks the holder with the fewest unanswered reads, and the
+ * next one if that fails or is late (a hedged request: Dean and Barroso, "The Tail at Scale").
+ * Files never change, so any holder's answer is right. Lives on the loop.
+ *
+ * <p>A read ends with {@link Reply.Rows}, or with {@link Reply.Busy} if no holder could answer.
+ */
+public final class ReplicaClient {
+  private static final Duration LOOKUP_PATIENCE = Duration.ofMillis(50);
+  private static final int PATIENCE_NANOS_PER_PROBE_BYTE = 1000;
+  private static final Duration SCAN_PATIENCE = Duration.ofSeconds(1);
+
+  private final Scheduler scheduler;
+  private final Forwarder forwarder;
+  private final BiConsumer<String, CheckpointFileName> onBadCopy;
+  private final Map<String, Integer> unanswered = new HashMap<>();
+
+  /** {@code onBadCopy} is given the address of a holder whose copy is missing or damaged. */
+  public ReplicaClient(
+      Scheduler scheduler, Forwarder forwarder, BiConsumer<String, CheckpointFileName> onBadCopy) {
+    this.scheduler = scheduler;
+    this.forwarder = forwarder;
+    this.onBadCopy = onBadCopy;
+  }
+
+  /** Reads a segment's first rows. */
+  public void readRows(ShardLocation shard, int segment, int maxRows, Consumer<Reply> done) {
+    ReplicaRead read =
+        new ReplicaRead.Rows(shard.dataset(), shard.segments().get(segment), maxRows);
+    new Read(shard, read, SCAN_PATIENCE, done).askNext();
+  }
+
+  /** Looks the keys up in all their shards at once. */
+  public void lookUp(
+      LookupBatch batch, IntFunction<ShardLocation> locations, Consumer<Reply> done) {
+    if (batch.shards().isEmpty()) {
+      done.accept(new Reply.Rows(new byte[0]));
+    }
+    Map<Integer, Reply> replies = new TreeMap<>();
+    for (int shard : batch.shards()) {
+      ShardLocation location = locations.apply(shard);
+      ReplicaRead.Keys read = batch.readOf(shard, location);
+      Duration patience =
+          LOOKUP_PATIENCE.plusNanos((long) PATIENCE_NANOS_PER_PROBE_BYTE * read.probes().length);
+      Consumer<Reply> gather =
+          reply -> {
+            replies.put(shard, reply);
+            if (replies.size() == batch.shards().size()) {
+              done.accept(batch.join(replies));
+            }
+          };
+      new Read(location, read, patience, gather).askNext();
+    }
+  }
+
+  /** One read, until a holder has answered it or all have failed. */
+  private final class Read {
+    private final CheckpointFileName checkpointFile;
+    private final Duration patience;
+    private final Queue<String> untried = new ArrayDeque<>();
+    // Cleared at the end, so that timers and late answers keep no bytes alive.
+    private @Nullable Request request;
+    private @Nullable Consumer<Reply> done;
+    private int open;
+
+    Read(ShardLocation shard, ReplicaRead read, Duration patience, Consumer<Reply> done) {
+      this.patience = patience;
+      this.done = done;
+      checkpointFile = read.checkpointFile();
+      request = new Request.ReadReplica(Wire.encode(ReplicaRead.class, read));
+      shard.addresses().stream()
+          .sorted(Comparator.comparingInt(address -> unanswered.getOrDefault(address, 0)))
+          .forEach(untried::add);
+    }
+
+    void askNext() {
+      if (request == null) {
+        return;
+      }
+      String address = untried.poll();
+      if (address == null) {
+        if (open == 0) {
+          end(new Reply.Busy());
+        }
+        return;
+      }
+      open++;
+      unanswered.merge(address, 1, Integer::sum);
+      forwarder.ask(address, request, reply -> answered(address, reply));
+      if (!untried.isEmpty()) {
+        scheduler.schedule(patience, this::askNext);
+      }
+    }
+
+    private void answered(String address, Reply reply) {
+      open--;
+      unanswered.computeIfPresent(address, (_, count) -> count == 1 ? null : count - 1);
+      if (reply instanceof Reply.Rows) {
+        end(reply);
+        return;
+      }
+      if (reply instanceof Reply.Refused) {
+        onBadCopy.accept(address, checkpointFile);
+      }
+      askNext();
+    }
+
+    private void end(Reply reply) {
+      Consumer<Reply> waiting = done;
+      done = null;
+      request = null;
+      if (waiting != null) {
+        waiting.accept(reply);
+      }
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package tessera.core.published;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import tessera.core.checkpoint.CheckpointStore;
+import tessera.core.spi.FileStore;
+import tessera.core.spi.Scheduler;
+import tessera.core.task.Scope;
+import tessera.core.task.TaskQueue;
+import tessera.core.wire.Failure;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+import tessera.core.wire.Wire;
+
+/**
+ * Answers reads of published tables from a worker's disk. It keeps nothing between reads, and
+ * leaves caching to the operating system. Lives on the loop.
+ */
+public final class ReplicaServer {
+  private static final int LOOKUPS_AT_ONCE = 8;
+  private static final int SCANS_AT_ONCE = 2;
+  private static final int MOST_WAITING_BYTES = 16 << 20;
+
+  /** Counted for each read, so that their number is bounded too. */
+  private static final int READ_BYTES = 4 << 10;
+
+  private final CheckpointStore store;
+  private final Scope scope;
+  private final TaskQueue lookups;
+  private final TaskQueue scans;
+  private long waitingBytes;
+
+  public ReplicaServer(Scheduler scheduler, CheckpointStore store) {
+    this.store = store;
+    scope = new Scope(scheduler, _ -> {});
+    lookups = new TaskQueue(scope, "lookup", LOOKUPS_AT_ONCE);
+    scans = new TaskQueue(scope, "scan", SCANS_AT_ONCE);
+  }
+
+  /** A refusal means that this worker's copy is missing or damaged. */
+  public void answer(Request.ReadReplica request, Consumer<Reply> asker) {
+    if (waitingBytes > MOST_WAITING_BYTES) {
+      asker.accept(new Reply.Busy());
+      return;
+    }
+    int bytes = READ_BYTES + request.read().length;
+    waitingBytes += bytes;
+    ReplicaRead read = Wire.decode(ReplicaRead.class, request.read());
+    TaskQueue queue = read instanceof ReplicaRead.Keys ? lookups : scans;
+    queue.add(
+        _ -> {
+          Reply reply = run(read);
+          scope.post(
+              () -> {
+                waitingBytes -= bytes;
+                asker.accept(reply);
+              });
+        });
+  }
+
+  /** It must not throw, since its queue would lose a slot. */
+  private Reply run(ReplicaRead read) {
+    try (FileStore.Reader file = store.open(read.dataset(), read.checkpointFile())) {
+      return new Reply.Rows(
+          switch (read) {
+            case ReplicaRead.Keys keys -> lookUp(file, new ByteInput(keys.probes()));
+            case ReplicaRead.Rows rows ->
+                SegmentFormat.readRows(file, rows.segment(), rows.maxRows());
+          });
+    } catch (IOException | RuntimeException e) {
+      return new Reply.Refused(new Failure(Failure.Kind.STORAGE, e.toString(), ""));
+    }
+  }
+
+  static byte[] lookUp(FileStore.Reader file, ByteInput probes) throws IOException {
+    ByteOutput values = new ByteOutput();
+    while (probes.hasRemaining()) {
+      byte[] block = SegmentFormat.readBlock(file, probes.readLong(), probes.readLength());
+      int keyAt = probes.skip(probes.readLength());
+      appendValue(block, probes.array(), keyAt, probes.position(), values);
+    }
+    return values.toArray();
+  }
+
+  private static void appendValue(byte[] block, byte[] key, int from, int to, ByteOutput values) {
+    for (ByteInput in = new ByteInput(block); in.hasRemaining(); ) {
+      int keyAt = in.skip(in.readLength());
+      boolean found = Arrays.equals(block, keyAt, in.position(), key, from, to);
+      int length = in.readLength();
+      int valueAt = in.skip(length);
+      if (found) {
+        values.writeLength(length + 1);
+        values.write(block, valueAt, length);
+        return;
+      }
+    }
+    values.writeLength(0);
+  }
+}

@@ -1,0 +1,97 @@
+package tessera.core.published;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tessera.api.BadInputException;
+import tessera.api.Output;
+import tessera.api.Row;
+import tessera.core.checkpoint.CheckpointParticipant;
+import tessera.core.shuffle.EpochContext;
+import tessera.core.spi.OutputServices;
+import tessera.core.step.Step;
+import tessera.core.step.TaskThread;
+import tessera.core.wire.Wire;
+
+/**
+ * The rows that one executor's kernels have written in one epoch. They are not part of checkpoints,
+ * so no checkpoint is taken once there are any, and a recovery writes them again. Safe for any
+ * thread.
+ */
+public final class RowCollector {
+  /** Of each of the three stages that hold rows. Beyond it they go to a temporary file. */
+  private static final long MOST_MEMORY_BYTES = 32 << 20;
+
+  private static final int HEAP_FRACTION = 32;
+
+  /** The types of the rows' columns; empty if there are no rows. */
+  public record Schema(List<Row.Type> columns) {
+    Schema merge(Schema other) {
+      if (!columns.isEmpty() && !other.columns.isEmpty() && !equals(other)) {
+        throw refusal(
+            "every line needs fields of the same types, but there are %s and %s"
+                .formatted(columns, other.columns));
+      }
+      return columns.isEmpty() ? other : this;
+    }
+  }
+
+  private final EpochContext context;
+  private final OutputServices services;
+  private final SpillStore store;
+  private final List<SpillStore.Chunk> chunks = new ArrayList<>();
+  private Schema schema = new Schema(List.of());
+
+  public RowCollector(EpochContext context, OutputServices services) {
+    this.context = context;
+    this.services = services;
+    store = newStore();
+  }
+
+  static BadInputException refusal(String why) {
+    return new BadInputException("this job's output cannot be published: " + why);
+  }
+
+  /**
+   * Lines for one run of a kernel. They also go to the file, if the job has an output directory.
+   */
+  public RowEncoder lines(Optional<Output.Lines> file, Runnable checkThread, TaskThread thread) {
+    return new RowEncoder(this, file.orElse(null), checkThread, thread);
+  }
+
+  synchronized void add(List<Row.Type> columns, ByteOutput rows) throws IOException {
+    schema = schema.merge(new Schema(List.copyOf(columns)));
+    chunks.add(store.add(rows.array(), rows.length()));
+  }
+
+  /** The step that finds the {@link Schema} of all executors' rows. */
+  public synchronized Step schemaStep() {
+    return Step.reporting(
+        Wire.encode(Schema.class, schema),
+        (one, other) ->
+            Wire.encode(
+                Schema.class,
+                Wire.decode(Schema.class, one).merge(Wire.decode(Schema.class, other))));
+  }
+
+  /** The step that writes the table's files. The order is an encoded {@link WriteStep.Order}. */
+  public synchronized Step writeStep(byte[] order, CheckpointParticipant checkpoints) {
+    return new WriteStep(
+        context,
+        checkpoints,
+        Wire.decode(WriteStep.Order.class, order),
+        store,
+        List.copyOf(chunks),
+        this::newStore);
+  }
+
+  /** A store that is closed with the epoch, if not before. */
+  private SpillStore newStore() {
+    long heapBytes = context.plan().executors().get(context.self()).heapBytes();
+    SpillStore made =
+        new SpillStore(services, Math.min(MOST_MEMORY_BYTES, heapBytes / HEAP_FRACTION));
+    var _ = context.scope().ended().thenRun(made::close);
+    return made;
+  }
+}

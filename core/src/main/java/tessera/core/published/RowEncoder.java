@@ -1,0 +1,195 @@
+package tessera.core.published;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tessera.api.BadInputException;
+import tessera.api.Output;
+import tessera.api.Row.Type;
+import tessera.core.step.TaskThread;
+import tessera.core.wire.Failure;
+
+/**
+ * Turns the lines of one run of a kernel into rows, and passes them on to the output's file if
+ * there is one. A kernel may catch what this throws, so the first failure is thrown again by {@link
+ * #finish}.
+ */
+public final class RowEncoder implements Output.Lines {
+  /** A row is sent in one message. */
+  static final int MAX_ROW_BYTES = TaskThread.MAX_MESSAGE_BYTES;
+
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  private final RowCollector collector;
+  private final Output.@Nullable Lines file;
+  private final Runnable checkThread;
+  private final TaskThread thread;
+  private final List<Type> columns = new ArrayList<>();
+  private final ByteOutput key = new ByteOutput();
+  private final ByteOutput value = new ByteOutput();
+  private final ByteOutput chunk = new ByteOutput();
+  private int fields;
+  private long rows;
+  private @Nullable RuntimeException failure;
+
+  RowEncoder(
+      RowCollector collector,
+      Output.@Nullable Lines file,
+      Runnable checkThread,
+      TaskThread thread) {
+    this.collector = collector;
+    this.file = file;
+    this.checkThread = checkThread;
+    this.thread = thread;
+  }
+
+  @Override
+  public Output.Lines add(long number) {
+    field(Type.INT64).writeLong(number);
+    if (file != null) {
+      file.add(number);
+    }
+    return this;
+  }
+
+  @Override
+  public Output.Lines addUnsigned(long number) {
+    field(Type.UINT64).writeLong(number);
+    if (file != null) {
+      file.addUnsigned(number);
+    }
+    return this;
+  }
+
+  @Override
+  public Output.Lines addInt32(int number) {
+    field(Type.INT32).writeLong(number);
+    if (file != null) {
+      file.addInt32(number);
+    }
+    return this;
+  }
+
+  @Override
+  public Output.Lines addUnsignedInt32(int number) {
+    field(Type.UINT32).writeLong(Integer.toUnsignedLong(number));
+    if (file != null) {
+      file.addUnsignedInt32(number);
+    }
+    return this;
+  }
+
+  @Override
+  public Output.Lines add(double number) {
+    field(Type.DOUBLE).writeLong(Double.doubleToLongBits(number));
+    if (file != null) {
+      file.add(number);
+    }
+    return this;
+  }
+
+  @Override
+  public Output.Lines add(String text) {
+    byte[] utf8 = text.getBytes(UTF_8);
+    return add(utf8, 0, utf8.length);
+  }
+
+  @Override
+  public Output.Lines add(byte[] utf8, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, utf8.length);
+    ByteOutput out = field(Type.TEXT);
+    if (fields > 1) {
+      out.writeLength(length);
+    }
+    out.write(utf8, offset, length);
+    if (file != null) {
+      file.add(utf8, offset, length);
+    }
+    return this;
+  }
+
+  @Override
+  public void endLine() {
+    checkThread.run();
+    if (fields == 0 || columns.getFirst() == Type.DOUBLE) {
+      throw refuse("the first field of each line is its key, which must be an integer or text");
+    }
+    if (fields < columns.size()) {
+      throw refuseOtherTypes();
+    }
+    int start = chunk.length();
+    chunk.writeWithLength(key.array(), 0, key.length());
+    chunk.writeWithLength(value.array(), 0, value.length());
+    if (chunk.length() - start > MAX_ROW_BYTES) {
+      throw refuse(
+          "a line takes %d bytes, and a row at most %d"
+              .formatted(chunk.length() - start, MAX_ROW_BYTES));
+    }
+    key.clear();
+    value.clear();
+    fields = 0;
+    rows++;
+    if (chunk.length() >= CHUNK_BYTES) {
+      thread.checkAborted();
+      flush();
+    }
+    if (file != null) {
+      file.endLine();
+    }
+  }
+
+  /** Called once the kernel has returned. Returns how many rows it wrote. */
+  public long finish() {
+    if (failure != null) {
+      throw failure;
+    }
+    if (fields > 0) {
+      endLine();
+    }
+    if (chunk.length() > 0) {
+      flush();
+    }
+    return rows;
+  }
+
+  /** Returns where the next field goes. */
+  private ByteOutput field(Type type) {
+    checkThread.run();
+    if (rows == 0) {
+      columns.add(type);
+    } else if (fields == columns.size() || columns.get(fields) != type) {
+      throw refuseOtherTypes();
+    }
+    return fields++ == 0 ? key : value;
+  }
+
+  private void flush() {
+    try {
+      collector.add(columns, chunk);
+      chunk.clear();
+    } catch (IOException e) {
+      // Placed, so that it counts as a fault of storage and not as a bug in the kernel.
+      throw remember(new Failure.At("keeping rows to publish", new UncheckedIOException(e)));
+    } catch (BadInputException e) {
+      throw remember(e);
+    }
+  }
+
+  private RuntimeException refuseOtherTypes() {
+    return refuse("every line needs fields of the same types, and the first had " + columns);
+  }
+
+  private RuntimeException refuse(String why) {
+    return remember(RowCollector.refusal(why));
+  }
+
+  private RuntimeException remember(RuntimeException thrown) {
+    failure = Objects.requireNonNullElse(failure, thrown);
+    return failure;
+  }
+}

@@ -1,0 +1,181 @@
+package tessera.core.published;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tessera.api.Row;
+import tessera.core.step.TaskThreads;
+import tessera.core.wire.TableInfo;
+
+/**
+ * Sorts one shard's rows into segments, in bounded memory. Rows are first distributed into buckets
+ * by their hashes. Each segment is then sorted in memory, from the few buckets that overlap it.
+ */
+final class ShardBuilder {
+  /** How many of a shard's greatest rows are repeated in its last segment, if they fit in one. */
+  private static final int TOP_ROWS = 1000;
+
+  private static final int BUCKETS = 1024;
+  private static final int BUCKET_CHUNK_BYTES = 4 << 10;
+  private static final int LEAST_BLOCKS = 4;
+
+  /** The encoded segments in order, and then that of the greatest rows. */
+  record Built(
+      SpillStore store,
+      List<SpillStore.Chunk> segments,
+      TableInfo.Shard shard,
+      int maxValueBytes) {}
+
+  /** Guarded by its own lock while rows arrive. */
+  private static final class Bucket {
+    final ByteOutput tail = new ByteOutput();
+    final List<SpillStore.Chunk> chunks = new ArrayList<>();
+    long rows;
+    long bytes;
+    int maxRowBytes = 1;
+    int maxValueBytes;
+  }
+
+  private final List<Row.Type> columns;
+  private final int shards;
+  private final int segmentBytes;
+  private final SpillStore unsorted;
+  private final SpillStore sorted;
+  private final List<Bucket> buckets = Stream.generate(Bucket::new).limit(BUCKETS).toList();
+
+  ShardBuilder(List<Row.Type> columns, int shards, int segmentBytes, Supplier<SpillStore> stores) {
+    this.columns = columns;
+    this.shards = shards;
+    this.segmentBytes = segmentBytes;
+    unsorted = stores.get();
+    sorted = stores.get();
+  }
+
+  /** Takes rows of this shard. Called on several threads at once. */
+  void add(ByteInput rows) throws IOException {
+    while (rows.hasRemaining()) {
+      EncodedRow row = new EncodedRow(columns, rows);
+      Bucket bucket = buckets.get(TableLayout.partOf(positionOf(row), BUCKETS));
+      synchronized (bucket) {
+        row.appendTo(bucket.tail);
+        bucket.rows++;
+        bucket.bytes += row.encodedBytes();
+        bucket.maxRowBytes = Math.max(bucket.maxRowBytes, row.encodedBytes());
+        bucket.maxValueBytes = Math.max(bucket.maxValueBytes, row.valueBytes());
+        if (bucket.tail.length() >= BUCKET_CHUNK_BYTES) {
+          bucket.chunks.add(unsorted.add(bucket.tail.array(), bucket.tail.length()));
+          bucket.tail.clear();
+        }
+      }
+    }
+  }
+
+  /** Called once all rows have been added. */
+  Built build(TaskThreads threads) throws IOException {
+    long bytes = buckets.stream().mapToLong(bucket -> bucket.bytes).sum();
+    int segments = Math.toIntExact(1 + bytes / segmentBytes);
+    TableInfo.Shard shard =
+        new TableInfo.Shard(
+            buckets.stream().mapToLong(bucket -> bucket.rows).sum(),
+            segments,
+            (int) Math.max(LEAST_BLOCKS, bytes / segments / SegmentFormat.BLOCK_BYTES));
+    int maxRowBytes = buckets.stream().mapToInt(bucket -> bucket.maxRowBytes).max().orElseThrow();
+    int topCount = Math.clamp(segmentBytes / maxRowBytes, 1, TOP_ROWS);
+    TopRows top = new TopRows(topCount);
+    SpillStore.Chunk[] chunks = new SpillStore.Chunk[segments + 1];
+    threads.forEach(
+        segments,
+        (_, segment) -> {
+          int[] rowsByBlock = new int[shard.blocks()];
+          List<EncodedRow> rows = sortedRows(segment, segments, rowsByBlock);
+          chunks[segment] = store(rows, rowsByBlock);
+          TopRows own = new TopRows(topCount);
+          rows.forEach(own::offer);
+          synchronized (top) {
+            own.rows().forEach(top::offer);
+          }
+        });
+    unsorted.close();
+    chunks[shard.topSegment()] = store(top.rows(), new int[] {top.rows().size()});
+    int maxValueBytes = buckets.stream().mapToInt(each -> each.maxValueBytes).max().orElseThrow();
+    return new Built(sorted, List.of(chunks), shard, maxValueBytes);
+  }
+
+  private SpillStore.Chunk store(List<EncodedRow> rows, int[] rowsByBlock) throws IOException {
+    byte[] encoded = SegmentFormat.encode(rows, rowsByBlock);
+    return sorted.add(encoded, encoded.length);
+  }
+
+  /** A segment's rows by block and then by hash. Also counts the rows of each block. */
+  private List<EncodedRow> sortedRows(int segment, int segments, int[] rowsByBlock)
+      throws IOException {
+    List<EncodedRow> rows = rowsOf(segment, segments);
+    // Rows are sorted as longs: by 20 bits for the block, 20 more of the hash, and their index.
+    long[] keys = new long[rows.size()];
+    for (int i = 0; i < keys.length; i++) {
+      long position = TableLayout.within(positionOf(rows.get(i)), segments);
+      int block = TableLayout.partOf(position, rowsByBlock.length);
+      rowsByBlock[block]++;
+      keys[i] =
+          (long) block << 44 | TableLayout.within(position, rowsByBlock.length) >>> 44 << 24 | i;
+    }
+    Arrays.sort(keys);
+    List<EncodedRow> result = new ArrayList<>(keys.length);
+    for (long key : keys) {
+      result.add(rows.get((int) key & 0xffffff));
+    }
+    for (int from = 0, to = 1; to <= keys.length; to++) {
+      if (to == keys.length || keys[to] >>> 24 != keys[from] >>> 24) {
+        if (to - from > 1) {
+          sortByKey(result.subList(from, to));
+        }
+        from = to;
+      }
+    }
+    return result;
+  }
+
+  private static void sortByKey(List<EncodedRow> rows) {
+    rows.sort((one, other) -> one.compareColumn(other, 0));
+    for (int i = 1; i < rows.size(); i++) {
+      if (rows.get(i).compareColumn(rows.get(i - 1), 0) == 0) {
+        throw RowCollector.refusal("more than one line has the key " + rows.get(i).getText(0));
+      }
+    }
+  }
+
+  private List<EncodedRow> rowsOf(int segment, int segments) throws IOException {
+    int first = TableLayout.partOf(TableLayout.startOf(segment, segments), BUCKETS);
+    int last = TableLayout.partOf(TableLayout.startOf(segment + 1, segments) - 1, BUCKETS);
+    List<EncodedRow> rows = new ArrayList<>();
+    for (int index = first; index <= last; index++) {
+      Bucket bucket = buckets.get(index);
+      boolean shared = index == first || index == last;
+      for (int chunk = 0; chunk <= bucket.chunks.size(); chunk++) {
+        EncodedRow.forEach(
+            columns,
+            chunk < bucket.chunks.size()
+                ? unsorted.read(bucket.chunks.get(chunk))
+                : bucket.tail.toArray(),
+            row -> {
+              if (!shared) {
+                rows.add(row);
+              } else if (TableLayout.partOf(positionOf(row), segments) == segment) {
+                rows.add(row.copy());
+              }
+            });
+      }
+    }
+    if (rows.size() > 0xffffff) {
+      throw RowCollector.refusal("too many lines have the key " + rows.getLast().getText(0));
+    }
+    return rows;
+  }
+
+  private long positionOf(EncodedRow row) {
+    return TableLayout.within(row.hash(), shards);
+  }
+}

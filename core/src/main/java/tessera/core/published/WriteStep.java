@@ -1,0 +1,181 @@
+package tessera.core.published;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tessera.api.Row;
+import tessera.core.checkpoint.CheckpointParticipant;
+import tessera.core.shuffle.EpochContext;
+import tessera.core.step.Snapshot;
+import tessera.core.step.Step;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
+import tessera.core.wire.EpochMessage.CheckpointFileReport;
+import tessera.core.wire.TableInfo;
+import tessera.core.wire.Wire;
+
+/**
+ * Writes a table's files: one shard for each member of the epoch. Every executor sends each of its
+ * rows to the member that builds its shard. That member sorts them, and reports once its shard is
+ * durable on all its holders.
+ */
+public final class WriteStep implements Step {
+  /** A worker that repairs a file holds one segment in memory. */
+  private static final int MOST_SEGMENT_BYTES = 4 << 20;
+
+  /**
+   * Segments also follow the exchange's window, which tests shrink so that small tables are cut.
+   */
+  private static final int WINDOWS_PER_SEGMENT = 8;
+
+  private static final int LEAST_SEGMENT_BYTES = 256;
+
+  /** What every executor is told. The dataset names the table's directory on the workers. */
+  public record Order(long dataset, List<Row.Type> columns) {}
+
+  /** One shard that is durable. Its number is the checkpoint file's writer. */
+  public record Written(
+      CheckpointFileReport checkpointFile, TableInfo.Shard shard, int maxValueBytes) {}
+
+  /** The step's report, in any order. */
+  public record Report(List<Written> shards) {}
+
+  private final EpochContext context;
+  private final CheckpointParticipant checkpoints;
+  private final Order order;
+  private final SpillStore collected;
+  private final List<SpillStore.Chunk> chunks;
+  private final ShardBuilder builder;
+  private final int shards;
+
+  WriteStep(
+      EpochContext context,
+      CheckpointParticipant checkpoints,
+      Order order,
+      SpillStore collected,
+      List<SpillStore.Chunk> chunks,
+      Supplier<SpillStore> stores) {
+    this.context = context;
+    this.checkpoints = checkpoints;
+    this.order = order;
+    this.collected = collected;
+    this.chunks = chunks;
+    shards = context.plan().members().size();
+    int segmentBytes =
+        Math.clamp(
+            (long) WINDOWS_PER_SEGMENT * context.plan().windowBytes(),
+            LEAST_SEGMENT_BYTES,
+            MOST_SEGMENT_BYTES);
+    builder = new ShardBuilder(order.columns, shards, segmentBytes, stores);
+  }
+
+  @Override
+  public void send(TaskThreads threads) throws IOException {
+    threads.forEach(
+        chunks.size(), (thread, item) -> route(collected.read(chunks.get(item)), thread));
+    collected.close();
+  }
+
+  private void route(byte[] rows, TaskThread thread) {
+    ByteOutput[] byShard = new ByteOutput[shards];
+    EncodedRow.forEach(
+        order.columns,
+        rows,
+        row -> {
+          int shard = TableLayout.partOf(row.hash(), shards);
+          if (byShard[shard] == null) {
+            byShard[shard] = new ByteOutput();
+          } else if (byShard[shard].length() + row.encodedBytes() > TaskThread.MAX_MESSAGE_BYTES) {
+            send(byShard[shard], shard, thread);
+          }
+          row.appendTo(byShard[shard]);
+        });
+    for (int shard = 0; shard < shards; shard++) {
+      if (byShard[shard] != null) {
+        send(byShard[shard], shard, thread);
+      }
+    }
+  }
+
+  private static void send(ByteOutput rows, int shard, TaskThread thread) {
+    thread.message(shard, rows.length()).put(rows.array(), 0, rows.length());
+    thread.send();
+    rows.clear();
+  }
+
+  @Override
+  public void receive(ByteBuffer message) {
+    int offset = message.arrayOffset();
+    try {
+      builder.add(
+          new ByteInput(message.array(), offset + message.position(), offset + message.limit()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public byte[] finish(TaskThreads threads) throws IOException {
+    ShardBuilder.Built built = builder.build(threads);
+    List<Snapshot> segments = new ArrayList<>();
+    built
+        .segments()
+        .forEach(chunk -> segments.add(new Segment(context.self(), built.store(), chunk)));
+    CheckpointFileReport checkpointFile = checkpoints.writeOnWorkers(order.dataset, segments);
+    built.store().close();
+    Written written = new Written(checkpointFile, built.shard(), built.maxValueBytes());
+    return Wire.encode(Report.class, new Report(List.of(written)));
+  }
+
+  @Override
+  public byte[] combine(byte[] report, byte[] other) {
+    List<Written> both =
+        Stream.of(report, other)
+            .flatMap(each -> Wire.decode(Report.class, each).shards.stream())
+            .toList();
+    return Wire.encode(Report.class, new Report(both));
+  }
+
+  /** In the manifest, a shard is a partition whose chain is its segments. */
+  private record Segment(int partition, SpillStore store, SpillStore.Chunk chunk)
+      implements Snapshot {
+    @Override
+    public void writeTo(OutputStream out) throws IOException {
+      out.write(store.read(chunk));
+    }
+
+    @Override
+    public int table() {
+      return 0;
+    }
+
+    @Override
+    public boolean lasting() {
+      return true;
+    }
+
+    @Override
+    public Optional<Integer> renews() {
+      return Optional.empty();
+    }
+
+    @Override
+    public int dropsOldest() {
+      return 0;
+    }
+
+    @Override
+    public int dropsNewest() {
+      return 0;
+    }
+
+    @Override
+    public void release() {}
+  }
+}

@@ -1,0 +1,125 @@
+package tessera.core.rpc;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tessera.core.spi.Network;
+import tessera.core.spi.Network.Connection;
+import tessera.core.wire.Message;
+
+/**
+ * A node's direct connections: made when first needed, and shared by both directions. Each begins
+ * with a {@link Message.Hello} from the end that dialled, and is open once the other has answered.
+ * Lives on the loop.
+ */
+final class Connections {
+  private final Network network;
+  private final Network.Receiver receiver;
+
+  /** The one to send on. If both ends dial at once there is a second, which only receives. */
+  private final Map<String, Connection> byAddress = new TreeMap<>();
+
+  private final Map<Connection, String> addresses = new LinkedHashMap<>();
+
+  /** The tick at which each that still waits for its answer was dialled. */
+  private final Map<Connection, Long> unanswered = new HashMap<>();
+
+  private long ticks;
+
+  Connections(Network network, Network.Receiver receiver) {
+    this.network = network;
+    this.receiver = receiver;
+  }
+
+  void listen() {
+    network.accept(receiver);
+  }
+
+  void tick() {
+    ticks++;
+  }
+
+  /** The connection to send on, which is dialled if there is none. */
+  Connection to(String address) {
+    Connection connection = byAddress.get(address);
+    if (connection == null) {
+      connection = network.connect(address, receiver);
+      byAddress.put(address, connection);
+      addresses.put(connection, address);
+      unanswered.put(connection, ticks);
+      Peers.reply(connection, new Message.Hello(network.address()));
+    }
+    return connection;
+  }
+
+  /** Every address that has a connection, open or not, in order. */
+  List<String> addresses() {
+    return List.copyOf(byAddress.keySet());
+  }
+
+  /** Where the other end listens, if that is known. */
+  @Nullable String addressOf(Connection connection) {
+    return addresses.get(connection);
+  }
+
+  /** Whether there is a connection to send on, open or not. */
+  boolean has(String address) {
+    return byAddress.containsKey(address);
+  }
+
+  boolean isOpen(String address) {
+    Connection connection = byAddress.get(address);
+    return connection != null && !unanswered.containsKey(connection);
+  }
+
+  /** How long ago an address that has yet to answer was dialled. */
+  long ticksUnanswered(String address) {
+    return ticks - unanswered.getOrDefault(byAddress.get(address), ticks);
+  }
+
+  /**
+   * Takes note of any message that arrives, and answers the greeting of a node that has dialled.
+   */
+  void received(Connection connection, Message message) {
+    boolean dialledHere = unanswered.remove(connection) != null;
+    if (!dialledHere
+        && message instanceof Message.Hello(String address)
+        && !address.isEmpty()
+        && addresses.putIfAbsent(connection, address) == null) {
+      byAddress.putIfAbsent(address, connection);
+      Peers.reply(connection, new Message.Hello(network.address()));
+    }
+  }
+
+  /** Whether this node dialled it, and nothing has come back. */
+  boolean isUnanswered(Connection connection) {
+    return unanswered.containsKey(connection);
+  }
+
+  /** Forgets a connection that has ended. Returns whether it was one to send on. */
+  boolean forget(Connection connection) {
+    unanswered.remove(connection);
+    String address = addresses.remove(connection);
+    return address != null && byAddress.remove(address, connection);
+  }
+
+  /** Closes the one to send on, and forgets it without waiting for the network to say so. */
+  void drop(String address) {
+    Connection connection = byAddress.remove(address);
+    if (connection != null) {
+      addresses.remove(connection);
+      connection.close();
+    }
+  }
+
+  void closeAll(String address) {
+    addresses.entrySet().stream()
+        .filter(entry -> entry.getValue().equals(address))
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(Connection::close);
+  }
+}

@@ -1,0 +1,189 @@
+package tessera.core.rpc;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tessera.core.spi.Network.Connection;
+import tessera.core.task.Ticks;
+import tessera.core.wire.EpochMessage;
+import tessera.core.wire.Message.Envelope;
+import tessera.core.wire.Payload;
+import tessera.core.wire.Plan;
+
+/**
+ * One node's reliable streams to the other members of one epoch. Lives on the loop.
+ *
+ * <p>A message is kept until it is acknowledged, and sent again when its connection is lost. The
+ * receiver takes only the next number in sequence, so each is delivered once and in order. A stream
+ * that makes no progress has its path repaired, and if that does not help is reported as
+ * unreachable; only the controller can give up on it, by ending the epoch. The numbers make a
+ * change of path safe, even for values that were combined.
+ */
+public final class Streams {
+
+  /** Longer than the silence that evicts a worker, so that a death is not taken for a bad path. */
+  private static final int UNREACHABLE_TICKS = 6 * Ticks.PER_SECOND;
+
+  /** Takes each message once. It then owns the payload. */
+  @FunctionalInterface
+  public interface Receiver {
+    void receive(int sender, EpochMessage message, Payload payload);
+  }
+
+  private record Sent(long sequence, EpochMessage message, Payload payload) {}
+
+  private final Peers peers;
+  private final Plan plan;
+  private final long epoch;
+  private final int self;
+  private final Receiver receiver;
+  private final NavigableMap<Integer, Stream> streams = new TreeMap<>();
+  private long payloadBytes;
+
+  public Streams(Peers peers, Plan plan, long epoch, int self, Receiver receiver) {
+    this.peers = peers;
+    this.plan = plan;
+    this.epoch = epoch;
+    this.self = self;
+    this.receiver = receiver;
+  }
+
+  public void send(int member, EpochMessage message) {
+    send(member, message, Payload.NONE);
+  }
+
+  /** Sends a message, and takes over its payload. */
+  public void send(int member, EpochMessage message, Payload payload) {
+    payloadBytes += payload.length();
+    Stream stream = streamTo(member);
+    Sent sent = new Sent(++stream.sent, message, payload);
+    stream.unacknowledged.add(sent);
+    if (!stream.broken) {
+      stream.transmit(sent);
+    }
+  }
+
+  /** Connects ahead of need, so that handshakes and detours overlap with loading. */
+  public void warm(int member) {
+    send(member, new EpochMessage.Greeting());
+  }
+
+  /** Takes an envelope of this job. One from another epoch falls on the floor. */
+  public void received(Connection from, Envelope envelope, Payload payload) {
+    int sender = envelope.sender();
+    if (envelope.epoch() != epoch || sender < Plan.CONTROLLER || sender >= plan.members().size()) {
+      return;
+    }
+    Stream stream = streamTo(sender);
+    stream.acknowledged(envelope.received());
+    if (envelope.body().isEmpty()) {
+      return;
+    }
+    // Answered by the way it came: this node's own connection back may be the one that is dead.
+    if (envelope.sequence() == stream.received + 1) {
+      stream.acknowledgeOn = from;
+      stream.received++;
+      payloadBytes += payload.length();
+      receiver.receive(sender, envelope.body().get(), payload);
+    } else {
+      // After a pause, copies wait on several connections, and any may be the one still open. This
+      // one may as well be dead, so the next tick answers again where the last new message came.
+      stream.acknowledge(from);
+      stream.sawResend = true;
+    }
+  }
+
+  public void lost(String address) {
+    for (Stream stream : streams.values()) {
+      stream.broken |= stream.address.equals(address);
+    }
+  }
+
+  public void tick() {
+    streams.values().forEach(Stream::tick);
+  }
+
+  /** The names of the members that have acknowledged nothing for too long. */
+  public List<String> unreachable() {
+    return streams.values().stream()
+        .filter(stream -> stream.stalledTicks >= UNREACHABLE_TICKS)
+        .map(stream -> plan.nameOf(stream.member))
+        .toList();
+  }
+
+  /** The other workers that this node has exchanged messages with. */
+  public List<Integer> workers() {
+    return streams.tailMap(0).keySet().stream().filter(member -> member != self).toList();
+  }
+
+  /** Sent and received so far. */
+  public long payloadBytes() {
+    return payloadBytes;
+  }
+
+  private Stream streamTo(int member) {
+    return streams.computeIfAbsent(member, _ -> new Stream(member));
+  }
+
+  /** Both directions between this node and one member. */
+  private final class Stream {
+    final int member;
+    final String address;
+
+    // Outwards.
+    final Queue<Sent> unacknowledged = new ArrayDeque<>();
+    long sent;
+    boolean broken;
+    int stalledTicks;
+
+    // Inwards. Every envelope that goes out tells how many have been received.
+    long received;
+    long told;
+    boolean sawResend;
+    @Nullable Connection acknowledgeOn;
+
+    Stream(int member) {
+      this.member = member;
+      address = plan.addressOf(member);
+    }
+
+    void transmit(Sent message) {
+      peers.send(
+          address, envelope(message.sequence, Optional.of(message.message)), message.payload);
+    }
+
+    Envelope envelope(long sequence, Optional<EpochMessage> body) {
+      told = received;
+      return new Envelope(plan.job(), epoch, self, sequence, received, body);
+    }
+
+    void acknowledge(Connection connection) {
+      Peers.reply(connection, envelope(0, Optional.empty()));
+    }
+
+    void acknowledged(long sequence) {
+      while (!unacknowledged.isEmpty() && unacknowledged.element().sequence <= sequence) {
+        unacknowledged.remove().payload.recycle();
+        stalledTicks = 0;
+      }
+    }
+
+    void tick() {
+      if (acknowledgeOn != null && (told < received || sawResend)) {
+        acknowledge(acknowledgeOn);
+        sawResend = false;
+      }
+      if (!unacknowledged.isEmpty()) {
+        peers.stalled(address, ++stalledTicks);
+      }
+      if (broken) {
+        broken = false;
+        unacknowledged.forEach(this::transmit);
+      }
+    }
+  }
+}

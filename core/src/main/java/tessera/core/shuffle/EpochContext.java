@@ -1,0 +1,34 @@
+package tessera.core.shuffle;
+
+import tessera.core.rpc.Streams;
+import tessera.core.task.Scope;
+import tessera.core.wire.Member;
+import tessera.core.wire.Plan;
+
+/**
+ * One worker's place in one epoch: what every protocol of the epoch needs.
+ *
+ * @param scope the tasks that end with the epoch
+ * @param self the worker's number among the plan's members
+ */
+public record EpochContext(Scope scope, Streams streams, Plan plan, int self) {
+  public Member member() {
+    return plan.members().get(self);
+  }
+
+  /**
+   * Up to this size, copying or merging a batch costs less than a message or a thread's wake-up.
+   */
+  int smallBatchBytes() {
+    return Math.min(16 << 10, plan.windowBytes() / 4);
+  }
+
+  /** In the {@link CommandTree}; the root's is {@link Plan#CONTROLLER}. */
+  public int parent() {
+    return CommandTree.of(plan).parentOf(self);
+  }
+
+  public int[] children() {
+    return CommandTree.of(plan).childrenOf(self);
+  }
+}

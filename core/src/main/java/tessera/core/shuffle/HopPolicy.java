@@ -1,0 +1,41 @@
+package tessera.core.shuffle;
+
+import java.util.Arrays;
+
+/**
+ * The controller's choice, for each round of an epoch, between direct exchange and two hops.
+ *
+ * <p>Two hops save messages and cost bytes, so they win while rounds are light. The bytes of the
+ * last few rounds stand for those of the next, and the heaviest counts: a light round sent directly
+ * loses far less than a heavy one relayed. Workers that have no paths to all the others, because
+ * there are too many, always take two hops.
+ */
+public final class HopPolicy {
+  private static final int ROUNDS_REMEMBERED = 4;
+
+  private final Grid planned;
+  private final Grid square;
+  private final long mostRelayedBytes;
+  private final long[] recentBytes = new long[ROUNDS_REMEMBERED];
+  private long rounds;
+
+  public HopPolicy(Grid planned, ShuffleSettings.Costs costs) {
+    this.planned = planned;
+    int workers = planned.workers();
+    square = Grid.square(workers);
+    int neighbours = square.columns() + Math.ceilDiv(workers, square.columns()) - 2;
+    mostRelayedBytes = workers * costs.bytesWorthRelaying(workers - 1 - neighbours);
+  }
+
+  /** The width of the grid that the next round is to use. */
+  public int columns() {
+    boolean light =
+        rounds > 0 && Arrays.stream(recentBytes).allMatch(each -> each < mostRelayedBytes);
+    return planned.isDirect() && light ? square.columns() : planned.columns();
+  }
+
+  /** Notes what all workers together sent in a round. */
+  public void measured(long bytesSent) {
+    recentBytes[(int) (rounds++ % ROUNDS_REMEMBERED)] = bytesSent;
+  }
+}

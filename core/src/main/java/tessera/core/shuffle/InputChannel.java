@@ -1,0 +1,172 @@
+package tessera.core.shuffle;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Violation;
+import tessera.core.rpc.Streams;
+import tessera.core.task.Scope;
+import tessera.core.task.TaskQueue;
+import tessera.core.wire.EpochMessage;
+import tessera.core.wire.Payload;
+
+/**
+ * The way in on one hop. A step's hop is whole when every source has said how many batches it sent,
+ * and that many have been dealt with; never on a timer. Lives on the loop.
+ *
+ * <p>A source's last batch, if small, is left for the step's own task, which saves starting
+ * another. That cannot stall its sender, who has nothing more to send on this hop.
+ */
+final class InputChannel {
+  /** Credit goes back in so many parts, rather than in a message for each batch. */
+  private static final int CREDITS_PER_WINDOW = 4;
+
+  /** Deals with one batch, on a task. */
+  @FunctionalInterface
+  interface Handler {
+    void handle(Payload batch, int slot);
+  }
+
+  /** A whole hop: the bytes that came, and the small batches that the step has yet to handle. */
+  record Whole(long bytes, List<Payload> deferred) {}
+
+  private record Arrival(int source, Payload batch) {}
+
+  private final Scope scope;
+  private final Streams streams;
+  private final TaskQueue tasks;
+  private final int columns;
+  private final int hop;
+  private final int sources;
+  private final int creditBytes;
+  private final int mostDeferredBytes;
+  private final int[] arrived;
+  private final int[] owedBytes;
+
+  /** Batches from workers that heard the order before this one did. Their windows bound them. */
+  private final List<Arrival> early = new ArrayList<>();
+
+  private final List<Arrival> deferred = new ArrayList<>();
+  private int deferredBytes;
+
+  private @Nullable Handler handler;
+  private CompletableFuture<Whole> whole = new CompletableFuture<>();
+
+  /** The step that is under way, or else the least that may come next: some take another grid. */
+  private long step = 1;
+
+  private boolean underWay;
+  private int finishedSources;
+  private int unhandled;
+  private long bytes;
+
+  InputChannel(EpochContext context, Grid grid, int hop) {
+    this.hop = hop;
+    scope = context.scope();
+    streams = context.streams();
+    columns = grid.columns();
+    tasks =
+        new TaskQueue(scope, hop == Grid.TO_RELAY ? "relay" : "merge", context.member().threads());
+    sources = grid.sources(context.self(), hop).length;
+    creditBytes = context.plan().windowBytes() / CREDITS_PER_WINDOW;
+    mostDeferredBytes = context.smallBatchBytes();
+    arrived = new int[grid.workers()];
+    owedBytes = new int[grid.workers()];
+  }
+
+  /** Starts on the next step. The future completes once the hop is whole. */
+  void open(long number, Handler stepHandler, CompletableFuture<Whole> stepWhole) {
+    if (!turnTo(number)) {
+      scope.fail(new Violation("step " + number + " was ordered in step " + step));
+      return;
+    }
+    handler = stepHandler;
+    whole = stepWhole;
+    early.forEach(arrival -> dispatch(stepHandler, arrival));
+    early.clear();
+    closeIfWhole();
+  }
+
+  /** Closes a step in which nobody sent anything, and so nobody gives a count. */
+  void closeUnused() {
+    if (handler != null) {
+      finishedSources = sources;
+      closeIfWhole();
+    }
+  }
+
+  void received(int source, EpochMessage.Batch header, Payload batch) {
+    arrived[source]++;
+    boolean last = header.isLast();
+    if (!turnTo(header.step()) || (last && header.total() != arrived[source])) {
+      scope.fail(new Violation(header + " came as batch " + arrived[source] + " of step " + step));
+      return;
+    }
+    if (last) {
+      arrived[source] = 0;
+      finishedSources++;
+    }
+    bytes += batch.length();
+    if (batch.length() > 0 && last && deferredBytes + batch.length() <= mostDeferredBytes) {
+      deferred.add(new Arrival(source, batch));
+      deferredBytes += batch.length();
+    } else if (batch.length() > 0) {
+      unhandled++;
+      if (handler == null) {
+        early.add(new Arrival(source, batch));
+      } else {
+        dispatch(handler, new Arrival(source, batch));
+      }
+    }
+    closeIfWhole();
+  }
+
+  /** Returns whether this is the step that is now under way. */
+  private boolean turnTo(long number) {
+    if (!underWay && number >= step) {
+      underWay = true;
+      step = number;
+    }
+    return number == step;
+  }
+
+  private void dispatch(Handler stepHandler, Arrival arrival) {
+    int length = arrival.batch.length();
+    tasks.add(
+        slot -> {
+          stepHandler.handle(arrival.batch, slot);
+          arrival.batch.recycle();
+          scope.post(() -> handled(arrival.source, length));
+        });
+  }
+
+  private void handled(int source, int length) {
+    credit(source, length);
+    unhandled--;
+    closeIfWhole();
+  }
+
+  private void credit(int source, int length) {
+    owedBytes[source] += length;
+    if (owedBytes[source] >= creditBytes) {
+      streams.send(source, new EpochMessage.Credit(columns, hop, owedBytes[source]));
+      owedBytes[source] = 0;
+    }
+  }
+
+  private void closeIfWhole() {
+    if (handler != null && finishedSources == sources && unhandled == 0) {
+      deferred.forEach(arrival -> credit(arrival.source, arrival.batch.length()));
+      Whole total = new Whole(bytes, deferred.stream().map(Arrival::batch).toList());
+      deferred.clear();
+      deferredBytes = 0;
+      handler = null;
+      finishedSources = 0;
+      bytes = 0;
+      underWay = false;
+      step++;
+      whole.complete(total);
+    }
+  }
+}

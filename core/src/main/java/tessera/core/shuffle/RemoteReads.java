@@ -1,0 +1,79 @@
+package tessera.core.shuffle;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+import tessera.core.rpc.Streams;
+import tessera.core.task.Scope;
+import tessera.core.task.TaskQueue;
+import tessera.core.wire.EpochMessage.RemoteRead;
+import tessera.core.wire.EpochMessage.RemoteReadReply;
+import tessera.core.wire.Frames;
+
+/** Reads of other workers' partitions. They follow the grid, so a hot key adds no connections. */
+final class RemoteReads {
+  private final Scope scope;
+  private final Streams streams;
+  private final Grid grid;
+  private final int self;
+  private final TaskQueue tasks;
+  private final UnaryOperator<byte[]> answerer;
+  private final Map<Long, CompletableFuture<byte[]>> open = new HashMap<>();
+  private final AtomicLong bytesReceived = new AtomicLong();
+  private long nextId;
+
+  /** The answerer is called on tasks. */
+  RemoteReads(EpochContext context, UnaryOperator<byte[]> answerer) {
+    this.answerer = answerer;
+    scope = context.scope();
+    streams = context.streams();
+    self = context.self();
+    grid = Grid.of(context.plan());
+    tasks = new TaskQueue(scope, "answer", context.member().threads());
+  }
+
+  /** From a task. */
+  CompletableFuture<byte[]> ask(int worker, byte[] question) {
+    Frames.checkSize("a read", question.length);
+    CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    scope.post(
+        () -> {
+          open.put(++nextId, answer);
+          received(new RemoteRead(self, worker, nextId, question));
+        });
+    return answer;
+  }
+
+  /** The bytes of the questions and answers that came for this worker since the last call. */
+  long takeBytesReceived() {
+    return bytesReceived.getAndSet(0);
+  }
+
+  void received(RemoteRead read) {
+    if (read.to() != self) {
+      streams.send(grid.next(self, read.to()), read);
+      return;
+    }
+    bytesReceived.addAndGet(read.question().length);
+    tasks.add(
+        _ -> {
+          byte[] answer = answerer.apply(read.question());
+          Frames.checkSize("the answer to a read", answer.length);
+          scope.post(() -> received(new RemoteReadReply(read.from(), read.id(), answer)));
+        });
+  }
+
+  void received(RemoteReadReply response) {
+    if (response.to() != self) {
+      streams.send(grid.next(self, response.to()), response);
+      return;
+    }
+    bytesReceived.addAndGet(response.answer().length);
+    CompletableFuture<byte[]> answer = open.remove(response.id());
+    if (answer != null) {
+      answer.complete(response.answer());
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package tessera.core.shuffle;
+
+import java.util.function.UnaryOperator;
+import tessera.core.step.Step;
+import tessera.core.wire.EpochMessage;
+import tessera.core.wire.Payload;
+
+/**
+ * Carries one worker's messages and remote reads through the steps of one epoch. Each step's
+ * messages take the grid that its order names: the plan's, or where that is direct, perhaps a
+ * square one over the same connections.
+ */
+public final class Shuffle {
+  private final EpochContext context;
+  private final GridChannels planned;
+  private final GridChannels square;
+  private final RemoteReads remoteReads;
+  private final StepThreads threads;
+
+  /** The answerer is called on tasks, with other workers' remote reads. */
+  public Shuffle(EpochContext context, UnaryOperator<byte[]> answerer) {
+    this.context = context;
+    Grid grid = Grid.of(context.plan());
+    planned = new GridChannels(context, grid);
+    square = grid.isDirect() ? new GridChannels(context, Grid.square(grid.workers())) : planned;
+    remoteReads = new RemoteReads(context, answerer);
+    threads = new StepThreads(context, remoteReads);
+  }
+
+  /** On the loop: connects to the neighbours. Of each pair, only the lower dials. */
+  public void warm() {
+    planned.neighbours().filter(other -> other > context.self()).forEach(context.streams()::warm);
+  }
+
+  /** From a task: makes ready for a step to send, and starts handing it what arrives. */
+  public StepShuffle begin(EpochMessage.Command command, Step step) {
+    return StepShuffle.begin(
+        context, meshOfWidth(command.columns()), threads, command.step(), step);
+  }
+
+  /** The bytes of remote reads, both questions and answers, that came since the last call. */
+  public long takeReadBytes() {
+    return remoteReads.takeBytesReceived();
+  }
+
+  public void received(int source, EpochMessage.Batch header, Payload batch) {
+    meshOfWidth(header.columns()).received(source, header, batch);
+  }
+
+  public void received(int source, EpochMessage.Credit credit) {
+    meshOfWidth(credit.columns()).received(source, credit);
+  }
+
+  public void received(EpochMessage.RemoteRead read) {
+    remoteReads.received(read);
+  }
+
+  public void received(EpochMessage.RemoteReadReply response) {
+    remoteReads.received(response);
+  }
+
+  private GridChannels meshOfWidth(int columns) {
+    return columns == context.plan().columns() ? planned : square;
+  }
+}

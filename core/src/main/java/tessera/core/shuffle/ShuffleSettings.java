@@ -1,0 +1,49 @@
+package tessera.core.shuffle;
+
+/**
+ * The shape of an epoch's traffic. Users never set this; tests do, so that a few workers take the
+ * paths that a thousand would.
+ *
+ * @param fanOut children of each worker in the tree
+ * @param mostDirect the most workers that keep a connection each to every other
+ * @param mostHeardDirectly the most workers that all send heartbeats straight to the controllers
+ * @param inFlightBytes what one worker may have unmerged at all its neighbours together
+ */
+public record ShuffleSettings(
+    int fanOut, int mostDirect, int mostHeardDirectly, int inFlightBytes, Costs costs) {
+  public static final ShuffleSettings DEFAULT =
+      new ShuffleSettings(12, 128, 64, 48 << 20, new Costs(32 << 10, 9));
+
+  /**
+   * What the parts of an exchange cost in terms of each other, as measured on one-core machines;
+   * see journal/relays.md.
+   *
+   * @param bytesAMessage how many bytes take as long to relay as a message takes to send
+   * @param messagesAHop how many messages take as long to send as a second hop takes to wait for
+   */
+  public record Costs(int bytesAMessage, int messagesAHop) {
+    /** The bytes of a worker's round below which two hops are the quicker. May be negative. */
+    long bytesWorthRelaying(int messagesSaved) {
+      return (long) bytesAMessage * (messagesSaved - messagesAHop);
+    }
+  }
+
+  /**
+   * The width of the grid. It follows the most workers that a job has had, within reason, because a
+   * change gives every worker new neighbours.
+   */
+  public int columns(int workers, int mostWorkers) {
+    int seats = 2 * workers > mostWorkers ? mostWorkers : workers;
+    return relayed(workers) ? Grid.square(seats).columns() : 1;
+  }
+
+  private boolean relayed(int workers) {
+    return workers > mostDirect;
+  }
+
+  /** What one worker may have unmerged at one neighbour. */
+  public int windowBytes(int workers) {
+    int neighbours = relayed(workers) ? 2 * (int) Math.sqrt(workers) : workers;
+    return Math.max(1, inFlightBytes / Math.max(4, neighbours));
+  }
+}

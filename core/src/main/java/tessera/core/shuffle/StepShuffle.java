@@ -1,0 +1,115 @@
+package tessera.core.shuffle;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import tessera.core.step.Step;
+import tessera.core.step.TaskThreads;
+import tessera.core.wire.Payload;
+
+/**
+ * The messages of one step, as one worker sends, relays and receives them. The step's task has the
+ * step send on the {@link #threads}, and then calls {@link #complete} or {@link #closeUnused}.
+ *
+ * <p>Counting goes hop by hop. A worker gives its relays their counts when its own sending is over.
+ * It gives owners theirs only when, besides, all that it was to relay has come and gone. So a
+ * worker whose last hop is whole has every message, and knows that every worker has finished
+ * sending.
+ *
+ * <p>Nothing waits in a circle: a sender may wait for a relay and a relay for an owner, but an
+ * owner only merges.
+ */
+public final class StepShuffle {
+  private final EpochContext context;
+  private final GridChannels channels;
+  private final StepThreads threads;
+  private final long number;
+  private final Step step;
+  private final CompletableFuture<InputChannel.Whole> relayed = new CompletableFuture<>();
+  private final CompletableFuture<InputChannel.Whole> merged = new CompletableFuture<>();
+
+  private StepShuffle(
+      EpochContext context, GridChannels channels, StepThreads threads, long number, Step step) {
+    this.context = context;
+    this.channels = channels;
+    this.threads = threads;
+    this.number = number;
+    this.step = step;
+  }
+
+  static StepShuffle begin(
+      EpochContext context, GridChannels channels, StepThreads threads, long number, Step step) {
+    StepShuffle stepShuffle = new StepShuffle(context, channels, threads, number, step);
+    context.scope().post(stepShuffle::openInlets);
+    threads.begin(number, channels.threadBatches(), step::receive);
+    return stepShuffle;
+  }
+
+  public TaskThreads threads() {
+    return threads;
+  }
+
+  /** The bytes of the messages that the step has so far sent to other workers. */
+  public long bytesSent() {
+    return threads.bytesSent();
+  }
+
+  /** How long the step has so far stood waiting for remote reads. */
+  public long readNanos() {
+    return threads.waitedNanos();
+  }
+
+  /** Waits until the step has received every message, and returns the bytes of all that came in. */
+  public long complete() throws IOException {
+    long bytes = 0;
+    if (channels.hasRelays()) {
+      channels.finish(number, Grid.TO_RELAY);
+      bytes += awaitHop(relayed);
+      step.release(threads);
+    }
+    channels.finish(number, Grid.TO_OWNER);
+    return bytes + awaitHop(merged);
+  }
+
+  /** Ends without counts. Only if every worker's sending is known to be over, and none sent any. */
+  public void closeUnused() {
+    context.scope().post(channels::closeUnused);
+  }
+
+  /** Once a hop is whole none of its inlet's tasks is running, so any slot is free. */
+  private long awaitHop(CompletableFuture<InputChannel.Whole> hop) {
+    InputChannel.Whole whole = context.scope().await(hop);
+    for (Payload batch : whole.deferred()) {
+      unpack(batch, 0);
+      batch.recycle();
+    }
+    return whole.bytes();
+  }
+
+  private void openInlets() {
+    channels.inputChannel(Grid.TO_RELAY).open(number, this::unpack, relayed);
+    channels.inputChannel(Grid.TO_OWNER).open(number, this::unpack, merged);
+  }
+
+  /**
+   * Hands the step the messages that are for this worker, and relays those that it does not hold.
+   */
+  private void unpack(Payload batch, int slot) {
+    int self = context.self();
+    OpenBatches onward = channels.relayBatches(slot);
+    ByteBuffer message = batch.contents();
+    for (int at = 0; at < batch.length(); ) {
+      message.limit(batch.length());
+      int destination = message.getInt(at);
+      int length = message.getInt(at + Integer.BYTES);
+      int start = at + OpenBatches.HEADER_BYTES;
+      at = start + length;
+      if (destination == self) {
+        step.receive(message.limit(at).position(start));
+      } else if (!step.hold(message.limit(at).position(start), slot)) {
+        onward.begin(number, destination, length).put(batch.array(), start, length);
+        onward.end();
+      }
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package tessera.core.shuffle;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tessera.core.step.Aborted;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
+import tessera.core.task.Scope;
+import tessera.core.wire.Failure;
+
+/** The threads that one worker's steps run on. */
+final class StepThreads implements TaskThreads {
+  private final Scope scope;
+  private final RemoteReads remoteReads;
+  private final int self;
+  private final List<StepThread> threads = new ArrayList<>();
+  private final AtomicReference<@Nullable Throwable> firstThrown = new AtomicReference<>();
+  private Consumer<ByteBuffer> local = _ -> {};
+  private List<OpenBatches> batches = List.of();
+  private long step;
+
+  StepThreads(EpochContext context, RemoteReads remoteReads) {
+    this.remoteReads = remoteReads;
+    scope = context.scope();
+    self = context.self();
+    IntStream.range(0, context.member().threads())
+        .forEach(index -> threads.add(new StepThread(index)));
+  }
+
+  /** Turns to the next step, whose messages for this worker go straight to {@code receiver}. */
+  void begin(long nextStep, List<OpenBatches> byThread, Consumer<ByteBuffer> receiver) {
+    step = nextStep;
+    batches = byThread;
+    local = receiver;
+    for (StepThread thread : threads) {
+      thread.bytesSent = 0;
+      thread.waitedNanos = 0;
+    }
+  }
+
+  long bytesSent() {
+    return threads.stream().mapToLong(thread -> thread.bytesSent).sum();
+  }
+
+  /** The longest that any thread has spent on answers from other workers. */
+  long waitedNanos() {
+    return threads.stream().mapToLong(thread -> thread.waitedNanos).max().orElse(0);
+  }
+
+  @Override
+  public int count() {
+    return threads.size();
+  }
+
+  @Override
+  public void forEach(int items, Work work) throws IOException {
+    new Loop(items, work).run();
+    switch (firstThrown.getAndSet(null)) {
+      case null -> {}
+      case IOException thrown -> throw thrown;
+      case RuntimeException thrown -> throw thrown;
+      case Error thrown -> throw thrown;
+      case Throwable thrown -> throw new IllegalStateException(thrown);
+    }
+  }
+
+  /**
+   * One call of {@link #forEach}. Waking a thread takes longer than all the work of a light round,
+   * so each thread wakes only the next, and nobody waits for a thread that has not taken an item.
+   */
+  private final class Loop {
+    private final int items;
+    private final Work work;
+    private final AtomicInteger next = new AtomicInteger();
+    private final AtomicInteger unfinished;
+    private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
+
+    Loop(int items, Work work) {
+      this.items = items;
+      this.work = work;
+      unfinished = new AtomicInteger(items);
+    }
+
+    void run() {
+      runOn(0);
+      if (unfinished.get() > 0) {
+        scope.await(finished);
+      }
+    }
+
+    private void runOn(int thread) {
+      int item = next.getAndIncrement();
+      if (item + 1 < items && thread + 1 < threads.size()) {
+        scope.start("thread", () -> runOn(thread + 1));
+      }
+      for (; item < items; item = next.getAndIncrement()) {
+        runItem(threads.get(thread), item);
+        if (unfinished.decrementAndGet() == 0) {
+          finished.complete(true);
+        }
+      }
+    }
+
+    /** Once one item has thrown, the rest end at their first check. */
+    private void runItem(StepThread thread, int item) {
+      try {
+        thread.checkAborted();
+        work.run(thread, item);
+        thread.leavePlace();
+      } catch (Throwable thrown) {
+        firstThrown.compareAndSet(null, thrown);
+        // Told at once: it must count even if another thread is stuck or the epoch ends first.
+        if (thrown instanceof Failure.At) {
+          scope.fail(thrown);
+        }
+      }
+    }
+  }
+
+  private final class StepThread implements TaskThread {
+    private final int index;
+    private final ByteBuffer own = ByteBuffer.allocate(MAX_MESSAGE_BYTES);
+    private boolean toSelf;
+    private boolean placed;
+    private long bytesSent;
+    private long waitedNanos;
+
+    StepThread(int index) {
+      this.index = index;
+    }
+
+    @Override
+    public void at(String place) {
+      placed = true;
+      scope.renameTask(place);
+    }
+
+    private void leavePlace() {
+      if (placed) {
+        placed = false;
+        scope.renameTask("thread");
+      }
+    }
+
+    @Override
+    public int index() {
+      return index;
+    }
+
+    @Override
+    public ByteBuffer message(int worker, int maxBytes) {
+      checkAborted();
+      if (maxBytes > MAX_MESSAGE_BYTES) {
+        throw new IllegalArgumentException("a message cannot hold " + maxBytes + " bytes");
+      }
+      toSelf = worker == self;
+      return toSelf
+          ? own.clear().order(ByteOrder.LITTLE_ENDIAN)
+          : batches.get(index).begin(step, worker, maxBytes);
+    }
+
+    @Override
+    public void send() {
+      if (toSelf) {
+        local.accept(own.flip());
+      } else {
+        bytesSent += batches.get(index).end();
+      }
+    }
+
+    @Override
+    public CompletableFuture<byte[]> ask(int worker, byte[] question) {
+      return remoteReads.ask(worker, question);
+    }
+
+    @Override
+    public byte[] await(CompletableFuture<byte[]> answer) {
+      long startNanos = scope.nowNanos();
+      byte[] bytes = scope.await(answer);
+      waitedNanos += scope.nowNanos() - startNanos;
+      return bytes;
+    }
+
+    @Override
+    public long nowNanos() {
+      return scope.nowNanos();
+    }
+
+    @Override
+    public void checkAborted() {
+      scope.checkAborted();
+      if (firstThrown.get() != null) {
+        throw new Aborted();
+      }
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package tessera.core.spi;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Files on a local disk, HDFS or S3, named by absolute path or URI with {@code /} between parts.
+ * Every method may block, so only tasks call them. Safe for concurrent use.
+ */
+public interface FileStore {
+  /** What is at the location, if anything. */
+  Optional<Entry> describe(String location) throws IOException;
+
+  /** A directory's children in name order; empty if it does not exist. */
+  List<Entry> list(String directory) throws IOException;
+
+  /**
+   * Where a file, or each file directly in a directory, lies: its blocks in order, by the file's
+   * location. Empty for a store whose files are equally near to every machine.
+   */
+  default Map<String, List<Block>> blocks(String location) throws IOException {
+    return Map.of();
+  }
+
+  /**
+   * Whether emptying the directory would remove any of what is at the location. This goes by their
+   * names, whatever their slashes; a store that has several names for one place must look further.
+   */
+  default boolean liesIn(String location, String directory) throws IOException {
+    return plainly(location).startsWith(plainly(directory));
+  }
+
+  private static String plainly(String location) {
+    return (location + "/").replaceAll("/+", "/").replaceFirst("^s3a:", "s3:");
+  }
+
+  /** The name of an existing file or directory without symbolic links, if the store has those. */
+  default String resolveLinks(String location) throws IOException {
+    return location;
+  }
+
+  /** Says who else uses the store from now on. It only makes it faster, and returns at once. */
+  default void keep(PeerHosts peerHosts) {}
+
+  /**
+   * Names the machines that are slow, the least slow first, in place of those named before. A store
+   * that has replicas on them uses others where it can, also in transfers that are under way.
+   * Returns at once.
+   */
+  default void avoid(List<String> hosts) {}
+
+  /** Makes a directory and its parents, durably. It may exist already. */
+  void makeDirectory(String directory) throws IOException;
+
+  /**
+   * Creates or truncates a file. Fails if its directory is missing, where the store has
+   * directories, so that a stale writer cannot bring back one that was removed.
+   */
+  Writer create(String location) throws IOException;
+
+  /** As {@link #create}, for a file that will be committed soon and will probably not be read. */
+  default Writer createUncached(String location) throws IOException {
+    return create(location);
+  }
+
+  /** Opens a file, or throws {@link java.nio.file.NoSuchFileException}. */
+  Reader open(String location) throws IOException;
+
+  /**
+   * Moves files, given as source to target, replacing what is there; durable on return. A source
+   * that is gone while its target exists counts as moved, so that a move can be repeated.
+   */
+  void move(Map<String, String> targets) throws IOException;
+
+  /** Removes a file, or a directory and all in it. It may be gone already. */
+  void delete(String location) throws IOException;
+
+  /** Makes a directory that {@link #discard} can use until it is deleted. */
+  default void makeBin(String bin) throws IOException {
+    makeDirectory(bin);
+  }
+
+  /**
+   * Takes those of a directory's named children that exist out of it. Once the bin has been deleted
+   * this may fail but removes nothing more, even in a call that began before.
+   */
+  default void discard(String directory, List<String> names, String bin) throws IOException {
+    Set<String> unwanted = new HashSet<>(names);
+    Map<String, String> targets = new TreeMap<>();
+    for (Entry child : list(directory)) {
+      if (unwanted.contains(child.name())) {
+        targets.put(child.location(), bin + "/" + child.name());
+      }
+    }
+    move(targets);
+  }
+
+  /**
+   * A file or directory. The version changes when a file's content does, unless a local file keeps
+   * its size and has its time set back. Whoever reads a file twice also compares checksums.
+   */
+  record Entry(String location, boolean directory, long bytes, String version) {
+    /** The last part of the location. */
+    public String name() {
+      return location.substring(location.lastIndexOf('/') + 1);
+    }
+  }
+
+  /** A range of a file's bytes, and the names and addresses of the machines that hold it. */
+  record Block(long start, long end, List<String> hosts) {}
+
+  /** A file being written. Closing it without {@link #commit} may leave any part of it behind. */
+  abstract class Writer extends OutputStream {
+    @Override
+    public abstract void write(byte[] bytes, int offset, int length) throws IOException;
+
+    @Override
+    public final void write(int value) throws IOException {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    /** Closes the file. On return its content and its name survive a loss of power. */
+    public abstract void commit() throws IOException;
+  }
+
+  /** An open file, for one task at a time. */
+  interface Reader extends Closeable {
+    /** Reads {@code length} bytes, fewer only at the end of the file, and returns how many. */
+    int read(long position, byte[] into, int offset, int length) throws IOException;
+  }
+}

@@ -1,0 +1,58 @@
+package tessera.core.spi;
+
+import tessera.core.wire.ProcessExit;
+
+/** Starts a node's child processes. They end with the node, however it ends. */
+public interface Launcher {
+  /** The most bytes in one message between a node and its child. */
+  int MAX_MESSAGE_BYTES = 256 << 20;
+
+  /** From the loop. Returns at once; a process that cannot be started is reported as an exit. */
+  Child launch(Options options, Listener listener);
+
+  /** What a child process does. */
+  enum Role {
+    /** Runs a job's {@code declare} and its program, beside the leading controller. */
+    DRIVER,
+    /** Runs a job's kernels and holds its tables, beside a worker. */
+    EXECUTOR,
+    /** Serves a job's outside clients in a protocol of its own, beside every controller. */
+    SIDECAR
+  }
+
+  /**
+   * What is fixed when a process starts.
+   *
+   * @param heapBytes 0 for the role's default
+   */
+  record Options(Role role, long heapBytes, boolean vectorApi) {}
+
+  /** A child process. No method blocks. */
+  interface Child {
+    /** 0 until the process has started. */
+    long pid();
+
+    /** Messages arrive in order, and wait if the process has yet to start. */
+    void send(byte[] message);
+
+    /** Names the job that the process's output is logged under. */
+    void logAs(String job);
+
+    /** Its resident memory, without mapped files; 0 where that cannot be measured. */
+    long residentBytes();
+
+    /** The processor time that it has used. */
+    long cpuNanos();
+
+    /** Ends the process at once, along with any that it has started. */
+    void kill();
+  }
+
+  /** Called on the loop. */
+  interface Listener {
+    void received(byte[] message);
+
+    /** The last call, also after a kill. */
+    void exited(ProcessExit exit);
+  }
+}

@@ -1,0 +1,53 @@
+package tessera.core.step;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A table that is read from the job's input and never changes. It is not part of checkpoints:
+ * survivors keep their partitions of it through a recovery, and lost ones are read again.
+ */
+public interface InputTable {
+  /**
+   * On the controller's task, at the start of every epoch: runs the steps that leave each owner
+   * with its partitions, reading only what it must. Workers may hold anything from earlier epochs,
+   * including the remains of a step that was aborted and partitions that they no longer own.
+   *
+   * @param recorded what this returned before, if that was recorded. The table must then come out
+   *     exactly as it did, or {@link tessera.api.BadInputException} must say that the input
+   *     changed. If there is none, nothing that workers hold may be used
+   */
+  Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException;
+
+  /**
+   * A worker's part in a step that {@link #load} ordered. Called on a task, once all tasks of
+   * earlier steps and epochs have ended.
+   */
+  Step step(Placement placement, int worker, byte[] common, byte[] own) throws IOException;
+
+  /** The bytes that this worker holds, roughly. Callable from any thread. */
+  long bytes();
+
+  /** The name that the job declared it by. */
+  String name();
+
+  /** The keys that most of this worker's share points at. Callable from any thread. */
+  default List<HotKey> hotKeys() {
+    return List.of();
+  }
+
+  /**
+   * What a load settled.
+   *
+   * @param counts sizes for the program and the {@code loaded} event, such as {@code pages}
+   * @param layout whatever it takes to load any partition the same way again
+   * @param sizes how much work each partition is, in any unit; empty if all are alike
+   */
+  record Loaded(Map<String, Long> counts, byte[] layout, long[] sizes) {
+    public Loaded(Map<String, Long> counts, byte[] layout) {
+      this(counts, layout, new long[0]);
+    }
+  }
+}

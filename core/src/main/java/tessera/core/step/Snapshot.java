@@ -1,0 +1,52 @@
+package tessera.core.step;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Optional;
+
+/**
+ * One partition of one table as a barrier left it, pinned while later rounds run.
+ *
+ * <p>What is saved of it is a <em>chain</em> of segments, which restores it when applied in order
+ * to an empty partition. An epoch starts with the {@link #lasting} chains that it restored, and
+ * otherwise with empty ones. A snapshot drops segments from either end of the chain that the one
+ * before it left, and adds one. Each is saved before the next is taken, or else the epoch ends.
+ */
+public interface Snapshot {
+  int table();
+
+  int partition();
+
+  /**
+   * Whether the chain goes on from one epoch to the next, and {@link TableState#renew} works on it.
+   */
+  boolean lasting();
+
+  /**
+   * The position of the one segment that this stands in for, if it is from {@link
+   * TableState#renew}.
+   */
+  Optional<Integer> renews();
+
+  /** How many of the chain's oldest segments are no longer needed; more than it has means all. */
+  int dropsOldest();
+
+  /** How many of the chain's newest segments this one replaces. */
+  int dropsNewest();
+
+  /**
+   * Writes the new segment, on a task. Writing nothing adds no segment. It is called again, and
+   * gives the same bytes, if a holder fails or is slow. It may wait in {@code out}, so it holds no
+   * lock there.
+   */
+  void writeTo(OutputStream out) throws IOException;
+
+  /**
+   * Does ahead of time what computing {@link #writeTo} needs, so that several snapshots can do
+   * theirs at once. It may be called on any task, at any time or never, and it does not wait.
+   */
+  default void prepare() {}
+
+  /** Unpins the version. Called once, on any thread. */
+  void release();
+}

@@ -1,0 +1,80 @@
+package tessera.core.step;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.function.BinaryOperator;
+
+/** One worker's part in one step. */
+public interface Step {
+  /** A step that only reports. All workers must give the same report. */
+  static Step reporting(byte[] own) {
+    return reporting(own, (report, _) -> report);
+  }
+
+  /** A step that only reports. */
+  static Step reporting(byte[] own, BinaryOperator<byte[]> combiner) {
+    return new Step() {
+      @Override
+      public void send(TaskThreads threads) {}
+
+      @Override
+      public byte[] finish(TaskThreads threads) {
+        return own;
+      }
+
+      @Override
+      public byte[] combine(byte[] report, byte[] other) {
+        return combiner.apply(report, other);
+      }
+    };
+  }
+
+  /** Does the work that sends messages. Called once, on a task. */
+  void send(TaskThreads threads) throws IOException;
+
+  /**
+   * Takes a message that some worker, perhaps this one, addressed here. Called on several threads
+   * at once, in any order, at any time before {@link #finish}, even before {@link #send}. It must
+   * not wait for anything but a short lock. A step that sends none need not have it.
+   *
+   * @param message little-endian, backed by an array, from its position to its limit; valid only
+   *     during the call
+   */
+  default void receive(ByteBuffer message) {
+    throw new IllegalStateException(getClass().getSimpleName() + " sends no messages");
+  }
+
+  /**
+   * Is offered a message that this worker is to relay, at such times and on such terms as {@link
+   * #receive}. If it returns true the message goes no further, and {@link #release} must make up
+   * for it. It may move the buffer's position either way.
+   *
+   * @param slot below the number of threads, and not the same in two calls at once
+   */
+  default boolean hold(ByteBuffer message, int slot) {
+    return false;
+  }
+
+  /**
+   * Sends what was held, to the workers that it was for. Called at most once, on a task, after
+   * {@link #send} and the last {@link #hold}.
+   */
+  default void release(TaskThreads threads) throws IOException {}
+
+  /**
+   * Called once, on a task, when every worker's {@link #send} has returned and every message for
+   * this worker has been received. It may not send or ask.
+   *
+   * @return this worker's report
+   */
+  byte[] finish(TaskThreads threads) throws IOException;
+
+  /** Combines two reports into one; commutative and associative. Called after {@link #finish}. */
+  byte[] combine(byte[] report, byte[] other);
+
+  /** What {@link #send} or {@link #finish} is at, if the step can say. Callable from any thread. */
+  default Optional<Activity> activity() {
+    return Optional.empty();
+  }
+}

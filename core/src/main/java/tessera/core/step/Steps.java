@@ -1,0 +1,57 @@
+package tessera.core.step;
+
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Optional;
+
+/** How the controller's task runs steps. Each call throws {@link Aborted} if the epoch ends. */
+public interface Steps {
+  Placement placement();
+
+  /**
+   * Runs one step on every worker and returns their combined report.
+   *
+   * @param common what every worker is told
+   * @param own what only certain workers are told, by worker; the others get an empty array
+   */
+  byte[] run(byte[] common, Map<Integer, byte[]> own);
+
+  /** Tells the user something about the input, as a {@code note} event. */
+  default void note(String message) {}
+
+  /**
+   * The version of a published table that the job is to read, as an encoded {@code TableInfo}. It
+   * is then kept for the job.
+   *
+   * @param latest whether to take the latest again, rather than the one that the first load took
+   */
+  default Optional<byte[]> openTable(String name, boolean latest) {
+    return Optional.empty();
+  }
+
+  /** For a table that is made of several: the same steps, with a byte before each command. */
+  default Steps tagged(byte tag) {
+    Steps all = this;
+    return new Steps() {
+      @Override
+      public Placement placement() {
+        return all.placement();
+      }
+
+      @Override
+      public byte[] run(byte[] common, Map<Integer, byte[]> own) {
+        return all.run(ByteBuffer.allocate(1 + common.length).put(tag).put(common).array(), own);
+      }
+
+      @Override
+      public Optional<byte[]> openTable(String name, boolean latest) {
+        return all.openTable(name, latest);
+      }
+
+      @Override
+      public void note(String message) {
+        all.note(message);
+      }
+    };
+  }
+}

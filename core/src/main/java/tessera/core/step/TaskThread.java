@@ -1,0 +1,43 @@
+package tessera.core.step;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+
+/** One of a worker's threads. Its methods throw {@link Aborted} once the epoch has ended. */
+public interface TaskThread {
+  /** The most bytes in one message. */
+  int MAX_MESSAGE_BYTES = 60 << 10;
+
+  /** From 0; no two threads have the same one at once, so it can index scratch space. */
+  int index();
+
+  /**
+   * Begins a message for a worker, perhaps this one. Write from 1 to {@code maxBytes} bytes at the
+   * buffer's position, leave the position at the end, and call {@link #send} before beginning
+   * another. May wait for the receiver to catch up, so hold no lock.
+   *
+   * @return a little-endian buffer that is backed by an array
+   */
+  ByteBuffer message(int worker, int maxBytes);
+
+  /** Ends the message. One for this worker is received before the call returns. */
+  void send();
+
+  /**
+   * Asks another worker's frozen tables a question. Pass the future to {@link #await}; several may
+   * be outstanding.
+   */
+  CompletableFuture<byte[]> ask(int worker, byte[] question);
+
+  /** Waits for an answer. Hold no lock. */
+  byte[] await(CompletableFuture<byte[]> answer);
+
+  /** The worker's monotonic time. */
+  long nowNanos();
+
+  /** Says where this thread is, such as a round and partition, should its process end there. */
+  default void at(String place) {}
+
+  /** Long loops call this every few milliseconds: a recovery waits for them to stop. */
+  void checkAborted();
+}

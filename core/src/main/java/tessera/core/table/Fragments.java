@@ -1,0 +1,62 @@
+package tessera.core.table;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tessera.core.step.TaskThread;
+
+/** Carries a message that is too long in several, which may arrive in any order. */
+public final class Fragments {
+  private static final int HEADER_BYTES = ShuffleMessages.HEADER_BYTES + 4 * Integer.BYTES;
+  private static final int BYTES_EACH = TaskThread.MAX_MESSAGE_BYTES - HEADER_BYTES;
+
+  private record Whole(int sender, int thread, int serial, int count) {}
+
+  private record Fragment(int number, byte[] bytes) {}
+
+  private final Map<Whole, List<Fragment>> partial = new HashMap<>();
+
+  /** Sends the bytes before the buffer's position. A sender's thread never repeats a serial. */
+  public static void send(
+      TaskThread thread, int worker, ByteBuffer message, int sender, int slot, int serial) {
+    int count = Math.ceilDiv(message.position(), BYTES_EACH);
+    for (int number = 0; number < count; number++) {
+      int length = Math.min(BYTES_EACH, message.position() - number * BYTES_EACH);
+      ShuffleMessages.Kind.FRAGMENT
+          .begin(thread.message(worker, HEADER_BYTES + length), sender)
+          .putInt(slot)
+          .putInt(serial)
+          .putInt(count)
+          .putInt(number)
+          .put(message.array(), number * BYTES_EACH, length);
+      thread.send();
+    }
+  }
+
+  /** Takes a fragment from just after its kind, and gives the whole message if it was the last. */
+  public synchronized Optional<ByteBuffer> receive(ByteBuffer in) {
+    Whole whole = new Whole(readNumber(in), readNumber(in), readNumber(in), readNumber(in));
+    int number = ShuffleMessages.readBelow(in, whole.count());
+    byte[] bytes = new byte[in.remaining()];
+    in.get(bytes);
+    List<Fragment> fragments = partial.computeIfAbsent(whole, _ -> new ArrayList<>());
+    fragments.add(new Fragment(number, bytes));
+    if (fragments.size() < whole.count()) {
+      return Optional.empty();
+    }
+    partial.remove(whole);
+    fragments.sort((one, other) -> Integer.compare(one.number(), other.number()));
+    ByteBuffer message =
+        ByteBuffer.allocate(fragments.stream().mapToInt(f -> f.bytes().length).sum());
+    fragments.forEach(fragment -> message.put(fragment.bytes()));
+    return Optional.of(message.flip().order(ByteOrder.LITTLE_ENDIAN));
+  }
+
+  private static int readNumber(ByteBuffer in) {
+    return ShuffleMessages.readBelow(in, Long.MAX_VALUE);
+  }
+}

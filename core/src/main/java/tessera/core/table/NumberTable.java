@@ -1,0 +1,172 @@
+package tessera.core.table;
+
+import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Partitioner;
+import tessera.api.Table;
+import tessera.core.step.Placement;
+import tessera.core.table.dense.DensePartition;
+import tessera.core.table.partition.NumberPartition;
+import tessera.core.table.primitive.Bytes;
+import tessera.core.table.primitive.Fold;
+import tessera.core.table.primitive.LongMap;
+
+/** A table of longs, doubles or vectors: to the engine, each value is some longs. */
+public final class NumberTable extends OwnedTable<NumberPartition> {
+  /** How much of a message is unpacked at a time. */
+  private static final int BATCH_LONGS = 2 << 10;
+
+  private final Fold fold;
+  private final int width;
+
+  /** By partition, and guarded by it: the greatest value that this round has put at each key. */
+  private final @Nullable LongMap[] puts;
+
+  NumberTable(
+      Table table,
+      Fold fold,
+      int width,
+      Partitioner partitioner,
+      Placement placement,
+      int worker,
+      IntFunction<NumberPartition> make) {
+    super(table, partitioner, placement, worker, make);
+    this.fold = fold;
+    this.width = width;
+    puts = new LongMap[placement.partitions()];
+  }
+
+  public Fold fold() {
+    return fold;
+  }
+
+  /** How many longs a value has. */
+  public int width() {
+    return width;
+  }
+
+  /** An owned partition of a table with dense keys. */
+  public DensePartition dense(int partition) {
+    if (partition(partition) instanceof DensePartition dense) {
+      return dense;
+    }
+    throw new IllegalArgumentException("table \"" + name() + "\" does not have dense keys");
+  }
+
+  /** How many longs an entry has in a message of this kind, its key included. */
+  public int strideOf(ShuffleMessages.Kind kind) {
+    return switch (kind) {
+      case REMOVALS -> 1;
+      case ELEMENTS -> 3;
+      default -> 1 + width;
+    };
+  }
+
+  /**
+   * A message is a {@link EntryPacking}, and then runs: a partition, a count, and that many
+   * entries.
+   */
+  @Override
+  public void receive(ShuffleMessages.Kind kind, ByteBuffer message) {
+    int stride = strideOf(kind);
+    EntryPacking packing = EntryPacking.read(message, stride);
+    int most =
+        Math.max(1, Math.min(BATCH_LONGS / stride, message.remaining() / packing.entryBytes()));
+    long[] entries = new long[most * stride];
+    while (message.hasRemaining()) {
+      int partition = ShuffleMessages.readBelow(message, Integer.MAX_VALUE);
+      for (int left = ShuffleMessages.readBelow(message, Integer.MAX_VALUE);
+          left > 0;
+          left -= most) {
+        int count = Math.min(left, most);
+        int at = ShuffleMessages.skip(message, (long) count * packing.entryBytes());
+        packing.unpack(message.array(), at, count, entries);
+        apply(kind, partition, entries, count);
+      }
+    }
+  }
+
+  private void apply(ShuffleMessages.Kind kind, int index, long[] entries, int count) {
+    NumberPartition partition = partition(index);
+    switch (kind) {
+      case REMOVALS -> partition.remove(entries, count);
+      case ELEMENTS -> partition.mergeElements(entries, count);
+      case PUTS -> put(index, entries, count);
+      default -> partition.merge(entries, count);
+    }
+  }
+
+  private void put(int partition, long[] entries, int count) {
+    synchronized (partition(partition)) {
+      LongMap greatest = puts[partition];
+      if (greatest == null) {
+        greatest = new LongMap(LongMap.Use.PUTTING, width);
+        puts[partition] = greatest;
+      }
+      for (int i = 0; i < count; i++) {
+        greatest.putIfGreater(entries, i * (1 + width), fold);
+      }
+    }
+  }
+
+  /** To its partition, a put that has won is a removal and an update. */
+  @Override
+  public void commit(int index) {
+    NumberPartition partition = partition(index);
+    synchronized (partition) {
+      LongMap winners = puts[index];
+      puts[index] = null;
+      if (winners != null) {
+        winners.drain(
+            (entries, count) -> {
+              partition.merge(entries, count);
+              for (int i = 0; i < count; i++) {
+                entries[i] = entries[i * (1 + width)];
+              }
+              partition.remove(entries, count);
+            });
+      }
+    }
+    super.commit(index);
+  }
+
+  @Override
+  public long bytes(int partition) {
+    LongMap pending = puts[partition];
+    return super.bytes(partition) + (pending == null ? 0 : pending.bytes());
+  }
+
+  /** Reads keys that this worker owns. It is fastest if those of a partition are together. */
+  public void readAll(long[] keys, long[] values, boolean[] present) {
+    for (int from = 0, to = 0; from < keys.length; from = to) {
+      int partition = partitionOf(keys[to++]);
+      while (to < keys.length && partitionOf(keys[to]) == partition) {
+        to++;
+      }
+      partition(partition).readAll(keys, from, to, values, present);
+    }
+  }
+
+  /** The question is keys. For each, the answer has a byte for its presence, then its value. */
+  @Override
+  public byte[] answer(ByteBuffer question) {
+    long[] keys = new long[question.remaining() / Long.BYTES];
+    question.asLongBuffer().get(keys);
+    byte[] answer = new byte[Math.multiplyExact(keys.length, answerBytesEach())];
+    long[] values = new long[keys.length * width];
+    boolean[] present = new boolean[keys.length];
+    readAll(keys, values, present);
+    for (int key = 0, at = 0; key < keys.length; key++) {
+      answer[at++] = (byte) (present[key] ? 1 : 0);
+      for (int i = 0; i < width; i++, at += Long.BYTES) {
+        Bytes.putLong(answer, at, values[key * width + i]);
+      }
+    }
+    return answer;
+  }
+
+  public int answerBytesEach() {
+    return 1 + width * Long.BYTES;
+  }
+}

@@ -1,0 +1,101 @@
+package tessera.core.table;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Partitioner;
+import tessera.api.Table;
+import tessera.core.step.Placement;
+import tessera.core.table.partition.TablePartition;
+import tessera.core.table.primitive.Fold;
+import tessera.core.wire.WireException;
+
+/** The partitions of one table that a worker owns, and what other workers send to them. */
+public abstract sealed class OwnedTable<P extends TablePartition>
+    permits NumberTable, EncodedTable {
+  private final Table table;
+  private final Partitioner partitioner;
+  private final List<@Nullable P> partitions;
+  private final int count;
+  private final AtomicLong magnitude = new AtomicLong();
+  private final KeySample sample = new KeySample();
+
+  OwnedTable(
+      Table table, Partitioner partitioner, Placement placement, int worker, IntFunction<P> make) {
+    this.table = table;
+    this.partitioner = partitioner;
+    count = placement.partitions();
+    partitions = new ArrayList<>(Collections.nCopies(count, null));
+    for (int partition : placement.partitionsOf(worker)) {
+      partitions.set(partition, make.apply(partition));
+    }
+  }
+
+  public int index() {
+    return table.index();
+  }
+
+  public String name() {
+    return table.name();
+  }
+
+  public KeySample sample() {
+    return sample;
+  }
+
+  /** The partition of a long key, or of the number that a key is placed by. */
+  public int partitionOf(long key) {
+    int partition = partitioner.partitionOf(key, count);
+    if (partition < 0 || partition >= count) {
+      throw new IllegalArgumentException(
+          "the partitioner of \"%s\" put %d in partition %d, but there are only %d"
+              .formatted(name(), key, partition, count));
+    }
+    return partition;
+  }
+
+  public @Nullable P partitionIfOwned(int partition) {
+    return partitions.get(partition);
+  }
+
+  /** A partition that this worker owns. */
+  public P partition(int partition) {
+    P owned = partition < count ? partitions.get(partition) : null;
+    if (owned == null) {
+      throw new WireException("partition " + partition + " of \"" + name() + "\" is not held here");
+    }
+    return owned;
+  }
+
+  /** Counts what was sent to an exact sum in this round. Callable from any thread. */
+  public void addMagnitude(long sent) {
+    magnitude.accumulateAndGet(sent, Fold::addMagnitudes);
+  }
+
+  /** What this worker sent in the round that is ending. */
+  public long takeMagnitude() {
+    return magnitude.getAndSet(0);
+  }
+
+  /** Ends the round for one partition. */
+  public void commit(int partition) {
+    if (!partition(partition).commit()) {
+      addMagnitude(Long.MAX_VALUE);
+    }
+  }
+
+  /** Roughly what an owned partition takes; callable from any thread. */
+  public long bytes(int partition) {
+    return partition(partition).bytes();
+  }
+
+  /** Takes a message of writes, from just after its header. */
+  public abstract void receive(ShuffleMessages.Kind kind, ByteBuffer message);
+
+  /** Answers a question from the frozen version, from just after the table's index. */
+  public abstract byte[] answer(ByteBuffer question);
+}

@@ -1,0 +1,92 @@
+package tessera.core.table;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import tessera.api.DoubleTable;
+import tessera.api.Input;
+import tessera.api.Keys;
+import tessera.api.LongTable;
+import tessera.api.ObjectTable;
+import tessera.api.Partitioner;
+import tessera.api.Table;
+import tessera.api.VectorTable;
+import tessera.core.step.Placement;
+import tessera.core.table.dense.DensePartition;
+import tessera.core.table.log.HashedPartition;
+import tessera.core.table.partition.NumberPartition;
+import tessera.core.table.primitive.Fold;
+
+/** All of a job's changing tables on one worker, each held as its declaration calls for. */
+public final class OwnedTables {
+  private final Placement placement;
+  private final int worker;
+  private final Function<Input<?>, KeyRanges> ranges;
+  private final List<OwnedTable<?>> tables;
+
+  public OwnedTables(
+      List<Table> declared, Placement placement, int worker, Function<Input<?>, KeyRanges> ranges) {
+    this.placement = placement;
+    this.worker = worker;
+    this.ranges = ranges;
+    tables = declared.stream().<OwnedTable<?>>map(this::hold).toList();
+  }
+
+  /** The tables, by index. */
+  public List<OwnedTable<?>> all() {
+    return tables;
+  }
+
+  public NumberTable numbers(Table table) {
+    return (NumberTable) tables.get(table.index());
+  }
+
+  @SuppressWarnings("unchecked") // It was made from this very handle.
+  public <K, V> EncodedTable<K, V> objects(ObjectTable<K, V> table) {
+    return (EncodedTable<K, V>) tables.get(table.index());
+  }
+
+  private OwnedTable<?> hold(Table table) {
+    return switch (table) {
+      case LongTable longs ->
+          hold(table, longs.keys(), Fold.ofLongs(table.name(), longs.merge()), 1);
+      case DoubleTable doubles ->
+          hold(table, doubles.keys(), Fold.ofDoubles(table.name(), doubles.merge()), 1);
+      case VectorTable vectors ->
+          hold(
+              table,
+              vectors.keys(),
+              Fold.ofDoubles(table.name(), vectors.merge()),
+              vectors.length());
+      case ObjectTable<?, ?> objects ->
+          new EncodedTable<>(objects, partitionerOf(objects.keys()), placement, worker);
+    };
+  }
+
+  private NumberTable hold(Table table, Keys keys, Fold fold, int width) {
+    IntFunction<NumberPartition> make =
+        partition ->
+            keys instanceof Keys.Dense(Input<?> input)
+                ? new DensePartition(
+                    table.name(),
+                    ranges.apply(input).keysOf(partition),
+                    fold,
+                    width,
+                    table.lifetime())
+                : new HashedPartition(fold, width, table.lifetime());
+    return new NumberTable(table, fold, width, partitionerOf(keys), placement, worker, make);
+  }
+
+  private Partitioner partitionerOf(Keys keys) {
+    return switch (keys) {
+      case Partitioner own -> own;
+      case Keys.Dense dense -> colocatedWith(dense.input());
+      case Keys.Colocated colocated -> colocatedWith(colocated.input());
+    };
+  }
+
+  private Partitioner colocatedWith(Input<?> input) {
+    KeyRanges keys = ranges.apply(input);
+    return (key, _) -> keys.partitionOf(key);
+  }
+}

@@ -1,0 +1,131 @@
+package tessera.core.table.access;
+
+import org.jspecify.annotations.Nullable;
+import tessera.core.table.primitive.Fold;
+import tessera.core.table.primitive.LongMap;
+
+/**
+ * Merges one thread's updates to the same key before they are sent. An entry is a key followed by
+ * the elements of its value. The method adapts to the keys:
+ *
+ * <ul>
+ *   <li>Keys that fill a range densely are merged in a {@link RangeCombiner}.
+ *   <li>Others go to a hash map, which grows while its hit rate suggests that all will fit, and
+ *       that each will be updated several times.
+ *   <li>If they will not, a map would cost a cache miss for each update and save almost nothing.
+ *       Only a small {@link HotKeyCache} is used, until the round has had updates enough.
+ * </ul>
+ */
+final class Combiner {
+  /** The smallest map whose hit rate is judged. Up to here it stays in a core's own cache. */
+  private static final int FIRST_REVIEW_ENTRIES = 1 << 15;
+
+  /** A map of so many keys is cheap enough to try before the number of updates is known. */
+  private static final int ALWAYS_WORTH_ENTRIES = 1 << 19;
+
+  /** With fewer updates for each key, a larger map costs more than sending them would. */
+  private static final int LEAST_UPDATES_PER_KEY = 3;
+
+  /** Takes entries from the front of an array, which is then reused. */
+  interface Sink {
+    void accept(long[] entries, int count);
+  }
+
+  private final Fold fold;
+  private final int width;
+  private final int maxEntries;
+  private final Sink sink;
+  private final LongMap map;
+  private final @Nullable RangeCombiner range;
+  private @Nullable HotKeyCache cache;
+  private boolean streaming;
+  private double estimatedKeys;
+  private long updates;
+  private long updatesLastRound;
+
+  // The map's size at the last review, and the updates that it has taken since.
+  private int reviewedSize;
+  private long updatesSinceReview;
+
+  Combiner(Fold fold, int width, long maxBytes, Sink sink) {
+    this.fold = fold;
+    this.width = width;
+    this.sink = sink;
+    maxEntries = LongMap.entriesWithin(maxBytes, width);
+    map = new LongMap(LongMap.Use.COMBINING, width);
+    range = width == 1 ? new RangeCombiner(fold, maxBytes, sink) : null;
+  }
+
+  /** Takes a batch, and may overwrite it. */
+  void add(long[] entries, int count) {
+    int left = range == null ? count : range.absorb(entries, count);
+    updates += left;
+    if (streaming && cache != null) {
+      sink.accept(entries, cache.absorb(entries, left));
+      if (estimatedKeys <= keysWorthAMap()) {
+        cache.drain(sink);
+        streaming = false;
+      }
+      return;
+    }
+    if (map.size() + left > maxEntries) {
+      drainMap();
+    }
+    map.mergeAll(entries, left, fold);
+    updatesSinceReview += left;
+    if (map.size() >= Math.max(FIRST_REVIEW_ENTRIES, 2 * reviewedSize)) {
+      review();
+    }
+  }
+
+  /** If keys are drawn evenly, the share of updates that hit is the share of keys in the map. */
+  private void review() {
+    long hits = updatesSinceReview - (map.size() - reviewedSize);
+    estimatedKeys = (map.size() + reviewedSize) / 2.0 * updatesSinceReview / Math.max(1, hits);
+    reviewedSize = map.size();
+    updatesSinceReview = 0;
+    if (estimatedKeys > keysWorthAMap()) {
+      drainMap();
+      streaming = true;
+      cache = cache == null ? new HotKeyCache(fold, width) : cache;
+    }
+  }
+
+  private long keysWorthAMap() {
+    long repaid = Math.max(updates, updatesLastRound) / LEAST_UPDATES_PER_KEY;
+    return Math.min(maxEntries, Math.max(ALWAYS_WORTH_ENTRIES, repaid));
+  }
+
+  /** A key's first updates may be in the map and its later ones in the range. It leaves once. */
+  private void drainMap() {
+    map.drain(
+        (entries, count) ->
+            sink.accept(entries, range == null ? count : range.merge(entries, count)));
+    reviewedSize = 0;
+    updatesSinceReview = 0;
+  }
+
+  /**
+   * Passes on all that it holds.
+   *
+   * @param start any number that differs between senders, so that they begin at different owners
+   */
+  void endRound(long start) {
+    drainMap();
+    map.endRound();
+    if (streaming && cache != null) {
+      cache.drain(sink);
+    }
+    streaming = false;
+    updatesLastRound = updates > 0 ? updates : updatesLastRound;
+    updates = 0;
+    if (range != null) {
+      range.endRound(start);
+    }
+  }
+
+  long bytes() {
+    HotKeyCache hot = cache;
+    return map.bytes() + (range == null ? 0 : range.bytes()) + (hot == null ? 0 : hot.bytes());
+  }
+}

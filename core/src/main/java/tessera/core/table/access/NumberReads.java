@@ -1,0 +1,194 @@
+package tessera.core.table.access;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import tessera.core.table.NumberTable;
+import tessera.core.table.ShuffleMessages;
+import tessera.core.table.partition.NumberPartition;
+import tessera.core.table.primitive.Bytes;
+import tessera.core.table.primitive.LongList;
+import tessera.core.table.primitive.LongMap;
+
+/**
+ * One thread's reads of a table's frozen version. What other workers answer is kept for the round.
+ */
+public final class NumberReads implements TableAccess {
+  private static final int MAX_ANSWER_BYTES = 48 << 10;
+
+  private final NumberTable table;
+  private final Outbox outbox;
+  private final PendingReads pendingReads;
+  private final int maxEntries;
+
+  /** After each key: whether it is present, then its value. */
+  private final LongMap cache;
+
+  NumberReads(NumberTable table, Outbox outbox, long maxBytes) {
+    this.table = table;
+    this.outbox = outbox;
+    pendingReads = new PendingReads(outbox);
+    maxEntries = LongMap.entriesWithin(maxBytes, 1 + table.width());
+    cache = new LongMap(LongMap.Use.CACHING, 1 + table.width());
+  }
+
+  /** A value of one element. */
+  public long get(long key) {
+    NumberPartition owned = table.partitionIfOwned(table.partitionOf(key));
+    if (owned != null) {
+      return owned.get(key);
+    }
+    int at = cached(key);
+    return cache.slots()[at + 2];
+  }
+
+  public void read(long key, long[] into) {
+    NumberPartition owned = table.partitionIfOwned(table.partitionOf(key));
+    if (owned != null) {
+      owned.read(key, into, 0);
+    } else {
+      int at = cached(key);
+      System.arraycopy(cache.slots(), at + 2, into, 0, table.width());
+    }
+  }
+
+  public boolean contains(long key) {
+    NumberPartition owned = table.partitionIfOwned(table.partitionOf(key));
+    if (owned != null) {
+      return owned.contains(key);
+    }
+    int at = cached(key);
+    return cache.slots()[at + 1] != 0;
+  }
+
+  private int cached(long key) {
+    int at = cache.find(key);
+    if (at >= 0) {
+      return at;
+    }
+    prefetch(key);
+    return cache.find(key);
+  }
+
+  /** Afterwards all of these keys are at hand, even if earlier ones had to make room. */
+  public void prefetch(long... keys) {
+    if (cache.size() >= maxEntries) {
+      cache.clear();
+    }
+    LongList missing = new LongList();
+    LongMap wanted = new LongMap(LongMap.Use.PENDING, 0);
+    for (long key : keys) {
+      if (table.partitionIfOwned(table.partitionOf(key)) == null
+          && cache.find(key) < 0
+          && wanted.add(key) < 0) {
+        missing.add(key);
+      }
+    }
+    if (missing.size() == 0) {
+      return;
+    }
+    Batch batch = fetch(missing.toArray());
+    long[] values = batch.await();
+    for (int i = 0; i < missing.size(); i++) {
+      int at = ~cache.add(missing.get(i));
+      cache.slots()[at + 1] = batch.present[i] ? 1 : 0;
+      System.arraycopy(values, i * table.width(), cache.slots(), at + 2, table.width());
+    }
+  }
+
+  /** Asks the other owners, and reads this worker's own keys while they answer. Caches nothing. */
+  public Batch fetch(long[] keys) {
+    int[] partitions = new int[keys.length];
+    Arrays.setAll(partitions, i -> table.partitionOf(keys[i]));
+    int[] order = outbox.sorter().orderOf(partitions, keys.length);
+    Batch batch = new Batch(order);
+    int most = Math.max(1, MAX_ANSWER_BYTES / table.answerBytesEach());
+    int ownFrom = 0;
+    int ownTo = 0;
+    for (int from = 0, to = 0; from < keys.length; from = to) {
+      int partition = partitions[order[from]];
+      int owner = outbox.placement().ownerOf(partition);
+      while (to < keys.length && outbox.placement().ownerOf(partitions[order[to]]) == owner) {
+        to++;
+      }
+      if (table.partitionIfOwned(partition) != null) {
+        ownFrom = from;
+        ownTo = to;
+        continue;
+      }
+      for (int first = from; first < to; first += most) {
+        batch.ask(owner, keys, first, Math.min(to, first + most));
+      }
+    }
+    batch.readOwn(keys, ownFrom, ownTo);
+    return batch;
+  }
+
+  /** Reads that are under way. */
+  public final class Batch {
+    /** The places of the keys, by owner. The methods take ranges of this. */
+    private final int[] order;
+
+    private final long[] values;
+    private final boolean[] present;
+    private final int width = table.width();
+    private int unanswered;
+
+    private Batch(int[] order) {
+      this.order = order;
+      values = new long[Math.multiplyExact(order.length, width)];
+      present = new boolean[order.length];
+    }
+
+    /** The values, one after another. */
+    public long[] await() {
+      pendingReads.awaitUntil(() -> unanswered == 0);
+      return values;
+    }
+
+    private void ask(int owner, long[] keys, int from, int to) {
+      ByteBuffer question = PendingReads.about(table, (to - from) * Long.BYTES);
+      for (int i = from; i < to; i++) {
+        question.putLong(keys[order[i]]);
+      }
+      unanswered++;
+      pendingReads.ask(owner, question, answer -> readAnswer(answer, from, to));
+    }
+
+    private void readAnswer(ByteBuffer answer, int from, int to) {
+      byte[] bytes = answer.array();
+      int at = ShuffleMessages.skip(answer, (long) (to - from) * table.answerBytesEach());
+      for (int i = from; i < to; i++) {
+        present[order[i]] = bytes[at++] != 0;
+        for (int element = 0; element < width; element++, at += Long.BYTES) {
+          values[order[i] * width + element] = Bytes.getLong(bytes, at);
+        }
+      }
+      unanswered--;
+    }
+
+    private void readOwn(long[] keys, int from, int to) {
+      long[] own = new long[to - from];
+      Arrays.setAll(own, i -> keys[order[from + i]]);
+      long[] ownValues = new long[own.length * width];
+      boolean[] ownPresent = new boolean[own.length];
+      table.readAll(own, ownValues, ownPresent);
+      for (int i = 0; i < own.length; i++) {
+        present[order[from + i]] = ownPresent[i];
+        for (int element = 0; element < width; element++) {
+          values[order[from + i] * width + element] = ownValues[i * width + element];
+        }
+      }
+    }
+  }
+
+  @Override
+  public void endRound() {
+    pendingReads.awaitAll();
+    cache.endRound();
+  }
+
+  @Override
+  public long bytes() {
+    return cache.bytes();
+  }
+}

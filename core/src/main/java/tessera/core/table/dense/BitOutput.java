@@ -1,0 +1,99 @@
+package tessera.core.table.dense;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import tessera.core.table.primitive.Bytes;
+
+/**
+ * Writes numbers of any width to a stream, low bits first, in whole 64-bit words. Each write stores
+ * eight bytes and advances by those that it filled, so no branch depends on the widths.
+ */
+final class BitOutput {
+  /** The most bits that fit one store, beside the seven that may be left over from the last. */
+  static final int MOST_BITS_AT_ONCE = 56;
+
+  /** The most that is written between two calls of {@link #makeRoom}, and a store besides. */
+  static final int BLOCK_BYTES = 640;
+
+  private final OutputStream out;
+  private final byte[] buffer;
+  private long drained;
+  private int length;
+  private long word;
+  private int filled;
+
+  /** Allocates for about this many words, as most segments are tiny. */
+  BitOutput(OutputStream out, long expectedWords) {
+    this.out = out;
+    buffer = new byte[Math.clamp(expectedWords, 8, 4096) * Long.BYTES + 2 * BLOCK_BYTES];
+  }
+
+  /** Must be called before each block. */
+  void makeRoom() throws IOException {
+    if (length > buffer.length - BLOCK_BYTES) {
+      drain();
+    }
+  }
+
+  /** Writes 0 to 64 bits. The value has none set above them. */
+  void write(long value, int bits) {
+    if (bits > MOST_BITS_AT_ONCE) {
+      write(value & 0xffffffffL, Integer.SIZE);
+      write(value >>> Integer.SIZE, bits - Integer.SIZE);
+      return;
+    }
+    word |= value << filled;
+    filled += bits;
+    Bytes.putLong(buffer, length, word);
+    length += filled >>> 3;
+    word >>>= filled & ~7;
+    filled &= 7;
+  }
+
+  /**
+   * Writes each positive {@code value >> shift} as its length, less the shortest, and then all but
+   * its highest bit. The two must fit {@link #MOST_BITS_AT_ONCE}.
+   */
+  void writeWithLengths(long[] values, int count, int shift, int shortest, int lengthBits) {
+    byte[] bytes = buffer;
+    int at = length;
+    long pending = word;
+    int pendingBits = filled;
+    for (int i = 0; i < count; i++) {
+      long value = values[i] >> shift;
+      int bits = 63 - Long.numberOfLeadingZeros(value);
+      pending |= ((value ^ 1L << bits) << lengthBits | (bits - shortest)) << pendingBits;
+      pendingBits += lengthBits + bits;
+      Bytes.putLong(bytes, at, pending);
+      at += pendingBits >>> 3;
+      pending >>>= pendingBits & ~7;
+      pendingBits &= 7;
+    }
+    length = at;
+    word = pending;
+    filled = pendingBits;
+  }
+
+  void writeFlag(boolean flag) {
+    write(flag ? 1 : 0, 1);
+  }
+
+  /** Writes an unsigned number after its own width. */
+  void writeSized(long value) {
+    int bits = Long.SIZE - Long.numberOfLeadingZeros(value);
+    write(bits, 7);
+    write(value, bits);
+  }
+
+  void finish() throws IOException {
+    makeRoom();
+    write(0, (int) -(Byte.SIZE * (drained + length) + filled) & 63);
+    drain();
+  }
+
+  private void drain() throws IOException {
+    out.write(buffer, 0, length);
+    drained += length;
+    length = 0;
+  }
+}

@@ -1,0 +1,196 @@
+package tessera.core.table.dense;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Lifetime;
+import tessera.core.table.partition.Segment;
+import tessera.core.wire.WireException;
+
+/**
+ * The saved form of a {@link DensePartition}: one whole segment, then deltas until they add up to
+ * half of it or grow too many.
+ *
+ * <p>A segment is the number of elements, a list of blocks with values, and a list of blocks that
+ * only name what the last round changed. A block is a bitmap word's place, the word, and a {@link
+ * PackedBlock} of the elements that it names.
+ */
+final class DenseChain {
+  private static final int MAX_SEGMENTS = 128;
+  private static final long[] NOTHING = {};
+
+  private final long identity;
+  private final long[] unsaved;
+  private int segments;
+  private long deltaElements;
+
+  /** Whether the newest segment names changes, which a quiet round must then take back. */
+  private boolean savedChanges;
+
+  // The latest segment, and what it reads besides the partition's own values.
+  private volatile @Nullable PackedSegment latest;
+  private final long[] pinnedElements;
+  private final long[] pinnedChanges;
+
+  DenseChain(long identity, int words) {
+    this.identity = identity;
+    unsaved = new long[words];
+    pinnedElements = new long[words];
+    pinnedChanges = new long[words];
+  }
+
+  void noteChanges(long[] changed) {
+    for (int word = 0; word < unsaved.length; word++) {
+      unsaved[word] |= changed[word];
+    }
+  }
+
+  /** Must be called before the values that the last segment was made from are changed. */
+  void detach() {
+    PackedSegment segment = latest;
+    if (segment != null) {
+      segment.prepare();
+    }
+  }
+
+  /** The next segment of a table that lasts. */
+  Segment next(long[] values, long[] changed) {
+    long count = Arrays.stream(unsaved).map(Long::bitCount).sum();
+    if (segments > 0 && count == 0 && !savedChanges) {
+      return Segment.NONE;
+    }
+    savedChanges = Arrays.stream(changed).anyMatch(word -> word != 0);
+    System.arraycopy(changed, 0, pinnedChanges, 0, changed.length);
+    deltaElements += count;
+    boolean whole = segments % MAX_SEGMENTS == 0 || 2 * deltaElements > values.length;
+    if (whole) {
+      Arrays.fill(pinnedElements, -1);
+      deltaElements = 0;
+    } else {
+      System.arraycopy(unsaved, 0, pinnedElements, 0, unsaved.length);
+    }
+    Arrays.fill(unsaved, 0);
+    segments = whole ? 1 : segments + 1;
+    return segmentOf(values, whole, pinnedChanges);
+  }
+
+  /** The only segment of a table of one round. */
+  Segment replaceWith(long[] values, long[] elements) {
+    System.arraycopy(elements, 0, pinnedElements, 0, elements.length);
+    return segmentOf(values, true, NOTHING);
+  }
+
+  private Segment segmentOf(long[] values, boolean whole, long[] changes) {
+    PackedSegment segment = new PackedSegment(out -> write(values, whole, changes, out));
+    latest = segment;
+    return new Segment(whole ? Integer.MAX_VALUE : 0, 0, segment, segment::release);
+  }
+
+  long bytes() {
+    PackedSegment segment = latest;
+    return 5L * Long.BYTES * unsaved.length + (segment == null ? 0 : segment.bytes());
+  }
+
+  private void write(long[] values, boolean whole, long[] changes, OutputStream stream)
+      throws IOException {
+    BitOutput out = new BitOutput(stream, whole ? values.length : 256);
+    out.writeSized(values.length);
+    long[] block = new long[Long.SIZE];
+    for (int word = 0, previous = -1; word < pinnedElements.length; word++) {
+      if (pinnedElements[word] == 0) {
+        continue;
+      }
+      long elements = whole ? gatherPresent(values, word, block) : gather(values, word, block);
+      if (elements != 0) {
+        writeWord(word - previous - 1, elements, out);
+        PackedBlock.write(block, Long.bitCount(elements), out);
+        previous = word;
+      }
+    }
+    out.writeFlag(false);
+    for (int word = 0, previous = -1; word < changes.length; word++) {
+      if (changes[word] != 0) {
+        writeWord(word - previous - 1, changes[word], out);
+        previous = word;
+      }
+    }
+    out.writeFlag(false);
+    out.finish();
+  }
+
+  private long gatherPresent(long[] values, int word, long[] block) {
+    int from = word * Long.SIZE;
+    int length = Math.min(Long.SIZE, values.length - from);
+    long elements = 0;
+    for (int i = 0, count = 0; i < length; i++) {
+      long difference = values[from + i] ^ identity;
+      long present = (difference | -difference) >>> 63;
+      block[count] = values[from + i];
+      count += (int) present;
+      elements |= present << i;
+    }
+    return elements;
+  }
+
+  private long gather(long[] values, int word, long[] block) {
+    int count = 0;
+    for (long rest = pinnedElements[word]; rest != 0; rest &= rest - 1) {
+      block[count++] = values[word * Long.SIZE + Long.numberOfTrailingZeros(rest)];
+    }
+    return pinnedElements[word];
+  }
+
+  private static void writeWord(int skipped, long elements, BitOutput out) throws IOException {
+    out.makeRoom();
+    out.writeFlag(true);
+    out.writeSized(skipped);
+    out.writeFlag(elements == -1);
+    if (elements != -1) {
+      out.write(elements, Long.SIZE);
+    }
+  }
+
+  /** Applies a segment to a partition's values and its bitmap of changes. */
+  static void read(InputStream segment, long[] values, long[] changed, Lifetime lifetime)
+      throws IOException {
+    BitInput in = new BitInput(segment);
+    in.refill();
+    long length = in.readSized();
+    if (length != values.length) {
+      throw new WireException("a segment holds " + length + " values, not " + values.length);
+    }
+    Arrays.fill(changed, 0);
+    long[] block = new long[Long.SIZE];
+    readBlocks(
+        in,
+        values.length,
+        (word, elements) -> {
+          PackedBlock.read(in, block, Long.bitCount(elements));
+          int next = 0;
+          for (long rest = elements; rest != 0; rest &= rest - 1) {
+            values[word * Long.SIZE + Long.numberOfTrailingZeros(rest)] = block[next++];
+          }
+          changed[word] = lifetime == Lifetime.ROUND ? elements : 0;
+        });
+    readBlocks(in, values.length, (word, elements) -> changed[word] = elements);
+    in.refill();
+  }
+
+  private interface BlockReader {
+    void read(int word, long elements);
+  }
+
+  private static void readBlocks(BitInput in, int length, BlockReader reader) throws IOException {
+    for (long word = 0; in.readFlag(); word++) {
+      in.refill();
+      word += in.readSized() & 0xffffffffL;
+      long elements = in.readFlag() ? -1 : in.read(Long.SIZE);
+      if (elements == 0 || (word + 1) * Long.SIZE - Long.numberOfLeadingZeros(elements) > length) {
+        throw new WireException("a segment names values beyond its " + length);
+      }
+      reader.read((int) word, elements);
+    }
+  }
+}

@@ -1,0 +1,370 @@
+package tessera.core.table.dense;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Lifetime;
+import tessera.core.step.Snapshot;
+import tessera.core.table.partition.NumberPartition;
+import tessera.core.table.primitive.Fold;
+
+/**
+ * A partition with a value for each key, in arrays. The pending array holds only this round's
+ * updates, and bitmaps with a bit for each element let a quiet round pass over 64 at a time.
+ */
+public final class DensePartition implements NumberPartition {
+  private static final int BATCH = 256;
+  private static final int MAX_ELEMENTS = Integer.MAX_VALUE - Long.SIZE;
+
+  private final String name;
+  private final DenseKeys ownKeys;
+  private final Fold fold;
+  private final int width;
+  private final Lifetime lifetime;
+  private final DenseChain chain;
+  private final long[] wanted = new long[BATCH];
+  private final int[] found = new int[BATCH];
+  private final int[] positions = new int[BATCH];
+  private final int[] otherPositions = new int[BATCH];
+
+  // The range from the first key to the last, in which no other partition has a key.
+  private final long firstKey;
+  private final long keySpan;
+
+  /** Made on first use, if it suits the keys. A race builds it twice, and its fields are final. */
+  private @Nullable KeyBitmap bitmap;
+
+  private long[] frozen;
+  private long[] pending;
+  private long[] touched;
+  private long @Nullable [] removed;
+  private boolean allTouched;
+  private boolean keeping;
+
+  /** What the last commit changed; in a table of one round, all that may not be the identity. */
+  private long[] changed;
+
+  public DensePartition(String name, DenseKeys ownKeys, Fold fold, int width, Lifetime lifetime) {
+    this.name = name;
+    this.ownKeys = ownKeys;
+    this.fold = fold;
+    this.width = width;
+    this.lifetime = lifetime;
+    if ((long) ownKeys.count() * width > MAX_ELEMENTS) {
+      throw new IllegalArgumentException(
+          "table \"%s\" has %d keys of %d elements in one partition, which no array holds; use more workers or shorter vectors"
+              .formatted(name, ownKeys.count(), width));
+    }
+    firstKey = ownKeys.count() == 0 ? 0 : ownKeys.id(0);
+    keySpan = ownKeys.count() == 0 ? 0 : ownKeys.id(ownKeys.count() - 1) - firstKey;
+    int elements = ownKeys.count() * width;
+    frozen = identities(new long[elements]);
+    pending = identities(new long[elements]);
+    touched = new long[Math.ceilDiv(elements, Long.SIZE)];
+    changed = new long[touched.length];
+    chain = new DenseChain(fold.identity(), touched.length);
+  }
+
+  public long firstKey() {
+    return firstKey;
+  }
+
+  /** The last key less the first, unsigned. */
+  public long keySpan() {
+    return keySpan;
+  }
+
+  /** The frozen values by key index. Read only, and only until this round's commit. */
+  public long[] frozen() {
+    return frozen;
+  }
+
+  /**
+   * The pending values by key index, for merging into most of them. Hold this partition's monitor
+   * from this call to the last write.
+   */
+  public long[] pendingForAll() {
+    allTouched = true;
+    return pending;
+  }
+
+  /** Merges one update to a key's element. Hold this partition's monitor. */
+  public void mergeAt(int element, long bits) {
+    pending[element] = fold.apply(pending[element], bits);
+    touched[element >>> 6] |= 1L << element;
+  }
+
+  @Override
+  public long size() {
+    return ownKeys.count();
+  }
+
+  @Override
+  public long get(long key) {
+    int index = ownKeys.indexOf(key);
+    return index < 0 ? fold.identity() : frozen[index * width];
+  }
+
+  @Override
+  public boolean read(long key, long[] into, int at) {
+    int index = ownKeys.indexOf(key);
+    if (index < 0) {
+      Arrays.fill(into, at, at + width, fold.identity());
+    } else {
+      System.arraycopy(frozen, index * width, into, at, width);
+    }
+    return index >= 0;
+  }
+
+  @Override
+  public void readAll(long[] keys, int from, int to, long[] values, boolean[] present) {
+    int[] indexes = new int[Math.min(BATCH, to - from)];
+    for (int first = from; first < to; first += BATCH) {
+      int count = Math.min(BATCH, to - first);
+      indexesOf(Arrays.copyOfRange(keys, first, first + count), count, indexes);
+      for (int i = 0; i < count; i++) {
+        present[first + i] = indexes[i] >= 0;
+        for (int element = 0; element < width; element++) {
+          values[(first + i) * width + element] =
+              indexes[i] < 0 ? fold.identity() : frozen[indexes[i] * width + element];
+        }
+      }
+    }
+  }
+
+  private void indexesOf(long[] keys, int count, int[] indexes) {
+    if (!KeyBitmap.suits(ownKeys.count(), keySpan)) {
+      ownKeys.indexesOf(keys, count, indexes);
+      return;
+    }
+    KeyBitmap known = bitmap;
+    if (known == null) {
+      known = new KeyBitmap(ownKeys);
+      bitmap = known;
+    }
+    known.indexesOf(keys, count, indexes);
+  }
+
+  @Override
+  public boolean contains(long key) {
+    return ownKeys.indexOf(key) >= 0;
+  }
+
+  @Override
+  public void forEach(Visitor visitor) {
+    for (int index = 0; index < ownKeys.count(); index++) {
+      visitor.visit(ownKeys.id(index), frozen, index * width);
+    }
+  }
+
+  @Override
+  public void forEachChanged(Visitor visitor) {
+    for (int word = 0; word < changed.length; word++) {
+      for (long rest = changed[word]; rest != 0; rest &= rest - 1) {
+        int index = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
+        if (lifetime == Lifetime.JOB || frozen[index] != fold.identity()) {
+          visitor.visit(ownKeys.id(index), frozen, index);
+        }
+      }
+    }
+  }
+
+  @Override
+  public synchronized void merge(long[] entries, int count) {
+    int stride = 1 + width;
+    // Finding and merging are separate loops, so that each has many cache misses in flight.
+    for (int done = 0; done < count; done += BATCH) {
+      int batch = findBatch(entries, done, count, stride);
+      for (int i = 0; i < batch; i++) {
+        positions[i] = (done + i) * stride;
+      }
+      mergeFound(entries, batch);
+    }
+  }
+
+  @Override
+  public synchronized void mergeElements(long[] entries, int count) {
+    for (int done = 0; done < count; done += BATCH) {
+      int batch = findBatch(entries, done, count, 3);
+      for (int i = 0, at = 3 * done; i < batch; i++, at += 3) {
+        int element = Objects.checkIndex((int) entries[at + 1], width);
+        mergeAt(indexFound(i) * width + element, entries[at + 2]);
+      }
+    }
+  }
+
+  /** Looks up the keys of the next batch of entries, and returns how many there are. */
+  private int findBatch(long[] entries, int done, int count, int stride) {
+    int batch = Math.min(BATCH, count - done);
+    for (int i = 0; i < batch; i++) {
+      wanted[i] = entries[(done + i) * stride];
+    }
+    indexesOf(wanted, batch, found);
+    return batch;
+  }
+
+  /** Merges the entries at the first few {@link #positions} into the keys that were found. */
+  private void mergeFound(long[] entries, int count) {
+    if (width == 1) {
+      for (int i = 0; i < count; i++) {
+        mergeAt(indexFound(i), entries[positions[i] + 1]);
+      }
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      for (int element = 0; element < width; element++) {
+        mergeAt(indexFound(i) * width + element, entries[positions[i] + 1 + element]);
+      }
+    }
+  }
+
+  /**
+   * Merges those entries whose keys are this partition's, moves the others to the front, and counts
+   * those. An entry is a key followed by the elements of its value.
+   */
+  public synchronized int mergeOwnKeys(long[] entries, int count) {
+    int stride = 1 + width;
+    int left = 0;
+    for (int done = 0; done < count; done += BATCH) {
+      int batch = Math.min(BATCH, count - done);
+      int candidates = 0;
+      int others = 0;
+      for (int at = done * stride; at < (done + batch) * stride; at += stride) {
+        long key = entries[at];
+        long offset = key - firstKey;
+        // Unsigned offset > keySpan, without a branch: the borrow of keySpan - offset.
+        int outside =
+            (int) (((~keySpan & offset) | (~(keySpan ^ offset) & (keySpan - offset))) >>> 63);
+        wanted[candidates] = key;
+        positions[candidates] = at;
+        otherPositions[others] = at;
+        candidates += 1 - outside;
+        others += outside;
+      }
+      indexesOf(wanted, candidates, found);
+      mergeFound(entries, candidates);
+      for (int i = 0; i < others; i++, left += stride) {
+        if (width == 1) {
+          entries[left] = entries[otherPositions[i]];
+          entries[left + 1] = entries[otherPositions[i] + 1];
+        } else {
+          System.arraycopy(entries, otherPositions[i], entries, left, stride);
+        }
+      }
+    }
+    return left / stride;
+  }
+
+  private int indexFound(int place) {
+    int index = found[place];
+    if (index < 0) {
+      throw new IllegalArgumentException(
+          "table \"%s\" holds only the keys of its input table, and %s is not one"
+              .formatted(name, Long.toUnsignedString(wanted[place])));
+    }
+    return index;
+  }
+
+  @Override
+  public synchronized void remove(long[] keys, int count) {
+    if (removed == null) {
+      removed = new long[touched.length];
+    }
+    for (int i = 0; i < count; i++) {
+      int index = ownKeys.indexOf(keys[i]);
+      for (int element = index * width; index >= 0 && element < (index + 1) * width; element++) {
+        removed[element >>> 6] |= 1L << element;
+      }
+    }
+  }
+
+  @Override
+  public synchronized void keep() {
+    keeping = true;
+  }
+
+  @Override
+  public synchronized boolean commit() {
+    if (allTouched && touched.length > 0) {
+      Arrays.fill(touched, -1);
+      touched[touched.length - 1] = -1L >>> -frozen.length;
+    }
+    allTouched = false;
+    chain.detach();
+    if (lifetime == Lifetime.JOB || keeping) {
+      keeping = false;
+      return foldPending();
+    }
+    if (removed != null) {
+      Arrays.fill(removed, 0);
+    }
+    swapVersions();
+    return true;
+  }
+
+  private boolean foldPending() {
+    long identity = fold.identity();
+    boolean withinBound = true;
+    for (int word = 0; word < touched.length; word++) {
+      long gone = removed == null ? 0 : removed[word];
+      long differing = 0;
+      for (long rest = touched[word] | gone; rest != 0; rest &= rest - 1) {
+        int element = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
+        long before = frozen[element];
+        long after = fold.apply((gone & 1L << element) == 0 ? before : identity, pending[element]);
+        frozen[element] = after;
+        pending[element] = identity;
+        differing |= (after == before ? 0L : 1L) << element;
+        withinBound &= !fold.exceeds(after);
+      }
+      changed[word] = lifetime == Lifetime.JOB ? differing : changed[word] | differing;
+    }
+    Arrays.fill(touched, 0);
+    if (removed != null) {
+      Arrays.fill(removed, 0);
+    }
+    chain.noteChanges(changed);
+    return withinBound;
+  }
+
+  private void swapVersions() {
+    long[] stale = frozen;
+    long[] staleElements = changed;
+    frozen = pending;
+    changed = touched;
+    pending = stale;
+    for (int word = 0; word < staleElements.length; word++) {
+      if (staleElements[word] != 0) {
+        int from = word * Long.SIZE;
+        Arrays.fill(stale, from, Math.min(from + Long.SIZE, stale.length), fold.identity());
+      }
+    }
+    touched = staleElements;
+    Arrays.fill(touched, 0);
+  }
+
+  @Override
+  public synchronized Snapshot snapshot(int table, int partition) {
+    if (lifetime == Lifetime.JOB) {
+      return chain.next(frozen, changed).asSnapshot(table, partition);
+    }
+    return chain.replaceWith(frozen, changed).asSnapshot(table, partition);
+  }
+
+  @Override
+  public synchronized void restore(InputStream segment) throws IOException {
+    DenseChain.read(segment, frozen, changed, lifetime);
+  }
+
+  @Override
+  public long bytes() {
+    return 2L * Long.BYTES * frozen.length + chain.bytes();
+  }
+
+  private long[] identities(long[] values) {
+    Arrays.fill(values, fold.identity());
+    return values;
+  }
+}

@@ -1,0 +1,226 @@
+package tessera.core.table.log;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.Objects;
+import tessera.api.Lifetime;
+import tessera.core.step.Snapshot;
+import tessera.core.table.partition.NumberPartition;
+import tessera.core.table.primitive.Bytes;
+import tessera.core.table.primitive.Fold;
+import tessera.core.table.primitive.LongList;
+import tessera.core.table.primitive.LongMap;
+
+/** A partition of any long keys. The pending version is only this round's updates and removals. */
+public final class HashedPartition implements NumberPartition {
+  private static final int BATCH = 128;
+
+  private final Fold fold;
+  private final int width;
+  private final Lifetime lifetime;
+  private final LogMap frozen = new LogMap();
+  private final LogChain chain = new LogChain(frozen);
+
+  private final LongMap updates;
+  private final LongMap removals = new LongMap(LongMap.Use.PENDING, 0);
+  private final LongList changed = new LongList();
+
+  /** A key and its value, on their way into the log. */
+  private final byte[] entry;
+
+  private boolean keeping;
+
+  public HashedPartition(Fold fold, int width, Lifetime lifetime) {
+    this.fold = fold;
+    this.width = width;
+    this.lifetime = lifetime;
+    updates = new LongMap(LongMap.Use.PENDING, width);
+    entry = new byte[(1 + width) * Long.BYTES];
+  }
+
+  @Override
+  public long size() {
+    return frozen.size();
+  }
+
+  @Override
+  public long get(long key) {
+    long address = frozen.find(key);
+    return address == LogIndex.ABSENT ? fold.identity() : element(address, 0);
+  }
+
+  @Override
+  public boolean read(long key, long[] into, int at) {
+    return readRecord(frozen.find(key), into, at);
+  }
+
+  private boolean readRecord(long address, long[] into, int at) {
+    if (address == LogIndex.ABSENT) {
+      Arrays.fill(into, at, at + width, fold.identity());
+      return false;
+    }
+    copyValue(address, into, at);
+    return true;
+  }
+
+  @Override
+  public void readAll(long[] keys, int from, int to, long[] values, boolean[] present) {
+    for (int first = from; first < to; first += BATCH) {
+      int end = Math.min(to, first + BATCH);
+      long[] found = frozen.findAll(keys, first, end);
+      for (int i = first; i < end; i++) {
+        present[i] = readRecord(found[i - first], values, i * width);
+      }
+    }
+  }
+
+  @Override
+  public boolean contains(long key) {
+    return frozen.find(key) != LogIndex.ABSENT;
+  }
+
+  @Override
+  public void forEach(Visitor visitor) {
+    long[] value = new long[width];
+    frozen.forEach(
+        address -> {
+          copyValue(address, value, 0);
+          visitor.visit(frozen.keyAt(address), value, 0);
+        });
+  }
+
+  @Override
+  public void forEachChanged(Visitor visitor) {
+    if (lifetime == Lifetime.ROUND) {
+      forEach(visitor);
+      return;
+    }
+    long[] value = new long[width];
+    for (int i = 0; i < changed.size(); i++) {
+      read(changed.get(i), value, 0);
+      visitor.visit(changed.get(i), value, 0);
+    }
+  }
+
+  private void copyValue(long address, long[] into, int at) {
+    byte[] slab = frozen.log().slab(address);
+    int from = LogRecord.valueAt(slab, Log.offset(address));
+    for (int i = 0; i < width; i++) {
+      into[at + i] = Bytes.getLong(slab, from + i * Long.BYTES);
+    }
+  }
+
+  private long element(long address, int index) {
+    byte[] slab = frozen.log().slab(address);
+    return Bytes.getLong(slab, LogRecord.valueAt(slab, Log.offset(address)) + index * Long.BYTES);
+  }
+
+  @Override
+  public synchronized void merge(long[] entries, int count) {
+    updates.mergeAll(entries, count, fold);
+  }
+
+  @Override
+  public synchronized void mergeElements(long[] entries, int count) {
+    for (int next = 0; next < 3 * count; next += 3) {
+      int at = updates.add(entries[next]);
+      long[] slots = updates.slots();
+      if (at < 0) {
+        at = ~at;
+        Arrays.fill(slots, at + 1, at + 1 + width, fold.identity());
+      }
+      int element = at + 1 + Objects.checkIndex((int) entries[next + 1], width);
+      slots[element] = fold.apply(slots[element], entries[next + 2]);
+    }
+  }
+
+  @Override
+  public synchronized void remove(long[] keys, int count) {
+    for (int i = 0; i < count; i++) {
+      removals.add(keys[i]);
+    }
+  }
+
+  @Override
+  public synchronized void keep() {
+    keeping = true;
+  }
+
+  @Override
+  public synchronized boolean commit() {
+    changed.clear();
+    if (lifetime == Lifetime.ROUND && !keeping) {
+      frozen.clear();
+    }
+    keeping = false;
+    for (int at = removals.firstFrom(0); at >= 0; at = removals.after(at)) {
+      long key = removals.slots()[at];
+      if (updates.find(key) < 0) {
+        Bytes.putLong(entry, 0, key);
+        frozen.remove(entry, 0, Long.BYTES);
+      }
+    }
+    boolean withinBound = updates.size() == 0 || commitUpdates();
+    updates.endRound();
+    removals.endRound();
+    frozen.clean(chain.wantedTail());
+    return withinBound;
+  }
+
+  private boolean commitUpdates() {
+    boolean withinBound = true;
+    long[] keys = new long[Math.min(BATCH, updates.size())];
+    int[] places = new int[keys.length];
+    for (int at = updates.firstFrom(0); at >= 0; ) {
+      int count = 0;
+      for (; at >= 0 && count < keys.length; at = updates.after(at)) {
+        keys[count] = updates.slots()[at];
+        places[count++] = at;
+      }
+      long[] found = frozen.findAll(keys, 0, count);
+      for (int i = 0; i < count; i++) {
+        withinBound &= commitUpdate(updates.slots(), places[i], found[i]);
+      }
+    }
+    return withinBound;
+  }
+
+  private boolean commitUpdate(long[] slots, int at, long found) {
+    long key = slots[at];
+    boolean present = found != LogIndex.ABSENT;
+    boolean kept = present && (removals.size() == 0 || removals.find(key) < 0);
+    boolean differs = !present;
+    boolean withinBound = true;
+    for (int i = 0; i < width; i++) {
+      long before = present ? element(found, i) : 0;
+      long after = kept ? fold.apply(before, slots[at + 1 + i]) : slots[at + 1 + i];
+      Bytes.putLong(entry, (1 + i) * Long.BYTES, after);
+      differs |= after != before;
+      withinBound &= !fold.exceeds(after);
+    }
+    if (differs) {
+      Bytes.putLong(entry, 0, key);
+      frozen.put(found, entry, 0, Long.BYTES, entry, Long.BYTES, width * Long.BYTES);
+      if (lifetime == Lifetime.JOB && width == 1) {
+        changed.add(key);
+      }
+    }
+    return withinBound;
+  }
+
+  @Override
+  public synchronized Snapshot snapshot(int table, int partition) {
+    return chain.next(changed.toArray()).asSnapshot(table, partition);
+  }
+
+  @Override
+  public synchronized void restore(InputStream segment) throws IOException {
+    LogSegment.read(segment, width, frozen, changed, () -> frozen.clean(0));
+  }
+
+  @Override
+  public long bytes() {
+    return frozen.bytes() + updates.bytes() + removals.bytes() + changed.bytes();
+  }
+}

@@ -1,0 +1,120 @@
+package tessera.core.table.log;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import tessera.core.table.partition.Segment;
+import tessera.core.table.primitive.LongList;
+
+/**
+ * The saved form of a {@link LogMap}: each segment is a stretch of its log. A segment goes when the
+ * log's tail has passed it, and a run of small recent ones is written again as one. If that still
+ * leaves too many, as in a table that only grows, the chain asks for the tail to be moved on.
+ */
+final class LogChain {
+  private static final int WANTED_SEGMENTS = 160;
+
+  /** The fewest older segments worth writing again. */
+  private static final int MIN_RUN = 7;
+
+  /** A run is at most this fraction of the log, or the least size if that is more. */
+  private static final int RUN_FRACTION = 32;
+
+  private static final int LEAST_RUN_LIMIT_BYTES = 64 << 10;
+
+  private record Stretch(long from, long to, long bytes) {}
+
+  private final LogMap map;
+  private final List<Stretch> stretches = new ArrayList<>();
+  private long savedTo;
+  private long savedBytes;
+
+  /** Whether the newest segment lists changed keys, which a quiet round must then take back. */
+  private boolean savedChanges;
+
+  LogChain(LogMap map) {
+    this.map = map;
+  }
+
+  /** Where the tail should get to, for the chain to be short enough. */
+  long wantedTail() {
+    int excess = stretches.size() - WANTED_SEGMENTS;
+    return excess > 0 ? stretches.get(excess - 1).to() : 0;
+  }
+
+  /**
+   * Applies a saved segment as a stretch of its own, so that the chain goes on from the saved one.
+   * Nothing is cleaned meanwhile: a record that moved would be in a stretch whose segment lacks it.
+   */
+  void restore(InputStream segment) throws IOException {
+    LogSegment.read(segment, 0, map, new LongList(), () -> {});
+    map.seal();
+    map.forgetWork();
+    stretches.add(new Stretch(savedTo, map.log().head(), map.appendedBytes() - savedBytes));
+    savedTo = map.log().head();
+    savedBytes = map.appendedBytes();
+  }
+
+  /** A saved stretch once more, less what has been replaced since. */
+  Segment again(int position) {
+    Stretch stretch = stretches.get(position);
+    Log log = map.log();
+    Log pinned = log.pin(Math.max(stretch.from(), log.tail()), Math.max(stretch.to(), log.tail()));
+    return new Segment(
+        0, 0, out -> LogSegment.write(pinned, stretch.bytes(), new long[0], out), log::unpin);
+  }
+
+  /** The next segment, which also lists the keys that the last round changed. */
+  Segment next(long[] changed) {
+    Log log = map.log();
+    map.seal();
+    int dropsOldest = 0;
+    while (!stretches.isEmpty() && stretches.getFirst().to() <= log.tail()) {
+      stretches.removeFirst();
+      dropsOldest++;
+    }
+    long from = Math.max(savedTo, log.tail());
+    long bytes = Math.min(map.appendedBytes() - savedBytes, log.recordBytes());
+    savedTo = log.head();
+    savedBytes = map.appendedBytes();
+    if (from == log.head() && changed.length == 0 && !savedChanges) {
+      return new Segment(dropsOldest, 0, _ -> {}, () -> {});
+    }
+    savedChanges = changed.length > 0;
+    int dropsNewest = runToReplace(bytes);
+    for (int i = 0; i < dropsNewest; i++) {
+      Stretch replaced = stretches.removeLast();
+      from = Math.max(replaced.from(), log.tail());
+      bytes += replaced.bytes();
+    }
+    stretches.add(new Stretch(from, log.head(), bytes));
+    Log pinned = log.pin(from, log.head());
+    long expectedBytes = bytes;
+    return new Segment(
+        dropsOldest,
+        dropsNewest,
+        out -> LogSegment.write(pinned, expectedBytes, changed, out),
+        log::unpin);
+  }
+
+  /**
+   * The longest run whose oldest segment is at most a quarter of it, so rewriting makes headway.
+   */
+  private int runToReplace(long newBytes) {
+    long limit = Math.max(LEAST_RUN_LIMIT_BYTES, map.log().recordBytes() / RUN_FRACTION);
+    long total = newBytes;
+    int longest = 0;
+    for (int run = 1; run <= stretches.size(); run++) {
+      long oldest = stretches.get(stretches.size() - run).bytes();
+      total += oldest;
+      if (total > limit) {
+        break;
+      }
+      if (run >= MIN_RUN && 4 * oldest <= total) {
+        longest = run;
+      }
+    }
+    return longest;
+  }
+}

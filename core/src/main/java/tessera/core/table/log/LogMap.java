@@ -1,0 +1,234 @@
+package tessera.core.table.log;
+
+import java.util.function.LongConsumer;
+import tessera.api.Partitioner;
+import tessera.core.table.primitive.Bytes;
+import tessera.core.table.primitive.LongList;
+import tessera.core.table.primitive.LongMap;
+
+/**
+ * A map of encoded keys and values, held as a {@link Log} that is also what gets saved. Records
+ * before the <em>seal</em> are in some snapshot and never change but for their state; a new value
+ * for one is appended. {@link #clean} copies live records from the tail to the head, which frees
+ * memory and old segments alike. Any number of threads may read while none writes.
+ */
+final class LogMap {
+  private static final long SEED = LongMap.INDEX_SEED;
+
+  private static final int TOLERATED_GARBAGE_BYTES = 4 << 10;
+
+  /** How many live bytes cleaning may copy for each that was written or became garbage. */
+  private static final int CLEANING_RATE = 2;
+
+  private final Log log = new Log();
+  private final LogIndex index = new LogIndex(log);
+  private final LongList justReplaced = new LongList();
+
+  /** Negative until the first snapshot, and until then a removal needs no record. */
+  private long seal = -1;
+
+  private long size;
+  private long liveBytes;
+  private long appendedBytes;
+  private long workSinceCleaning;
+
+  Log log() {
+    return log;
+  }
+
+  long size() {
+    return size;
+  }
+
+  /** How many bytes were ever appended. */
+  long appendedBytes() {
+    return appendedBytes;
+  }
+
+  long bytes() {
+    return log.bytes() + index.bytes() + justReplaced.bytes();
+  }
+
+  /** The address of the key's record, or {@link LogIndex#ABSENT}. */
+  long find(byte[] key, int from, int length) {
+    return index.find(hash(key, from, length), key, from, length);
+  }
+
+  /** As for the key's eight little-endian bytes. */
+  long find(long key) {
+    return index.find(hash(key), key);
+  }
+
+  /** As {@link #find} for each of some long keys, and faster. The array has one spare element. */
+  long[] findAll(long[] keys, int from, int to) {
+    long[] found = new long[to - from + 1];
+    for (int i = from; i < to; i++) {
+      found[i - from] = hash(keys[i]);
+    }
+    index.findCandidates(found, to - from);
+    for (int i = from; i < to; i++) {
+      long address = found[i - from];
+      if (address != LogIndex.ABSENT && keyAt(address) != keys[i]) {
+        found[i - from] = find(keys[i]);
+      }
+    }
+    return found;
+  }
+
+  /** The key of a record, in a map of long keys. */
+  long keyAt(long address) {
+    byte[] slab = log.slab(address);
+    return Bytes.getLong(slab, LogRecord.keyAt(slab, Log.offset(address)));
+  }
+
+  private static long hash(long key) {
+    return Partitioner.mix((SEED + Long.BYTES) ^ key);
+  }
+
+  /**
+   * Sets a key's value.
+   *
+   * @param found what {@link #find} has just returned for the key
+   */
+  void put(
+      long found,
+      byte[] key,
+      int keyAt,
+      int keyLength,
+      byte[] value,
+      int valueAt,
+      int valueLength) {
+    if (found != LogIndex.ABSENT && found >= seal) {
+      byte[] slab = log.slab(found);
+      int at = Log.offset(found);
+      if (LogRecord.valueLength(slab, at) == valueLength) {
+        System.arraycopy(value, valueAt, slab, LogRecord.valueAt(slab, at), valueLength);
+        return;
+      }
+    }
+    long address = append(LogRecord.LIVE, key, keyAt, keyLength, valueLength);
+    byte[] slab = log.slab(address);
+    System.arraycopy(
+        value, valueAt, slab, LogRecord.valueAt(slab, Log.offset(address)), valueLength);
+    liveBytes += LogRecord.sizeFor(keyLength, valueLength);
+    if (found == LogIndex.ABSENT) {
+      index.insert(hash(key, keyAt, keyLength), address);
+      size++;
+    } else {
+      index.move(hash(key, keyAt, keyLength), found, address);
+      retire(found);
+    }
+  }
+
+  void remove(byte[] key, int keyAt, int keyLength) {
+    long found = find(key, keyAt, keyLength);
+    if (found == LogIndex.ABSENT) {
+      return;
+    }
+    index.remove(hash(key, keyAt, keyLength), found);
+    size--;
+    retire(found);
+    if (seal >= 0) {
+      append(LogRecord.REMOVAL, key, keyAt, keyLength, 0);
+    }
+  }
+
+  private long append(int state, byte[] key, int keyAt, int keyLength, int valueLength) {
+    int recordSize = LogRecord.sizeFor(keyLength, valueLength);
+    long address = log.append(recordSize);
+    byte[] slab = log.slab(address);
+    LogRecord.writeHeader(slab, Log.offset(address), state, keyLength, valueLength);
+    System.arraycopy(key, keyAt, slab, LogRecord.keyAt(slab, Log.offset(address)), keyLength);
+    appendedBytes += recordSize;
+    workSinceCleaning += recordSize;
+    return address;
+  }
+
+  private void retire(long address) {
+    byte[] slab = log.slab(address);
+    int at = Log.offset(address);
+    liveBytes -= LogRecord.size(slab, at);
+    workSinceCleaning += LogRecord.size(slab, at);
+    LogRecord.setState(slab, at, address < seal ? LogRecord.JUST_REPLACED : LogRecord.REPLACED);
+    if (address < seal) {
+      justReplaced.add(address);
+    }
+  }
+
+  /** Visits the address of each live record. */
+  void forEach(LongConsumer visitor) {
+    for (long at = log.firstFrom(log.tail()); at < log.head(); at = log.after(at)) {
+      if (LogRecord.state(log.slab(at), Log.offset(at)) == LogRecord.LIVE) {
+        visitor.accept(at);
+      }
+    }
+  }
+
+  void clear() {
+    if (log.recordBytes() > 0) {
+      log.clear();
+      index.clear();
+      size = 0;
+      liveBytes = 0;
+      workSinceCleaning = 0;
+    }
+  }
+
+  /**
+   * Moves the tail on while a third of the log is garbage, or while it is before an address. It
+   * works only in proportion to the writes since it last did, so no round pays for the whole map.
+   */
+  void clean(long wantedTail) {
+    long budget = CLEANING_RATE * workSinceCleaning;
+    long head = log.head();
+    workSinceCleaning = 0;
+    while (budget > 0
+        && log.firstFrom(log.tail()) < head
+        && (log.tail() < wantedTail
+            || log.recordBytes() - liveBytes > liveBytes / 2 + TOLERATED_GARBAGE_BYTES)) {
+      long oldest = log.firstFrom(log.tail());
+      byte[] slab = log.slab(oldest);
+      int at = Log.offset(oldest);
+      int recordSize = LogRecord.size(slab, at);
+      if (LogRecord.state(slab, at) == LogRecord.LIVE) {
+        long moved = log.append(recordSize);
+        System.arraycopy(slab, at, log.slab(moved), Log.offset(moved), recordSize);
+        index.move(
+            hash(slab, LogRecord.keyAt(slab, at), LogRecord.keyLength(slab, at)), oldest, moved);
+        appendedBytes += recordSize;
+        budget -= recordSize;
+      }
+      log.dropOldest();
+    }
+  }
+
+  /** Keeps the writes so far from counting towards the next {@link #clean}. */
+  void forgetWork() {
+    workSinceCleaning = 0;
+  }
+
+  /** Seals all that is in the log now. The previous snapshot must have been written. */
+  void seal() {
+    for (int i = 0; i < justReplaced.size(); i++) {
+      long address = justReplaced.get(i);
+      if (address >= log.tail()) {
+        LogRecord.setState(log.slab(address), Log.offset(address), LogRecord.REPLACED);
+      }
+    }
+    justReplaced.clear();
+    seal = log.head();
+  }
+
+  static long hash(byte[] key, int from, int length) {
+    long hash = SEED + length;
+    int at = from;
+    for (; at + Long.BYTES <= from + length; at += Long.BYTES) {
+      hash = Partitioner.mix(hash ^ Bytes.getLong(key, at));
+    }
+    long rest = 0;
+    for (; at < from + length; at++) {
+      rest = rest << 8 | (key[at] & 0xff);
+    }
+    return length % Long.BYTES == 0 ? hash : Partitioner.mix(hash ^ rest);
+  }
+}

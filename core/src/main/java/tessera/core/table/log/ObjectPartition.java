@@ -1,0 +1,181 @@
+package tessera.core.table.log;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Lifetime;
+import tessera.api.ObjectTable;
+import tessera.core.step.Snapshot;
+import tessera.core.table.partition.TablePartition;
+
+/** A partition of any keys and values. They stay encoded, except while two values merge. */
+public final class ObjectPartition<K, V> implements TablePartition {
+  private static final int LEAST_BIN_BYTES = 64 << 10;
+
+  /** How much a bin grows before it is combined again, so that all combining takes linear time. */
+  private static final int GROWTH = 3;
+
+  private static final int MAX_GROWTH_BYTES = 256 << 20;
+
+  private final ObjectTable<K, V> table;
+  private final LogMap frozen = new LogMap();
+  private final LogChain chain = new LogChain(frozen);
+
+  /**
+   * This round's writes, by shard of the index (radix partitioning). A write is only appended. A
+   * bin is combined when it has grown enough, and at the commit, while it and its shard are in the
+   * cache.
+   */
+  private final @Nullable WriteBuffer[] bins = new WriteBuffer[LogIndex.SHARDS];
+
+  /** The length at which each bin is next combined, if that is more than the least. */
+  private final int[] limits = new int[LogIndex.SHARDS];
+
+  private final WriteCombiner<K, V> combiner;
+  private boolean keeping;
+
+  public ObjectPartition(ObjectTable<K, V> table) {
+    this.table = table;
+    combiner = new WriteCombiner<>(table);
+  }
+
+  @Override
+  public long size() {
+    return frozen.size();
+  }
+
+  /** A copy of the key's frozen value. */
+  public @Nullable V get(byte[] key) {
+    long address = frozen.find(key, 0, key.length);
+    return address == LogIndex.ABSENT ? null : valueOf(address);
+  }
+
+  /** The same, still encoded and not copied: the buffer's remaining bytes, for this round only. */
+  public @Nullable ByteBuffer getEncoded(byte[] key, int keyAt, int keyLength) {
+    long address = frozen.find(key, keyAt, keyLength);
+    if (address == LogIndex.ABSENT) {
+      return null;
+    }
+    byte[] slab = frozen.log().slab(address);
+    int from = LogRecord.valueAt(slab, Log.offset(address));
+    return ByteBuffer.wrap(slab, from, LogRecord.valueLength(slab, Log.offset(address)));
+  }
+
+  public void forEach(BiConsumer<K, V> visitor) {
+    frozen.forEach(
+        address -> {
+          byte[] slab = frozen.log().slab(address);
+          int at = Log.offset(address);
+          K key =
+              table
+                  .keyCodec()
+                  .decode(slab, LogRecord.keyAt(slab, at), LogRecord.keyLength(slab, at));
+          visitor.accept(key, valueOf(address));
+        });
+  }
+
+  /** Adds the rest of a message, which is writes as a {@link WriteBuffer} holds them. */
+  public synchronized void receive(ByteBuffer writes) {
+    byte[] bytes = writes.array();
+    int end = writes.arrayOffset() + writes.limit();
+    for (int at = writes.arrayOffset() + writes.position(), size; at < end; at += size) {
+      size = WriteBuffer.checkedSize(bytes, at, end);
+      int shard = LogIndex.shard(WriteBuffer.hash(bytes, at));
+      WriteBuffer bin = bins[shard];
+      if (bin == null) {
+        bin = new WriteBuffer();
+        bins[shard] = bin;
+      }
+      if (bin.length() + size > Math.max(LEAST_BIN_BYTES, limits[shard])) {
+        combiner.combine(bin);
+        long length = bin.length() + size;
+        limits[shard] = Math.toIntExact(Math.min(GROWTH * length, length + MAX_GROWTH_BYTES));
+      }
+      bin.append(bytes, at, size);
+    }
+  }
+
+  @Override
+  public synchronized void keep() {
+    keeping = true;
+  }
+
+  @Override
+  public synchronized boolean commit() {
+    if (table.lifetime() == Lifetime.ROUND && !keeping) {
+      frozen.clear();
+    }
+    keeping = false;
+    for (WriteBuffer bin : bins) {
+      if (bin != null) {
+        combiner.forEachKey(bin, this::commitKey);
+        bin.endRound();
+      }
+    }
+    Arrays.fill(limits, 0);
+    combiner.endRound();
+    frozen.clean(chain.wantedTail());
+    return true;
+  }
+
+  private void commitKey(WriteCombiner<K, V>.Group key) {
+    byte[] bytes = key.array();
+    if (key.isOnlyRemoved()) {
+      frozen.remove(bytes, key.keyAt(), key.keyLength());
+      return;
+    }
+    long found = frozen.find(bytes, key.keyAt(), key.keyLength());
+    boolean present = found != LogIndex.ABSENT;
+    key.resolve(present && !key.replaces() ? valueOf(found) : null);
+    // A write that changes nothing, such as a URL found again, leaves nothing to save.
+    if (!present || !holds(found, key.value(), key.valueAt(), key.valueLength())) {
+      frozen.put(
+          found,
+          bytes,
+          key.keyAt(),
+          key.keyLength(),
+          key.value(),
+          key.valueAt(),
+          key.valueLength());
+    }
+  }
+
+  private boolean holds(long address, byte[] value, int at, int length) {
+    byte[] slab = frozen.log().slab(address);
+    int from = LogRecord.valueAt(slab, Log.offset(address));
+    int to = from + LogRecord.valueLength(slab, Log.offset(address));
+    return Arrays.equals(slab, from, to, value, at, at + length);
+  }
+
+  private V valueOf(long address) {
+    byte[] slab = frozen.log().slab(address);
+    int at = Log.offset(address);
+    return table
+        .valueCodec()
+        .decode(slab, LogRecord.valueAt(slab, at), LogRecord.valueLength(slab, at));
+  }
+
+  @Override
+  public synchronized Snapshot snapshot(int table, int partition) {
+    return chain.next(new long[0]).asLastingSnapshot(table, partition);
+  }
+
+  @Override
+  public synchronized void restore(InputStream segment) throws IOException {
+    chain.restore(segment);
+  }
+
+  @Override
+  public synchronized Snapshot renew(int table, int partition, int position) {
+    return chain.again(position).asRenewal(table, partition, position);
+  }
+
+  @Override
+  public long bytes() {
+    long pending = Arrays.stream(bins).mapToLong(bin -> bin == null ? 0 : bin.bytes()).sum();
+    return frozen.bytes() + pending + combiner.bytes();
+  }
+}

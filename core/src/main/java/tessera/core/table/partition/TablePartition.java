@@ -1,0 +1,41 @@
+package tessera.core.table.partition;
+
+import java.io.IOException;
+import java.io.InputStream;
+import tessera.core.step.Snapshot;
+
+/**
+ * One partition of one table: a frozen version, which any thread may read between commits, and a
+ * pending one, which is guarded by the partition's monitor.
+ */
+public interface TablePartition {
+  /** How many entries the frozen version holds. */
+  long size();
+
+  /** Makes the next commit keep the frozen entries, even in a table of one round. */
+  void keep();
+
+  /**
+   * Makes the pending version the frozen one.
+   *
+   * @return false if an exact sum now holds a value past its bound
+   */
+  boolean commit();
+
+  /**
+   * Pins the frozen version, under this partition's numbers. The previous snapshot must have been
+   * written.
+   */
+  Snapshot snapshot(int table, int partition);
+
+  /** Applies a segment that a snapshot wrote, or throws if it is malformed. */
+  void restore(InputStream segment) throws IOException;
+
+  /** Roughly; callable from any thread. */
+  long bytes();
+
+  /** See {@link tessera.core.step.TableState#renew}. */
+  default Snapshot renew(int table, int partition, int position) {
+    throw new IllegalStateException("table " + table + " has no lasting chains");
+  }
+}

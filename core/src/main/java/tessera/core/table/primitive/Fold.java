@@ -1,0 +1,183 @@
+package tessera.core.table.primitive;
+
+import java.util.function.LongBinaryOperator;
+import tessera.api.Merge;
+
+/**
+ * A merge, on the 64 bits that a value is stored and sent as. Longs are their own bits. An exact
+ * sum's are fixed point, and those of a least or greatest double are ordered as signed longs, so
+ * most merges of doubles are merges of longs.
+ */
+public final class Fold {
+  /** What {@link #apply} does, for loops that want to choose once. */
+  public enum Kind {
+    ADD,
+    MIN,
+    MAX,
+    ADD_DOUBLES,
+    CUSTOM
+  }
+
+  /** An exact sum's unit is 2^-60 of its bound: twice the bound, held and sent, still fits. */
+  private static final int EXACT_BITS = 60;
+
+  private final String name;
+  private final Kind kind;
+  private final long identity;
+  private final LongBinaryOperator operator;
+  private final double bound;
+  private final double scale;
+  private final double unit;
+  private final double limit;
+
+  /** Whether values are the raw bits of doubles, which are not ordered as longs are. */
+  private final boolean rawDoubles;
+
+  private Fold(String name, Kind kind, long identity, LongBinaryOperator operator, double bound) {
+    this(name, kind, identity, operator, bound, kind == Kind.ADD_DOUBLES);
+  }
+
+  private Fold(
+      String name,
+      Kind kind,
+      long identity,
+      LongBinaryOperator operator,
+      double bound,
+      boolean rawDoubles) {
+    this.rawDoubles = rawDoubles;
+    this.name = name;
+    this.kind = kind;
+    this.identity = identity;
+    this.operator = operator;
+    this.bound = bound;
+    scale =
+        bound == 0 ? 0 : Math.scalb(1.0, EXACT_BITS - 1 - Math.getExponent(Math.nextDown(bound)));
+    unit = 1 / scale;
+    limit = Math.rint(2 * bound * scale);
+  }
+
+  /** The name, of a table or an aggregate, is for errors. */
+  public static Fold ofLongs(String name, Merge.OfLongs merge) {
+    return switch (merge) {
+      case Merge.Basic.SUM -> new Fold(name, Kind.ADD, 0, Long::sum, 0);
+      case Merge.Basic.MIN -> new Fold(name, Kind.MIN, Long.MAX_VALUE, Math::min, 0);
+      case Merge.Basic.MAX -> new Fold(name, Kind.MAX, Long.MIN_VALUE, Math::max, 0);
+      case Merge.CustomLongs custom ->
+          new Fold(name, Kind.CUSTOM, custom.identity(), custom.operator(), 0);
+    };
+  }
+
+  /** The name, of a table or an aggregate, is for errors. */
+  public static Fold ofDoubles(String name, Merge.OfDoubles merge) {
+    return switch (merge) {
+      case Merge.Basic.SUM -> new Fold(name, Kind.ADD_DOUBLES, 0, Fold::addDoubles, 0);
+      case Merge.Basic.MIN ->
+          new Fold(name, Kind.MIN, ordered(raw(Double.POSITIVE_INFINITY)), Math::min, 0);
+      case Merge.Basic.MAX ->
+          new Fold(name, Kind.MAX, ordered(raw(Double.NEGATIVE_INFINITY)), Math::max, 0);
+      case Merge.ExactSum exact -> new Fold(name, Kind.ADD, 0, Long::sum, exact.bound());
+      case Merge.CustomDoubles custom ->
+          new Fold(
+              name,
+              Kind.CUSTOM,
+              raw(custom.identity()),
+              (a, b) -> raw(custom.operator().applyAsDouble(cooked(a), cooked(b))),
+              0,
+              true);
+    };
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  public long identity() {
+    return identity;
+  }
+
+  public long apply(long bits, long other) {
+    if (kind == Kind.ADD) {
+      return bits + other;
+    } else if (kind == Kind.MIN) {
+      return Math.min(bits, other);
+    } else if (kind == Kind.MAX) {
+      return Math.max(bits, other);
+    }
+    return kind == Kind.ADD_DOUBLES ? addDoubles(bits, other) : operator.applyAsLong(bits, other);
+  }
+
+  /** Compares the numbers that two values stand for. */
+  public int compare(long bits, long other) {
+    return rawDoubles ? Long.compare(ordered(bits), ordered(other)) : Long.compare(bits, other);
+  }
+
+  /** The bits of an update to a merge of doubles. Throws if an exact sum cannot take it. */
+  public long toBits(double value) {
+    if (isExact()) {
+      double units = Math.rint(value * scale);
+      if (!(Math.abs(units) <= limit)) {
+        throw pastBound("was sent " + value);
+      }
+      return (long) units;
+    }
+    if (kind != Kind.MIN && kind != Kind.MAX) {
+      return raw(value);
+    }
+    // As with Math.min and Math.max, NaN beats everything.
+    return Double.isNaN(value)
+        ? (kind == Kind.MIN ? Long.MIN_VALUE : Long.MAX_VALUE)
+        : ordered(raw(value));
+  }
+
+  public double toDouble(long bits) {
+    if (isExact()) {
+      return bits * unit;
+    }
+    return cooked(kind == Kind.MIN || kind == Kind.MAX ? ordered(bits) : bits);
+  }
+
+  /** Whether this is an exact sum, whose senders must total the magnitudes of their bits. */
+  public boolean isExact() {
+    return scale != 0;
+  }
+
+  /** Whether a value, or a total of magnitudes, is more than an exact sum may reach. */
+  public boolean exceeds(long bits) {
+    return isExact() && (bits > (long) limit || bits < -(long) limit);
+  }
+
+  /** Throws if a round's total of magnitudes is past the bound. */
+  public void check(long magnitude) {
+    if (exceeds(magnitude)) {
+      throw pastBound("went past twice that");
+    }
+  }
+
+  /** Adds two magnitudes. It sticks at the greatest long, so the order cannot matter. */
+  public static long addMagnitudes(long magnitude, long other) {
+    long sum = magnitude + other;
+    return sum < 0 ? Long.MAX_VALUE : sum;
+  }
+
+  private ArithmeticException pastBound(String what) {
+    return new ArithmeticException(
+        "\"" + name + "\" is an exact sum with the bound " + bound + ", and " + what);
+  }
+
+  private static long addDoubles(long bits, long other) {
+    return raw(cooked(bits) + cooked(other));
+  }
+
+  /** Its own inverse. */
+  private static long ordered(long bits) {
+    return bits ^ ((bits >> 63) >>> 1);
+  }
+
+  private static long raw(double value) {
+    return Double.doubleToRawLongBits(value);
+  }
+
+  private static double cooked(long bits) {
+    return Double.longBitsToDouble(bits);
+  }
+}

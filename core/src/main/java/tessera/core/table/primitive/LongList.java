@@ -1,0 +1,40 @@
+package tessera.core.table.primitive;
+
+import java.util.Arrays;
+
+/** A growing list of unboxed longs. */
+public final class LongList {
+  private long[] values = new long[8];
+  private int size;
+
+  public int size() {
+    return size;
+  }
+
+  public long get(int index) {
+    return values[index];
+  }
+
+  public void add(long value) {
+    if (size == values.length) {
+      values = Arrays.copyOf(values, Math.addExact(size, size / 2));
+    }
+    values[size++] = value;
+  }
+
+  /** Keeps its room unless that was mostly unused. */
+  public void clear() {
+    if (values.length > 1024 && size < values.length / 16) {
+      values = new long[values.length / 4];
+    }
+    size = 0;
+  }
+
+  public long[] toArray() {
+    return Arrays.copyOf(values, size);
+  }
+
+  public long bytes() {
+    return (long) Long.BYTES * values.length;
+  }
+}

@@ -1,0 +1,315 @@
+package tessera.core.table.primitive;
+
+import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
+import tessera.api.Partitioner;
+
+/**
+ * A map from longs to a fixed number of longs, for what lasts one round. Each key lies just before
+ * its value, so a lookup is one cache miss. Key 0 marks a free slot, and has a slot of its own.
+ */
+public final class LongMap {
+  /** With the length of a key added, the seed of the hash in a table's index. */
+  public static final long INDEX_SEED = 0x2545f4914f6cdd1dL;
+
+  private static final int MIN_CAPACITY = 8;
+  private static final int BATCH = 256;
+
+  /** Fewer keys than this are not worth a pass of their own. */
+  private static final int LEAST_PASS = 16;
+
+  /** A map up to this size is taken to be in the cache already. */
+  private static final int CACHED_LONGS = 4 << 10;
+
+  /**
+   * What a map is for. Each use hashes in its own way: entries that leave one map in slot order
+   * would otherwise pile up in a corner of the next.
+   */
+  public enum Use {
+    COMBINING(0x9e3779b97f4a7c15L),
+    /** Hashes as a table's index does, so that slot order visits one shard of that at a time. */
+    PENDING(INDEX_SEED + Long.BYTES),
+    PUTTING(0xd6e8feb86659fd93L),
+    CACHING(0xa0761d6478bd642fL);
+
+    private final long seed;
+
+    Use(long seed) {
+      this.seed = seed;
+    }
+  }
+
+  private final long seed;
+  private final int stride;
+  private long[] slots = {};
+  private int shift;
+  private int end;
+  private int room;
+  private int size;
+  private int peak;
+  private boolean hasZero;
+
+  // For each entry of a batch that is not merged yet: where it is, and the slot to try next.
+  private int[] waiting = {};
+  private int[] places = {};
+
+  /** Written only so that the loads that warm the cache are not optimised away. */
+  long warmed;
+
+  public LongMap(Use use, int width) {
+    seed = use.seed;
+    stride = 1 + width;
+  }
+
+  /** How many entries fit before a map needs more than about this many bytes. */
+  public static int entriesWithin(long bytes, int width) {
+    long capacity = Long.highestOneBit(Math.min(bytes / Long.BYTES, 1 << 29) / (1 + width));
+    return roomIn((int) Math.max(MIN_CAPACITY, capacity));
+  }
+
+  private static int roomIn(int capacity) {
+    return (int) (capacity * 5L / 8);
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** The keys and values, at the places that other methods return. Adding may replace it. */
+  public long[] slots() {
+    return slots;
+  }
+
+  /** The place of the key, which its value follows, or -1. */
+  public int find(long key) {
+    if (key == 0) {
+      return hasZero ? end : -1;
+    }
+    if (size == 0) {
+      return -1;
+    }
+    int at = probe(key);
+    return slots[at] == 0 ? -1 : at;
+  }
+
+  /** The place of the key; its complement if the key is new, and its value still undefined. */
+  public int add(long key) {
+    if (size >= room) {
+      grow();
+    }
+    int at = key == 0 ? end : probe(key);
+    if (key == 0 ? hasZero : slots[at] != 0) {
+      return at;
+    }
+    hasZero |= key == 0;
+    slots[at] = key;
+    size++;
+    return ~at;
+  }
+
+  /** Merges the entries at the front of an array, each a key followed by its value. */
+  public void mergeAll(long[] entries, int count, Fold fold) {
+    for (int done = 0; done < count; done += BATCH) {
+      int batch = Math.min(BATCH, count - done);
+      if (slots.length > CACHED_LONGS && batch >= LEAST_PASS) {
+        mergeInPasses(entries, done * stride, batch, fold);
+      } else {
+        for (int i = done; i < done + batch; i++) {
+          merge(entries, i * stride, fold);
+        }
+      }
+    }
+  }
+
+  private void merge(long[] entries, int entry, Fold fold) {
+    int at = add(entries[entry]);
+    for (int i = 1; i < stride; i++) {
+      if (at < 0) {
+        slots[~at + i] = entries[entry + i];
+      } else {
+        slots[at + i] = fold.apply(slots[at + i], entries[entry + i]);
+      }
+    }
+  }
+
+  /**
+   * A probing loop mispredicts its branches, and so takes cache misses one at a time. Here one pass
+   * loads the slots, and each later one tries one slot for every key that is left, without a
+   * branch.
+   */
+  private void mergeInPasses(long[] entries, int start, int count, Fold fold) {
+    while (stride == 2 && size + count > room) {
+      grow();
+    }
+    int left = findHomes(entries, start, count, fold);
+    warm(left);
+    while (left >= LEAST_PASS && stride == 2 && fold.kind() != Fold.Kind.CUSTOM) {
+      left = tryOneSlotEach(entries, left, fold);
+    }
+    for (int i = 0; i < left; i++) {
+      merge(entries, waiting[i], fold);
+    }
+  }
+
+  private int findHomes(long[] entries, int start, int count, Fold fold) {
+    if (waiting.length == 0) {
+      waiting = new int[BATCH];
+      places = new int[BATCH];
+    }
+    int left = 0;
+    for (int entry = start; entry < start + count * stride; entry += stride) {
+      if (entries[entry] == 0) {
+        merge(entries, entry, fold);
+      } else {
+        waiting[left] = entry;
+        places[left++] = home(entries[entry]);
+      }
+    }
+    return left;
+  }
+
+  /** The second load is for a probe that runs into the next cache line. */
+  private void warm(int count) {
+    long[] cells = slots;
+    long seen = 0;
+    for (int i = 0; i < count; i++) {
+      seen += cells[places[i]] + cells[Math.min(places[i] + 5, end)];
+    }
+    warmed = seen;
+  }
+
+  /** Returns how many entries found another key in their slot. The masks are all ones or zero. */
+  private int tryOneSlotEach(long[] entries, int count, Fold fold) {
+    long[] cells = slots;
+    int left = 0;
+    int added = 0;
+    for (int i = 0; i < count; i++) {
+      int entry = waiting[i];
+      int at = places[i];
+      long key = entries[entry];
+      long held = cells[at];
+      long used = (held | -held) >> 63;
+      long taken = used & ((held ^ key) | -(held ^ key)) >> 63;
+      long before = cells[at + 1];
+      long value = entries[entry + 1];
+      long merged = (fold.apply(before, value) & used) | (value & ~used);
+      cells[at] = held | (key & ~used);
+      cells[at + 1] = (before & taken) | (merged & ~taken);
+      waiting[left] = entry;
+      places[left] = (at + 2) & (end - 1);
+      left -= (int) taken;
+      added -= (int) ~used;
+    }
+    size += added;
+    return left;
+  }
+
+  /** Sets the value of an entry's key to the entry's, unless it already has a greater one. */
+  public void putIfGreater(long[] entries, int entry, Fold fold) {
+    int at = add(entries[entry]);
+    int order = at < 0 ? 1 : 0;
+    for (int i = 1; i < stride && order == 0; i++) {
+      order = fold.compare(entries[entry + i], slots[at + i]);
+    }
+    if (order > 0) {
+      System.arraycopy(entries, entry, slots, at < 0 ? ~at : at, stride);
+    }
+  }
+
+  /** The place of the first key at or after this one, or -1. Start from 0. */
+  public int firstFrom(int place) {
+    int at = size == 0 ? end : place;
+    while (at < end && slots[at] == 0) {
+      at += stride;
+    }
+    return at < end || (at == end && hasZero) ? at : -1;
+  }
+
+  /** The place of the key after this one, or -1. */
+  public int after(int place) {
+    return firstFrom(place + stride);
+  }
+
+  /** Hands over every entry, a batch at a time at the front of an array, and clears. */
+  public void drain(ObjIntConsumer<long[]> sink) {
+    if (size == 0) {
+      return;
+    }
+    long[] batch = new long[Math.clamp(2 * BATCH / stride, 1, size) * stride];
+    int length = 0;
+    for (int at = firstFrom(0); at >= 0; at = after(at)) {
+      for (int i = 0; i < stride; i++) {
+        batch[length++] = slots[at + i];
+      }
+      if (length == batch.length) {
+        sink.accept(batch, length / stride);
+        length = 0;
+      }
+    }
+    sink.accept(batch, length / stride);
+    clear();
+  }
+
+  public void clear() {
+    if (size > 0) {
+      Arrays.fill(slots, 0);
+    }
+    peak = Math.max(peak, size);
+    size = 0;
+    hasZero = false;
+  }
+
+  /** Clears, and shrinks if this round needed little, so that small rounds sweep little. */
+  public void endRound() {
+    int most = Math.max(peak, size);
+    if (most > 0 && most < room / 16) {
+      allocate(Math.max(MIN_CAPACITY, 8 * Integer.highestOneBit(most)));
+      size = 0;
+    }
+    clear();
+    peak = 0;
+  }
+
+  public long bytes() {
+    return (long) Long.BYTES * slots.length;
+  }
+
+  private int home(long key) {
+    return (int) (Long.reverseBytes(Partitioner.mix(key ^ seed)) >>> shift) * stride;
+  }
+
+  private int probe(long key) {
+    int at = home(key);
+    while (slots[at] != key && slots[at] != 0) {
+      at = at + stride == end ? 0 : at + stride;
+    }
+    return at;
+  }
+
+  private void grow() {
+    long[] old = slots;
+    int oldEnd = end;
+    allocate(Math.max(2, Math.multiplyExact(2, end / stride)));
+    for (int at = 0; at < oldEnd; at += stride) {
+      if (old[at] != 0) {
+        int to = probe(old[at]);
+        if (stride == 2) {
+          slots[to] = old[at];
+          slots[to + 1] = old[at + 1];
+        } else {
+          System.arraycopy(old, at, slots, to, stride);
+        }
+      }
+    }
+    if (hasZero) {
+      System.arraycopy(old, oldEnd, slots, end, stride);
+    }
+  }
+
+  private void allocate(int capacity) {
+    slots = new long[Math.multiplyExact(capacity + 1, stride)];
+    shift = Long.SIZE - Integer.numberOfTrailingZeros(capacity);
+    end = capacity * stride;
+    room = roomIn(capacity);
+  }
+}

@@ -1,0 +1,172 @@
+package tessera.core.task;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.core.spi.Scheduler;
+import tessera.core.step.Aborted;
+import tessera.core.wire.Failure;
+
+/** Tasks that are aborted together, as an epoch's are. Safe to use from any thread. */
+public final class Scope {
+  /** What a task does. */
+  @FunctionalInterface
+  public interface Body {
+    void run() throws IOException;
+  }
+
+  private final Scheduler scheduler;
+  private final Consumer<Failure> onFailure;
+  private final Set<Running> running = new LinkedHashSet<>();
+
+  @SuppressWarnings("UndefinedEquals") // Identity is meant: each wait makes a future of its own.
+  private final Set<CompletableFuture<?>> waits = new LinkedHashSet<>();
+
+  private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+  private volatile boolean aborted;
+
+  private static final class Running {
+    volatile Scheduler.@Nullable Task task;
+  }
+
+  /** What a task throws goes to {@code onFailure}, on the loop. */
+  public Scope(Scheduler scheduler, Consumer<Failure> onFailure) {
+    this.scheduler = scheduler;
+    this.onFailure = onFailure;
+  }
+
+  public long nowNanos() {
+    return scheduler.nowNanos();
+  }
+
+  /** From a task: see {@link Scheduler#renameTask}. */
+  public void renameTask(String name) {
+    scheduler.renameTask(name);
+  }
+
+  /** Starts a task, unless the scope has been aborted. */
+  public void start(String name, Body body) {
+    Running started = new Running();
+    synchronized (this) {
+      if (aborted) {
+        return;
+      }
+      running.add(started);
+    }
+    started.task = scheduler.start(name, () -> run(started, body));
+  }
+
+  /** Runs the action on the loop, unless the scope has been aborted by then. */
+  public void post(Runnable action) {
+    scheduler.post(
+        () -> {
+          if (!aborted) {
+            action.run();
+          }
+        });
+  }
+
+  /** From a task: has the loop begin something, and waits for it to complete the future. */
+  public <T> T call(Consumer<CompletableFuture<T>> onLoop) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    post(() -> onLoop.accept(result));
+    return await(result);
+  }
+
+  /** From a task: waits for the future, or throws {@link Aborted}. */
+  @SuppressWarnings("UndefinedEquals") // See waits.
+  public <T> T await(CompletableFuture<T> future) {
+    CompletableFuture<T> wait = future.copy();
+    synchronized (this) {
+      checkAborted();
+      waits.add(wait);
+    }
+    try {
+      return scheduler.await(wait);
+    } finally {
+      synchronized (this) {
+        waits.remove(wait);
+      }
+      checkAborted();
+    }
+  }
+
+  /** From a task: lets time pass. */
+  public void sleep(Duration delay) {
+    CompletableFuture<Boolean> passed = new CompletableFuture<>();
+    scheduler.schedule(delay, () -> passed.complete(true));
+    await(passed);
+  }
+
+  public void checkAborted() {
+    if (aborted) {
+      throw new Aborted();
+    }
+  }
+
+  /** Unwinds every task at its next wait or check. */
+  public void abort() {
+    List<CompletableFuture<?>> waiting;
+    List<Running> tasks;
+    synchronized (this) {
+      if (aborted) {
+        return;
+      }
+      aborted = true;
+      waiting = List.copyOf(waits);
+      tasks = List.copyOf(running);
+    }
+    waiting.forEach(wait -> wait.completeExceptionally(new Aborted()));
+    for (Running each : tasks) {
+      Scheduler.Task task = each.task;
+      if (task != null) {
+        task.interrupt();
+      }
+    }
+    if (tasks.isEmpty()) {
+      ended.complete(true);
+    }
+  }
+
+  /** Completes, on any thread, once the scope is aborted and its last task has ended. */
+  public CompletableFuture<Boolean> ended() {
+    return ended;
+  }
+
+  /** Reports what a task threw. After an abort, all but violations is fallout. */
+  public void fail(Throwable thrown) {
+    if (thrown instanceof Aborted) {
+      return;
+    }
+    Failure failure = Failure.of(thrown);
+    scheduler.post(
+        () -> {
+          if (!aborted || failure.kind() == Failure.Kind.VIOLATION) {
+            onFailure.accept(failure);
+          }
+        });
+  }
+
+  private void run(Running started, Body body) {
+    try {
+      checkAborted();
+      body.run();
+    } catch (Throwable thrown) {
+      fail(thrown);
+    } finally {
+      boolean last;
+      synchronized (this) {
+        running.remove(started);
+        last = aborted && running.isEmpty();
+      }
+      if (last) {
+        ended.complete(true);
+      }
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/**
+ * What the protocols make of a {@link tessera.core.spi.Scheduler}: tasks that end together with
+ * their epoch, queues of work for a bounded number of them, and the ticks that timeouts count.
+ */
+package tessera.core.task;

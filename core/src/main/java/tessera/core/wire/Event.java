@@ -1,0 +1,41 @@
+package tessera.core.wire;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Something that happened to a job.
+ *
+ * @param serial rises through a job's events, also across a change of leader
+ */
+public record Event(long serial, String kind, List<Field> fields) {
+  /** A named value: text, or a number as JSON writes it. */
+  public record Field(String name, String value, boolean text) {
+    public static Field of(String name, String value) {
+      return new Field(name, value, true);
+    }
+
+    public static Field of(String name, long value) {
+      return new Field(name, Long.toString(value), false);
+    }
+
+    public static Field of(String name, double value) {
+      return new Field(name, Double.toString(value), !Double.isFinite(value));
+    }
+
+    /** A duration in seconds, to the microsecond. */
+    public static Field seconds(String name, long nanos) {
+      return new Field(name, BigDecimal.valueOf(nanos / 1000, 6).toPlainString(), false);
+    }
+  }
+
+  public Optional<String> get(String name) {
+    return fields.stream().filter(field -> field.name.equals(name)).map(Field::value).findFirst();
+  }
+
+  /** One line of JSON, without its newline. */
+  public String toJson() {
+    return Json.of(this).toString();
+  }
+}

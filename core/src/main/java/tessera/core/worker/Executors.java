@@ -1,0 +1,296 @@
+package tessera.core.worker;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.process.ProcessPool;
+import tessera.core.spi.Launcher;
+import tessera.core.task.Ticks;
+import tessera.core.wire.JobSpec;
+import tessera.core.wire.Member;
+import tessera.core.wire.Message;
+import tessera.core.wire.Plan;
+import tessera.core.wire.ProcessExit;
+import tessera.core.wire.Processes;
+import tessera.core.wire.Wire;
+import tessera.core.worker.executor.ExecutorMessage;
+
+/**
+ * A worker's executors: one for each job that the leader asks for, as far as the worker's memory
+ * allows. Lives on the loop.
+ *
+ * <pre>
+ * requested --its reservation is free--> starting --its first report--> ready
+ *     ^--------------------it exits--------'-----------------------------'
+ * </pre>
+ *
+ * <p>Memory is shared out as with Kubernetes' requests and limits. A job with a budget reserves all
+ * of it, and is killed if it takes more. A job without one reserves a little, and may take whatever
+ * the others leave. If those jobs together take too much, the one that is growing is killed.
+ */
+final class Executors {
+  private static final Logger LOG = LoggerFactory.getLogger(Executors.class);
+
+  /** What a JVM may take besides its heap: this, and a tenth of a budget for the collector. */
+  private static final long JVM_BYTES = 256 << 20;
+
+  private static final int RESTART_TICKS = Ticks.PER_SECOND;
+  private static final int RELEASE_MEMORY_TICKS = 5 * Ticks.PER_SECOND;
+
+  /** Growth is measured against a moving average over about this long. */
+  private static final int GROWTH_TICKS = 10 * Ticks.PER_SECOND;
+
+  private final Member worker;
+  private final long memoryBytes;
+  private final ProcessPool pool;
+  private final Runnable onChange;
+  private final Map<Long, Slot> byJob = new TreeMap<>();
+  private long followed;
+  private long lastId;
+  private long tick;
+  private long nextReleaseTick;
+
+  /** {@code onChange} runs when there is something that the leader should hear at once. */
+  Executors(Launcher launcher, WorkerSettings settings, Runnable onChange) {
+    this.onChange = onChange;
+    worker = settings.member();
+    memoryBytes = settings.memoryBytes();
+    pool = new ProcessPool(launcher, Optional.of(options(worker.heapBytes(), false)), 1);
+  }
+
+  void startSpare() {
+    pool.startSpare();
+  }
+
+  void directed(Message.Directive directive) {
+    Processes.Requests requests = directive.executors();
+    if (requests.stamp() < followed) {
+      return;
+    }
+    boolean changed = requests.stamp() > followed;
+    followed = requests.stamp();
+    for (Slot slot : List.copyOf(byJob.values())) {
+      long job = slot.request.job();
+      if (requests.wanted().stream().noneMatch(each -> each.job() == job)) {
+        slot.release(requests.finished().contains(job));
+        if (directive.about(job).isEmpty()) {
+          byJob.remove(job);
+        }
+      }
+    }
+    for (Processes.Request request : requests.wanted()) {
+      Slot slot = byJob.computeIfAbsent(request.job(), _ -> new Slot(request));
+      slot.request = request;
+      slot.requested = true;
+      directive.about(request.job()).ifPresent(job -> slot.directed(directive.mark().term(), job));
+    }
+    startRequested();
+    if (changed) {
+      onChange.run();
+    }
+  }
+
+  void tick() {
+    tick++;
+    pool.tick();
+    byJob.values().forEach(slot -> slot.average += slot.growth() / GROWTH_TICKS);
+    relievePressure();
+    startRequested();
+  }
+
+  List<Message.JobProgress> progress() {
+    return byJob.values().stream().flatMap(slot -> slot.progress.stream()).toList();
+  }
+
+  Processes processes() {
+    return new Processes(
+        pool.pids(),
+        memoryBytes,
+        freeBytes(),
+        followed,
+        byJob.values().stream().map(Slot::report).toList());
+  }
+
+  /** Oldest job first, so that all workers favour the same one. */
+  private void startRequested() {
+    for (Slot slot : byJob.values()) {
+      if (slot.requested
+          && slot.lease == null
+          && tick >= slot.notBeforeTick
+          && (slot.reserved || slot.reservation() <= freeBytes())) {
+        slot.start();
+      }
+    }
+  }
+
+  private long freeBytes() {
+    return Math.max(0, memoryBytes - byJob.values().stream().mapToLong(Slot::charge).sum());
+  }
+
+  /** Idle processes go first, then garbage, and only then a job. */
+  private void relievePressure() {
+    List<Slot> running = byJob.values().stream().filter(slot -> slot.lease != null).toList();
+    long resident = running.stream().mapToLong(Slot::residentBytes).sum();
+    if (running.isEmpty() || resident + pool.idleBytes() < memoryBytes / 4 * 3) {
+      return;
+    }
+    pool.keepIdle(0);
+    if (running.size() > 1 && tick >= nextReleaseTick) {
+      nextReleaseTick = tick + RELEASE_MEMORY_TICKS;
+      running.forEach(Slot::releaseMemory);
+    }
+    if (resident > memoryBytes + JVM_BYTES * running.size()) {
+      running.stream()
+          .filter(slot -> slot.charge() > slot.reservation())
+          .max(
+              Comparator.comparing((Slot slot) -> !slot.request.serves())
+                  .thenComparingLong(Slot::growth))
+          .ifPresent(slot -> slot.evict(resident - slot.residentBytes()));
+    }
+  }
+
+  private static Launcher.Options options(long heapBytes, boolean vectorApi) {
+    return new Launcher.Options(Launcher.Role.EXECUTOR, heapBytes, vectorApi);
+  }
+
+  /** One job on this worker. Its last progress outlives its executor, as it may tell a failure. */
+  private final class Slot implements Launcher.Listener {
+    Processes.Request request;
+    boolean requested;
+    boolean reserved;
+    ProcessPool.@Nullable Lease lease;
+    long id;
+    long notBeforeTick;
+    long average;
+    Optional<Plan.Executor> ready = Optional.empty();
+    Optional<Processes.Exited> exited = Optional.empty();
+    Optional<Message.JobProgress> progress = Optional.empty();
+    Optional<ExecutorMessage.Directed> directed = Optional.empty();
+
+    Slot(Processes.Request request) {
+      this.request = request;
+    }
+
+    void start() {
+      long budget = request.budgetBytes();
+      reserved = true;
+      id = ++lastId;
+      average = 0;
+      lease =
+          pool.acquire(
+              new ProcessPool.Demand(
+                  request.name(),
+                  options(hasBudget() ? budget : worker.heapBytes(), request.vectorApi()),
+                  request.code(),
+                  hasBudget() ? budget + budget / 10 + JVM_BYTES : Long.MAX_VALUE),
+              this);
+      send(new ExecutorMessage.Assign(worker, request.job(), id));
+      directed.ifPresent(this::send);
+    }
+
+    void directed(long term, Message.JobDirective job) {
+      var latest = new ExecutorMessage.Directed(term, job.epoch(), job.member(), job.slowHosts());
+      if (!directed.equals(Optional.of(latest))) {
+        directed = Optional.of(latest);
+        send(latest);
+      }
+    }
+
+    void release(boolean reusable) {
+      if (lease != null) {
+        lease.release(reusable);
+      }
+
+      requested = false;
+      reserved = false;
+      dropExecutor();
+    }
+
+    @Override
+    public void received(byte[] message) {
+      ExecutorMessage.Report report = Wire.decode(ExecutorMessage.Report.class, message);
+      boolean news =
+          ready.isEmpty()
+              || !report.progress().failure().equals(progress.flatMap(last -> last.failure()));
+      ready = Optional.of(report.executor());
+      if (progress.flatMap(last -> last.failure()).filter(why -> why.isViolation()).isEmpty()) {
+        progress = Optional.of(report.progress());
+      }
+      if (news) {
+        onChange.run();
+      }
+    }
+
+    @Override
+    public void exited(ProcessExit exit) {
+      LOG.warn("{}: its executor {}\n{}", request.name(), exit.description(), exit.stack());
+      // One that cannot even start is not tried again at once.
+      notBeforeTick = ready.isPresent() ? tick : tick + RESTART_TICKS;
+      if (ready.isPresent() || exited.isEmpty()) {
+        exited = Optional.of(new Processes.Exited(id, exit));
+      }
+      dropExecutor();
+      onChange.run();
+    }
+
+    void evict(long othersBytes) {
+      if (lease != null) {
+        lease.kill(
+            new ProcessExit(
+                ProcessExit.Cause.OUT_OF_MEMORY,
+                "ran out of memory: it took %d MiB, and other jobs %d, of the worker's %d"
+                    .formatted(residentBytes() >> 20, othersBytes >> 20, memoryBytes >> 20)));
+      }
+    }
+
+    void releaseMemory() {
+      if (lease != null) {
+        lease.releaseMemory();
+      }
+    }
+
+    Processes.Report report() {
+      return new Processes.Report(
+          request.job(), reserved, ready, lease != null && lease.isSilent(), exited);
+    }
+
+    long reservation() {
+      return request.reservation(memoryBytes);
+    }
+
+    /** How much of the worker's memory is not free because of this job. */
+    long charge() {
+      long used = hasBudget() ? 0 : residentBytes() - JVM_BYTES;
+      return reserved ? Math.max(reservation(), used) : 0;
+    }
+
+    long residentBytes() {
+      return lease == null ? 0 : lease.residentBytes();
+    }
+
+    long growth() {
+      return residentBytes() - average;
+    }
+
+    private boolean hasBudget() {
+      return request.budgetBytes() != JobSpec.DEFAULT_MEMORY;
+    }
+
+    private void dropExecutor() {
+      lease = null;
+      ready = Optional.empty();
+      progress = progress.filter(last -> last.failure().isPresent());
+    }
+
+    private void send(ExecutorMessage message) {
+      if (lease != null) {
+        lease.send(Wire.encode(ExecutorMessage.class, message));
+      }
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package tessera.core.worker;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.Partitioner;
+import tessera.core.spi.Environment;
+import tessera.core.spi.FileStore;
+import tessera.core.task.Scope;
+import tessera.core.wire.Message.MetadataVersion;
+import tessera.core.wire.Wire;
+
+/**
+ * The furthest that a worker has seen the metadata store come, kept on its disk. It lets the worker
+ * ignore a deposed leader, and lets a leader learn that its own record has been rolled back. Lives
+ * on the loop.
+ */
+public final class HighWaterMark {
+  private static final Logger LOG = LoggerFactory.getLogger(HighWaterMark.class);
+  private static final Duration WRITE_INTERVAL = Duration.ofSeconds(1);
+
+  /** The mark and a hash of it, so that damage shows. */
+  private record Stored(MetadataVersion mark, long check) {
+    static long checkOf(MetadataVersion mark) {
+      return Partitioner.mix(
+          Partitioner.mix(Partitioner.mix(mark.term()) + mark.revision()) + mark.author());
+    }
+  }
+
+  private final FileStore files;
+  private final String location;
+  private final Scope scope;
+  private MetadataVersion seen = new MetadataVersion(0, 0, 0);
+  private boolean writing;
+  private volatile String writeProblem = "";
+
+  public HighWaterMark(Environment environment, String stateDirectory) {
+    files = environment.files();
+    location = stateDirectory + "/mark";
+    scope =
+        new Scope(
+            environment.scheduler(), failure -> LOG.warn("{}: {}", location, failure.message()));
+  }
+
+  /** Reads what an earlier life of this worker saw, then runs the action on the loop. */
+  public void load(Runnable then) {
+    scope.start(
+        "mark",
+        () -> {
+          try (FileStore.Reader reader = files.open(location)) {
+            byte[] bytes = new byte[64];
+            int length = reader.read(0, bytes, 0, bytes.length);
+            Stored stored = Wire.decode(Stored.class, Arrays.copyOf(bytes, length));
+            if (stored.check == Stored.checkOf(stored.mark)) {
+              scope.post(() -> seen = stored.mark);
+            }
+          } catch (NoSuchFileException _) {
+            // A new disk has seen nothing.
+          } finally {
+            scope.post(then);
+          }
+        });
+  }
+
+  public MetadataVersion seen() {
+    return seen;
+  }
+
+  /** Why the mark cannot be written, in words that follow the worker's name; or empty. */
+  public String writeProblem() {
+    return writeProblem;
+  }
+
+  /** Takes a leader's mark, unless it is behind. */
+  public boolean advanceTo(MetadataVersion mark) {
+    if (mark.term() < seen.term() || mark.revision() < seen.revision()) {
+      return false;
+    }
+    boolean moved = !mark.equals(seen);
+    seen = mark;
+    if (moved && !writing) {
+      write();
+    }
+    return true;
+  }
+
+  private void write() {
+    MetadataVersion mark = seen;
+    writing = true;
+    scope.start(
+        "mark",
+        () -> {
+          try (FileStore.Writer writer = files.create(location + ".new")) {
+            writer.write(Wire.encode(Stored.class, new Stored(mark, Stored.checkOf(mark))));
+            writer.commit();
+            files.move(Map.of(location + ".new", location));
+            writeProblem = "";
+          } catch (IOException e) {
+            writeProblem = "cannot write to its disk: " + e.getMessage();
+            throw e;
+          } finally {
+            scope.sleep(WRITE_INTERVAL);
+            scope.post(() -> written(mark));
+          }
+        });
+  }
+
+  private void written(MetadataVersion mark) {
+    writing = false;
+    if (!mark.equals(seen) || !writeProblem.isEmpty()) {
+      write();
+    }
+  }
+}

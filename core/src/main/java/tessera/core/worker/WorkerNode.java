@@ -1,0 +1,165 @@
+package tessera.core.worker;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.checkpoint.CheckpointStore;
+import tessera.core.checkpoint.Replicator;
+import tessera.core.process.LogFile;
+import tessera.core.published.ReplicaServer;
+import tessera.core.rpc.Peers;
+import tessera.core.spi.Environment;
+import tessera.core.spi.Launcher;
+import tessera.core.spi.Network.Connection;
+import tessera.core.task.Ticks;
+import tessera.core.wire.Message;
+import tessera.core.wire.Payload;
+import tessera.core.wire.Request;
+
+/**
+ * A worker. It tells every controller that it is alive, and keeps the checkpoint files on its disk,
+ * and starts an executor for each job. It runs no job's code. It never has to join or rejoin: a
+ * heartbeat is enough. Lives on the loop.
+ */
+public final class WorkerNode {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
+
+  private final Environment environment;
+  private final WorkerSettings settings;
+  private final Peers peers;
+  private final CheckpointStore store;
+  private final Replicator replicator;
+  private final ReplicaServer tables;
+  private final HighWaterMark mark;
+  private final LogFile log;
+  private final Executors executors;
+  private final HeartbeatSender heartbeats;
+  private final HeartbeatRelay heartbeatRelay;
+  private long beats;
+
+  public WorkerNode(Environment environment, Launcher launcher, WorkerSettings settings) {
+    this.environment = environment;
+    this.settings = settings;
+    peers = new Peers(environment.scheduler(), environment.network(), new Listener());
+    store = new CheckpointStore(environment, peers, settings.stateDirectory());
+    replicator = new Replicator(environment.scheduler(), store, settings.member().name());
+    tables = new ReplicaServer(environment.scheduler(), store);
+    mark = new HighWaterMark(environment, settings.stateDirectory());
+    log = new LogFile(environment, settings.stateDirectory());
+    Peers side =
+        new Peers(
+            environment.scheduler(),
+            new OutboundNetwork(environment.network()),
+            new SideListener());
+    heartbeats = new HeartbeatSender(peers, side, settings.member(), settings.controllers());
+    heartbeatRelay = new HeartbeatRelay(environment, heartbeats::sendDirectly);
+    executors = new Executors(launcher, settings, this::heartbeat);
+  }
+
+  public void start() {
+    executors.startSpare();
+    mark.load(
+        () -> {
+          peers.listen();
+          heartbeat();
+          Ticks.every(environment.scheduler(), this::tick);
+        });
+  }
+
+  private void tick() {
+    peers.tick(settings.controllers());
+    executors.tick();
+    heartbeatRelay.tick();
+    if (heartbeats.tick()) {
+      heartbeat();
+    }
+  }
+
+  private void heartbeat() {
+    heartbeats.send(
+        new Message.Heartbeat(
+            settings.member(),
+            environment.network().identity(),
+            ++beats,
+            settings.pid(),
+            settings.stateDirectory(),
+            executors.processes(),
+            mark.seen(),
+            executors.progress(),
+            Stream.concat(replicator.reports().stream(), store.missing().stream()).toList(),
+            mark.writeProblem()));
+  }
+
+  private void directed(Message.Directive directive) {
+    if (!heartbeats.isCurrent(directive) || !mark.advanceTo(directive.mark())) {
+      return;
+    }
+    heartbeats.follow(directive);
+    executors.directed(directive);
+    store.sweep(directive);
+    replicator.follow(directive.replicaTasks());
+  }
+
+  private final class Listener implements Peers.Listener {
+    @Override
+    public void received(Connection from, Message message, Payload payload) {
+      switch (message) {
+        case Message.Directive directive -> {
+          heartbeats.heardFrom(directive.leader());
+          directed(directive);
+        }
+        case Message.Directives(List<Message.Directive> directives) ->
+            directives.forEach(heartbeatRelay::passOn);
+        case Message.Heartbeat heartbeat -> heartbeatRelay.received(from, heartbeat);
+        case Message.ControllerHeartbeat controllerHeartbeat ->
+            heartbeats.heardFrom(controllerHeartbeat.controller().address());
+        case Message.HeartbeatProbe(String controller) -> {
+          heartbeats.summonedBy(controller);
+          heartbeat();
+        }
+        case Message.Fetch fetch -> store.received(from, fetch);
+        case Message.Fetched fetched -> store.received(fetched, payload);
+        case Message.ClientRequest(long id, Request.ReadReplica read) ->
+            tables.answer(read, reply -> Peers.reply(from, new Message.ClientReply(id, reply)));
+        case Message.ClientRequest(long id, Request.Log request) -> {
+          heartbeats.keepLines();
+          log.answer(request, reply -> Peers.reply(from, new Message.ClientReply(id, reply)));
+        }
+        case Message.Hello _,
+            Message.Envelope _,
+            Message.Detour _,
+            Message.DetourRequest _,
+            Message.DetourOffer _,
+            Message.Heartbeats _,
+            Message.ClientRequest _,
+            Message.ClientReply _ ->
+            LOG.debug("a worker has no use for a {}", message.getClass().getSimpleName());
+      }
+    }
+
+    @Override
+    public void lost(String address, boolean refused) {
+
+      store.lost(address);
+    }
+
+    @Override
+    public void closed(Connection connection) {
+      heartbeatRelay.closed(connection);
+    }
+  }
+
+  /** Takes what this worker's heartbeat relays bring back. */
+  private final class SideListener implements Peers.Listener {
+    @Override
+    public void received(Connection from, Message message, Payload payload) {
+      if (message instanceof Message.Directives(List<Message.Directive> directives)) {
+        directives.forEach(WorkerNode.this::directed);
+      }
+    }
+
+    @Override
+    public void lost(String address, boolean refused) {}
+  }
+}

@@ -1,0 +1,15 @@
+package tessera.core.worker;
+
+import java.util.List;
+import tessera.core.spi.FileStore;
+import tessera.core.wire.Member;
+
+/**
+ * Who a worker is.
+ *
+ * @param stateDirectory a location in the worker's own {@link FileStore} that no other node uses
+ * @param memoryBytes what all of its executors may take together
+ * @param controllers every controller's address
+ */
+public record WorkerSettings(
+    Member member, long pid, String stateDirectory, long memoryBytes, List<String> controllers) {}

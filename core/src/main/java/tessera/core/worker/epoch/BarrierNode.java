@@ -1,0 +1,97 @@
+package tessera.core.worker.epoch;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Violation;
+import tessera.core.shuffle.CommandTree;
+import tessera.core.shuffle.EpochContext;
+import tessera.core.wire.EpochMessage;
+import tessera.core.wire.EpochMessage.Command;
+import tessera.core.wire.EpochMessage.Report;
+import tessera.core.wire.EpochMessage.Save;
+import tessera.core.wire.Frames;
+
+/** One worker's place in the barrier: it passes orders down, and gathers reports. */
+final class BarrierNode {
+  private final EpochContext context;
+  private final CommandTree tree;
+  private final int[] children;
+  private final List<Report> reports = new ArrayList<>();
+  private @Nullable CompletableFuture<List<Report>> waiter;
+
+  BarrierNode(EpochContext context) {
+    this.context = context;
+    tree = CommandTree.of(context.plan());
+    children = context.children();
+  }
+
+  /** On the loop. */
+  void passDown(EpochMessage message) {
+    for (int child : children) {
+      context.streams().send(child, partFor(child, message));
+    }
+  }
+
+  /** On the loop. */
+  void received(Report report) {
+    reports.add(report);
+    handOver();
+  }
+
+  /** From a task: waits for every child's report, and sends them up as one with this worker's. */
+  void passUp(Report own, BinaryOperator<byte[]> combiner) {
+    List<Report> gathered = children.length == 0 ? List.of() : context.scope().call(this::gather);
+    Report all = gathered.stream().reduce(own, (sum, child) -> combine(sum, child, combiner));
+    Frames.checkSize("a round's aggregates and replies", all.report().length);
+    context.scope().post(() -> context.streams().send(context.parent(), all));
+  }
+
+  /** Leaves out what is meant only for workers in other subtrees. */
+  private EpochMessage partFor(int child, EpochMessage message) {
+    return switch (message) {
+      case Command command ->
+          new Command(
+              command.step(),
+              command.columns(),
+              command.kind(),
+              command.input(),
+              command.common(),
+              tree.within(child, command.own()));
+      case Save save -> new Save(save.checkpoint(), tree.within(child, save.rewrites()));
+      default -> message;
+    };
+  }
+
+  private void gather(CompletableFuture<List<Report>> all) {
+    waiter = all;
+    handOver();
+  }
+
+  private void handOver() {
+    if (waiter != null && reports.size() == children.length) {
+      CompletableFuture<List<Report>> all = waiter;
+      List<Report> gathered = List.copyOf(reports);
+      waiter = null;
+      reports.clear();
+      all.complete(gathered);
+    }
+  }
+
+  private static Report combine(Report own, Report child, BinaryOperator<byte[]> combiner) {
+    if (child.step() != own.step()) {
+      throw new Violation("a report on step " + child.step() + " came in step " + own.step());
+    }
+    Report slower = child.computeMicros() > own.computeMicros() ? child : own;
+    return new Report(
+        own.step(),
+        combiner.apply(own.report(), child.report()),
+        own.bytesSent() + child.bytesSent(),
+        own.remoteReadBytes() + child.remoteReadBytes(),
+        slower.slowest(),
+        slower.computeMicros(),
+        slower.exchangeMicros());
+  }
+}

@@ -1,0 +1,61 @@
+package tessera.core.worker.epoch;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import tessera.api.BadInputException;
+import tessera.core.checkpoint.CheckpointDirectory;
+import tessera.core.job.Declarations;
+import tessera.core.kernel.InputProvider;
+import tessera.core.kernel.KernelInput;
+import tessera.core.kernel.output.WrittenParts;
+import tessera.core.output.OutputDirectory;
+import tessera.core.spi.Environment;
+import tessera.core.wire.Plan;
+
+/**
+ * What a worker keeps of a job from one epoch to the next: its code, the parts that it has written,
+ * and the input that it has loaded. One epoch at a time has it; the next waits until the last one's
+ * tasks have ended.
+ */
+public record CachedInputs(
+    Declarations job, long loadEpoch, List<KernelInput> inputs, WrittenParts written) {
+  /** Keeps what the plan can use of earlier holdings. On a task. */
+  static CachedInputs carriedInto(
+      Plan plan, Optional<CachedInputs> earlier, Environment environment) throws IOException {
+    if (earlier.isPresent() && earlier.get().loadEpoch == plan.loadEpoch()) {
+      return earlier.get();
+    }
+    Declarations job =
+        earlier
+            .map(CachedInputs::job)
+            .orElseGet(() -> Declarations.of(plan.spec(), environment.jobs()));
+    checkSameDirectories(job, plan, environment);
+    return new CachedInputs(
+        job, plan.loadEpoch(), InputProvider.openAll(job, environment), new WrittenParts());
+  }
+
+  /** The controller made these at submit, under names that nothing else has. */
+  private static void checkSameDirectories(Declarations job, Plan plan, Environment environment)
+      throws IOException {
+    List<String> made = new ArrayList<>();
+    job.declaredOutput()
+        .ifPresent(
+            output ->
+                made.add(
+                    new OutputDirectory(environment.files(), output.location(), plan.staging())
+                        .staging()));
+    CheckpointDirectory.shared(environment.files(), plan.spec())
+        .ifPresent(directory -> made.add(directory.location()));
+    for (String location : made) {
+      if (location.startsWith("/") && environment.files().describe(location).isEmpty()) {
+        throw new BadInputException(
+            "%s is not the same directory on %s as on the controller; use shared storage, hdfs:// or s3://"
+                .formatted(
+                    location.substring(0, location.lastIndexOf('/')),
+                    environment.network().address()));
+      }
+    }
+  }
+}

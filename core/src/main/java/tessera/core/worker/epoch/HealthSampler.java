@@ -1,0 +1,141 @@
+package tessera.core.worker.epoch;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import tessera.core.shuffle.EpochContext;
+import tessera.core.spi.MachineCounters;
+import tessera.core.spi.Scheduler;
+import tessera.core.wire.EpochMessage;
+import tessera.core.wire.Health;
+import tessera.core.wire.Payload;
+
+/**
+ * Measures one worker's {@link Health} twice a second, in every phase of an epoch. It judges
+ * nothing: the leader compares the workers. Lives on the loop.
+ *
+ * <p>The link is measured by probes on the job's own streams, so they wait in the same queues as
+ * its data and as the traffic of other programs on the machine. Each sample probes three peers and
+ * takes the best round trip, because a single slow path may be the other end's fault.
+ *
+ * <p>A narrow link shows only under load, and loading may send nothing for a long time, all of
+ * which is lost if the worker is then left out. So a job's first probes follow a megabyte of
+ * padding, as do the next ones for as long as that is slow.
+ */
+final class HealthSampler {
+  /** Just under five ticks. */
+  private static final long SAMPLE_NANOS = 450_000_000;
+
+  private static final int PEERS_PROBED = 3;
+  private static final int PADDING_PAYLOADS = 3;
+  private static final long SLOW_PADDING_NANOS = 100_000_000;
+  private static final int MOST_PADDED_SAMPLES = 6;
+
+  private final EpochContext context;
+  private final Scheduler scheduler;
+  private final Map<Integer, Long> unansweredSinceNanos = new HashMap<>();
+  private final Map<Integer, Long> roundTripNanos = new HashMap<>();
+  private List<Integer> probed = List.of();
+  private int nextPeer;
+  private int paddedSamplesLeft;
+
+  private Health latest = Health.UNKNOWN;
+  private long startNanos;
+  private MachineCounters startCounters;
+  private long startLinkBytes;
+
+  HealthSampler(EpochContext context, Scheduler scheduler, boolean firstLoad) {
+    paddedSamplesLeft = firstLoad ? MOST_PADDED_SAMPLES : 0;
+    this.context = context;
+    this.scheduler = scheduler;
+    nextPeer = context.self();
+    startNanos = scheduler.nowNanos();
+    startCounters = scheduler.counters(context.member().threads());
+  }
+
+  Health latest() {
+    return latest;
+  }
+
+  /**
+   * Ends the present sample if it is long enough.
+   *
+   * @param working whether the job is running steps. An idle one sends no probes
+   * @return whether a new sample has begun
+   */
+  boolean tick(boolean working) {
+    long now = scheduler.nowNanos();
+    if (now - startNanos < SAMPLE_NANOS) {
+      return false;
+    }
+    MachineCounters counters = scheduler.counters(context.member().threads());
+    long linkBytes = context.streams().payloadBytes();
+    latest =
+        new Health(
+            latest.sample() + 1,
+            now - startNanos,
+            new Health.Usage(
+                counters.runnableNanos() - startCounters.runnableNanos(),
+                counters.processorNanos() - startCounters.processorNanos()),
+            new Health.Usage(
+                counters.diskWaitNanos() - startCounters.diskWaitNanos(),
+                counters.diskBytes() - startCounters.diskBytes()),
+            probed.stream().mapToLong(peer -> roundTripOrWait(peer, now)).min().orElse(0),
+            linkBytes - startLinkBytes);
+    if (!probed.isEmpty()) {
+      paddedSamplesLeft =
+          latest.roundTripNanos() < SLOW_PADDING_NANOS ? 0 : Math.max(0, paddedSamplesLeft - 1);
+    }
+    startNanos = now;
+    startCounters = counters;
+    startLinkBytes = linkBytes;
+    probe(working ? context.streams().workers() : List.of(), now);
+    return true;
+  }
+
+  void received(int sender, EpochMessage.Probe probe) {
+    if (!probe.reply()) {
+      context.streams().send(sender, new EpochMessage.Probe(true));
+      return;
+    }
+    Long sentNanos = unansweredSinceNanos.remove(sender);
+    if (sentNanos != null) {
+      roundTripNanos.put(sender, scheduler.nowNanos() - sentNanos);
+    }
+  }
+
+  private long roundTripOrWait(int peer, long now) {
+    Long sentNanos = unansweredSinceNanos.get(peer);
+    return Math.max(1, sentNanos != null ? now - sentNanos : roundTripNanos.getOrDefault(peer, 0L));
+  }
+
+  /** Interleaved, so that no peer's probe gets through much sooner than the others'. */
+  private void pad() {
+    int bytes = Math.min(Payload.CAPACITY, context.plan().windowBytes());
+    for (int round = 0; round < PADDING_PAYLOADS; round++) {
+      for (int peer : probed) {
+        Payload padding = Payload.withRoomFor(bytes);
+        padding.buffer().put(new byte[bytes]);
+        context.streams().send(peer, new EpochMessage.Greeting(), padding);
+      }
+    }
+  }
+
+  /** Takes the peers in turn, with at most one probe under way to each. */
+  private void probe(List<Integer> peers, long now) {
+    probed =
+        IntStream.range(0, Math.min(PEERS_PROBED, peers.size()))
+            .mapToObj(offset -> peers.get(Math.floorMod(nextPeer + offset, peers.size())))
+            .toList();
+    nextPeer += probed.size();
+    if (paddedSamplesLeft > 0) {
+      pad();
+    }
+    for (int peer : probed) {
+      if (unansweredSinceNanos.putIfAbsent(peer, now) == null) {
+        context.streams().send(peer, new EpochMessage.Probe(false));
+      }
+    }
+  }
+}

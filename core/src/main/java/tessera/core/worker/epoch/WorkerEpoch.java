@@ -1,0 +1,202 @@
+package tessera.core.worker.epoch;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import tessera.core.checkpoint.CheckpointParticipant;
+import tessera.core.checkpoint.CheckpointStore;
+import tessera.core.rpc.Forwarder;
+import tessera.core.rpc.Peers;
+import tessera.core.rpc.Streams;
+import tessera.core.shuffle.EpochContext;
+import tessera.core.shuffle.Shuffle;
+import tessera.core.shuffle.StepShuffle;
+import tessera.core.spi.Environment;
+import tessera.core.spi.FileStore;
+import tessera.core.spi.Network.Connection;
+import tessera.core.step.Activity;
+import tessera.core.step.Step;
+import tessera.core.task.Scope;
+import tessera.core.task.TaskQueue;
+import tessera.core.wire.EpochMessage;
+import tessera.core.wire.EpochMessage.Report;
+import tessera.core.wire.Failure;
+import tessera.core.wire.Message;
+import tessera.core.wire.Payload;
+import tessera.core.wire.Plan;
+
+/**
+ * One worker in one epoch of one job. Messages arrive on the loop; what they order runs on one task
+ * after another, so a snapshot falls exactly between two steps.
+ */
+public final class WorkerEpoch {
+  private final FileStore files;
+  private final EpochContext context;
+  private final TaskQueue orders;
+  private final BarrierNode barrierNode;
+  private final QuietRoundVote vote;
+  private final WorkerTables tables;
+  private final Shuffle shuffle;
+  private final CheckpointParticipant checkpoints;
+  private final ProgressReporter progressReporter;
+
+  /**
+   * Makes ready for the epoch's first envelope.
+   *
+   * @param inherited what the previous epoch held, once it has let go
+   */
+  public WorkerEpoch(
+      Environment environment,
+      Peers peers,
+      Forwarder requests,
+      CheckpointStore store,
+      Plan plan,
+      long epoch,
+      int self,
+      CompletableFuture<Optional<CachedInputs>> inherited,
+      Consumer<Failure> onFailure) {
+    files = environment.files();
+    Scope scope = new Scope(environment.scheduler(), onFailure);
+    context =
+        new EpochContext(scope, new Streams(peers, plan, epoch, self, this::receive), plan, self);
+    orders = new TaskQueue(scope, "step", 1);
+    barrierNode = new BarrierNode(context);
+    vote = new QuietRoundVote(context);
+    checkpoints = new CheckpointParticipant(context, store, environment.scheduler(), onFailure);
+    tables = new WorkerTables(environment, store, context, checkpoints, requests, inherited);
+    shuffle = new Shuffle(context, tables::answer);
+
+    progressReporter = new ProgressReporter(context, epoch, tables, environment.scheduler());
+  }
+
+  public void received(Connection from, Message.Envelope envelope, Payload payload) {
+    context.streams().received(from, envelope, payload);
+  }
+
+  public void lost(String address) {
+    context.streams().lost(address);
+  }
+
+  public void tick() {
+    progressReporter.tick();
+    context.streams().tick();
+  }
+
+  public Message.JobProgress progress() {
+    return progressReporter.progress(checkpoints.problem());
+  }
+
+  /** Ends the epoch here. Returns what the next may inherit, once no task can touch it any more. */
+  public CompletableFuture<Optional<CachedInputs>> close() {
+    context.scope().abort();
+    checkpoints.close();
+    return tables.bequest();
+  }
+
+  private void receive(int sender, EpochMessage message, Payload payload) {
+    switch (message) {
+      case EpochMessage.Begin _ -> {
+        barrierNode.passDown(message);
+        orders.add(_ -> begin());
+      }
+      case EpochMessage.Command command -> {
+        barrierNode.passDown(command);
+        if (command.step() == 1) {
+          // Not sooner: only now is every member sure to be in this epoch.
+          shuffle.warm();
+          checkpoints.warm();
+        }
+        orders.add(_ -> carryOut(command));
+      }
+      case EpochMessage.Save save -> {
+        barrierNode.passDown(save);
+        orders.add(_ -> save(save));
+      }
+      case EpochMessage.Probe probe -> progressReporter.received(sender, probe);
+      case EpochMessage.Batch batch -> shuffle.received(sender, batch, payload);
+      case EpochMessage.Credit credit -> shuffle.received(sender, credit);
+      case EpochMessage.RemoteRead read -> shuffle.received(read);
+      case EpochMessage.RemoteReadReply response -> shuffle.received(response);
+      case EpochMessage.Vote(boolean sent) -> vote.count(sent);
+      case EpochMessage.Verdict(boolean sent) -> vote.decided(sent);
+      case Report report -> barrierNode.received(report);
+      case EpochMessage.Append append -> checkpoints.received(sender, append, payload);
+      case EpochMessage.Appended appended -> checkpoints.received(appended);
+      case EpochMessage.Saved saved -> checkpoints.received(saved);
+      case EpochMessage.Greeting _ -> {}
+    }
+  }
+
+  private void begin() throws IOException {
+    files.keep(StorageNeighbours.of(context.plan(), context.self()));
+    tables.takeOver();
+    report(new Report(0, new byte[0], 0, 0, context.self(), 0, 0), (own, _) -> own);
+  }
+
+  /** One step, such as a round: send, wait for every message, finish, and report. */
+  private void carryOut(EpochMessage.Command command) throws IOException {
+    long startNanos = nowNanos();
+    Activity activity = tables.activityFor(command);
+    progressReporter.began(command.step(), activity);
+    Step step = tables.stepFor(command);
+
+    progressReporter.doing(step, activity);
+    StepShuffle stepShuffle = shuffle.begin(command, step);
+    step.send(stepShuffle.threads());
+    // Taken now, before the step sends on what it held as a relay.
+    long bytesSent = stepShuffle.bytesSent();
+    long sentNanos = nowNanos();
+
+    progressReporter.doing(Activity.EXCHANGING);
+    long bytesReceived = awaitMessages(command, stepShuffle);
+    long readBytes = shuffle.takeReadBytes();
+    // Waiting for others' answers is not computing: it must not make this worker a straggler.
+    long exchangeMicros = (nowNanos() - sentNanos + stepShuffle.readNanos()) / 1000;
+
+    progressReporter.doing(step, activity);
+    byte[] result = step.finish(stepShuffle.threads());
+    long computeMicros = (nowNanos() - startNanos) / 1000 - exchangeMicros;
+
+    progressReporter.finished(
+        new Message.Timing(
+            command.step(), computeMicros, exchangeMicros, bytesReceived + readBytes));
+    report(
+        new Report(
+            command.step(),
+            result,
+            bytesSent,
+            readBytes,
+            context.self(),
+            computeMicros,
+            exchangeMicros),
+        step::combine);
+  }
+
+  /** Returns the bytes that came. A round that was expected to be quiet first asks if it was. */
+  private long awaitMessages(EpochMessage.Command command, StepShuffle stepShuffle)
+      throws IOException {
+    boolean mayHaveMessages =
+        command.kind() != EpochMessage.StepKind.QUIET_ROUND
+            || vote.vote(stepShuffle.bytesSent() > 0);
+    if (mayHaveMessages) {
+      return stepShuffle.complete();
+    }
+    stepShuffle.closeUnused();
+    return 0;
+  }
+
+  private void report(Report own, BinaryOperator<byte[]> combiner) {
+    progressReporter.doing(Activity.NONE);
+    barrierNode.passUp(own, combiner);
+  }
+
+  private void save(EpochMessage.Save save) {
+    checkpoints.save(save.checkpoint(), tables.snapshotsFor(save), tables.areReplaceable());
+  }
+
+  private long nowNanos() {
+    return context.scope().nowNanos();
+  }
+}

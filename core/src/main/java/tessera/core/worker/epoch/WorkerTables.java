@@ -1,0 +1,165 @@
+package tessera.core.worker.epoch;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.core.checkpoint.CheckpointParticipant;
+import tessera.core.checkpoint.CheckpointStore;
+import tessera.core.checkpoint.RestoreStep;
+import tessera.core.kernel.KernelInput;
+import tessera.core.kernel.RoundRunner;
+import tessera.core.published.RowCollector;
+import tessera.core.rpc.Forwarder;
+import tessera.core.shuffle.EpochContext;
+import tessera.core.spi.Environment;
+import tessera.core.step.Activity;
+import tessera.core.step.HotKey;
+import tessera.core.step.Placement;
+import tessera.core.step.Snapshot;
+import tessera.core.step.Step;
+import tessera.core.step.TableState;
+import tessera.core.wire.EpochMessage;
+
+/**
+ * One worker's tables in one epoch, and the steps that work on them. They come in three stages: the
+ * epoch's beginning brings the {@link CachedInputs}, loading fills their inputs, and the restore
+ * makes the {@link TableState} that rounds change.
+ *
+ * <p>Only the task that carries out orders changes anything here. Any thread may look.
+ */
+final class WorkerTables {
+  private final Environment environment;
+  private final CheckpointStore store;
+  private final EpochContext context;
+  private final CheckpointParticipant checkpoints;
+  private final KernelInput.Nodes nodes;
+  private final Placement placement;
+  private final CompletableFuture<Optional<CachedInputs>> inherited;
+  private volatile @Nullable CachedInputs cached;
+  private volatile @Nullable TableState tableState;
+  private Optional<RowCollector> published = Optional.empty();
+
+  WorkerTables(
+      Environment environment,
+      CheckpointStore store,
+      EpochContext context,
+      CheckpointParticipant checkpoints,
+      Forwarder requests,
+      CompletableFuture<Optional<CachedInputs>> inherited) {
+    this.environment = environment;
+    this.store = store;
+    this.context = context;
+    this.checkpoints = checkpoints;
+    nodes = new KernelInput.Nodes(requests, context.plan().controller());
+    this.inherited = inherited;
+    placement = context.plan().placement();
+  }
+
+  /** Waits for the previous epoch to let go, and keeps what this one can use. */
+  void takeOver() throws IOException {
+    cached =
+        CachedInputs.carriedInto(context.plan(), context.scope().await(inherited), environment);
+    inputs().forEach(input -> input.connect(nodes));
+  }
+
+  /** What the next epoch may inherit, once no task of this one or an earlier can touch it. */
+  CompletableFuture<Optional<CachedInputs>> bequest() {
+    return context
+        .scope()
+        .ended()
+        .thenCombine(inherited, (_, earlier) -> Optional.ofNullable(cached).or(() -> earlier));
+  }
+
+  Step stepFor(EpochMessage.Command command) throws IOException {
+    byte[] own = command.own().getOrDefault(context.self(), new byte[0]);
+    return switch (command.kind()) {
+      case LOAD ->
+          inputs().get(command.input()).step(placement, context.self(), command.common(), own);
+      case RESTORE -> new RestoreStep(context, store, emptyShare(), own);
+      case ROUND, QUIET_ROUND -> tableState().round(command.common(), own);
+      case FIND_SCHEMA -> published.orElseThrow().schemaStep();
+      case WRITE_TABLE -> published.orElseThrow().writeStep(command.common(), checkpoints);
+    };
+  }
+
+  /** What the worker is doing in a step that cannot say so itself. */
+  Activity activityFor(EpochMessage.Command command) {
+    return Activity.of(
+        switch (command.kind()) {
+          case LOAD -> "loading " + inputs().get(command.input()).name();
+          case RESTORE -> "restoring";
+          case ROUND, QUIET_ROUND -> "starting";
+          case FIND_SCHEMA, WRITE_TABLE -> "publishing";
+        });
+  }
+
+  byte[] answer(byte[] question) {
+    return tableState().answer(question);
+  }
+
+  /** Renewals go first: their positions are in the chains as the last checkpoint left them. */
+  List<Snapshot> snapshotsFor(EpochMessage.Save save) {
+    List<Snapshot> snapshots = new ArrayList<>();
+    for (EpochMessage.SegmentRewrite rewrite :
+        save.rewrites().getOrDefault(context.self(), List.of())) {
+      snapshots.add(tableState().renew(rewrite.table(), rewrite.partition(), rewrite.position()));
+    }
+    snapshots.addAll(tableState().snapshot());
+    return snapshots;
+  }
+
+  /** Whether the tables could be computed again, as they hold nothing from outside clients. */
+  boolean areReplaceable() {
+    return Objects.requireNonNull(cached).job().allServices().isEmpty();
+  }
+
+  /** The bytes that each table holds here, roughly, by name. */
+  Map<String, Long> bytes() {
+    Map<String, Long> bytes = new TreeMap<>();
+    Optional.ofNullable(tableState).map(TableState::bytes).ifPresent(bytes::putAll);
+    inputs().forEach(input -> bytes.merge(input.name(), input.bytes(), Long::sum));
+    return bytes;
+  }
+
+  /** The keys that this worker updates most, directly and through input tables. */
+  Stream<HotKey> hotKeys() {
+    return Stream.concat(
+        Stream.ofNullable(tableState).flatMap(changing -> changing.hotKeys().stream()),
+        inputs().stream().flatMap(input -> input.hotKeys().stream()));
+  }
+
+  private TableState emptyShare() {
+    CachedInputs held = Objects.requireNonNull(cached);
+    if (!held.inputs().isEmpty()) {
+      // Loading is over.
+      environment.scheduler().releaseMemory();
+    }
+    published = held.job().published().map(_ -> new RowCollector(context, environment.output()));
+    tableState =
+        new RoundRunner(
+            held.job(),
+            placement,
+            context.self(),
+            held.inputs(),
+            held.written(),
+            published,
+            environment);
+    return tableState();
+  }
+
+  private List<KernelInput> inputs() {
+    CachedInputs held = cached;
+    return held == null ? List.of() : held.inputs();
+  }
+
+  private TableState tableState() {
+    return Objects.requireNonNull(tableState, "no tables before the restore");
+  }
+}

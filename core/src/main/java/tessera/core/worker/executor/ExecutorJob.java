@@ -1,0 +1,143 @@
+package tessera.core.worker.executor;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.checkpoint.CheckpointStore;
+import tessera.core.rpc.Forwarder;
+import tessera.core.rpc.Peers;
+import tessera.core.spi.Environment;
+import tessera.core.spi.Network.Connection;
+import tessera.core.step.Activity;
+import tessera.core.wire.Failure;
+import tessera.core.wire.Health;
+import tessera.core.wire.Message;
+import tessera.core.wire.Payload;
+import tessera.core.wire.Plan;
+import tessera.core.worker.epoch.CachedInputs;
+import tessera.core.worker.epoch.WorkerEpoch;
+
+/** One job in its executor, through its epochs. Lives on the loop. */
+final class ExecutorJob {
+  private static final Logger LOG = LoggerFactory.getLogger(ExecutorJob.class);
+
+  private final Environment environment;
+  private final Peers peers;
+  private final Forwarder requests;
+  private final CheckpointStore store;
+  private final long id;
+  private final Runnable onFailure;
+  private String name = "";
+  private long epoch;
+
+  private @Nullable WorkerEpoch current;
+  private CompletableFuture<Optional<CachedInputs>> holdings =
+      CompletableFuture.completedFuture(Optional.empty());
+  private CompletableFuture<?> tasksEnded = holdings.thenRun(() -> {});
+  private Optional<Failure> failure = Optional.empty();
+
+  ExecutorJob(
+      Environment environment,
+      Peers peers,
+      Forwarder requests,
+      CheckpointStore store,
+      long id,
+      Runnable onFailure) {
+    this.environment = environment;
+    this.peers = peers;
+    this.requests = requests;
+    this.store = store;
+    this.id = id;
+    this.onFailure = onFailure;
+  }
+
+  /** Leaves the present epoch for a higher one. */
+  void begin(Plan plan, long nextEpoch, int self) {
+    if (nextEpoch <= epoch) {
+      return;
+    }
+    leave();
+    name = plan.spec().name();
+    LOG.info(
+        "{}: epoch {} with {} workers", name, Long.toHexString(nextEpoch), plan.members().size());
+    epoch = nextEpoch;
+
+    failure = failure.filter(Failure::isViolation);
+    current =
+        new WorkerEpoch(
+            environment, peers, requests, store, plan, epoch, self, holdings, this::failed);
+  }
+
+  /** Stops work that the leader has given up, and frees the job's memory if it is not wanted. */
+  void directed(ExecutorMessage.Directed directive) {
+    environment.files().avoid(directive.slowHosts());
+    if (directive.epoch() > epoch) {
+      leave();
+      if (!directive.member()) {
+        holdings = CompletableFuture.completedFuture(Optional.empty());
+      }
+    }
+  }
+
+  /** Stops for good. The future completes once the job's last task has ended. */
+  CompletableFuture<?> close() {
+    leave();
+    return tasksEnded;
+  }
+
+  private void leave() {
+    if (current != null) {
+      holdings = current.close();
+      tasksEnded = CompletableFuture.allOf(tasksEnded, holdings);
+      current = null;
+    }
+  }
+
+  void received(Connection from, Message.Envelope envelope, Payload payload) {
+    if (current != null) {
+      current.received(from, envelope, payload);
+    }
+  }
+
+  void lost(String address) {
+    if (current != null) {
+      current.lost(address);
+    }
+  }
+
+  void tick() {
+    if (current != null) {
+      current.tick();
+    }
+  }
+
+  Message.JobProgress progress() {
+    return current != null && failure.isEmpty()
+        ? current.progress()
+        : new Message.JobProgress(
+            id,
+            epoch,
+            0,
+            Activity.of("stopped"),
+            List.of(),
+            Health.UNKNOWN,
+            Map.of(),
+            List.of(),
+            List.of(),
+            "",
+            failure);
+  }
+
+  private void failed(Failure cause) {
+    LOG.warn("{}: {}\n{}", name, cause.message(), cause.stack());
+    if (failure.isEmpty() || cause.isViolation()) {
+      failure = Optional.of(cause);
+    }
+    leave();
+    onFailure.run();
+  }
+}

@@ -1,0 +1,149 @@
+package tessera.core.worker.executor;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.checkpoint.CheckpointStore;
+import tessera.core.metadata.Term;
+import tessera.core.process.ChildEndpoint;
+import tessera.core.rpc.Forwarder;
+import tessera.core.rpc.Peers;
+import tessera.core.spi.Environment;
+import tessera.core.spi.Network.Connection;
+import tessera.core.spi.ParentChannel;
+import tessera.core.wire.EpochMessage;
+import tessera.core.wire.Message;
+import tessera.core.wire.Payload;
+import tessera.core.wire.Plan;
+import tessera.core.wire.Wire;
+
+/**
+ * An executor. It takes part in the epochs of the job that its worker has assigned to it, and
+ * reports its progress to the worker. Lives on the loop.
+ *
+ * <p>Bulk data never passes through the worker: executors have a port of their own, talk to each
+ * other and to the leader directly, and read and write checkpoint files in the worker's state
+ * directory. Only the worker removes those files.
+ */
+public final class ExecutorNode implements ChildEndpoint.Role {
+  private static final Logger LOG = LoggerFactory.getLogger(ExecutorNode.class);
+
+  /**
+   * What an executor is told when its process starts.
+   *
+   * @param stateDirectory its worker's
+   * @param controllers every controller's address
+   */
+  public record Settings(String stateDirectory, List<String> controllers, long heapBytes) {}
+
+  private record Assignment(ExecutorMessage.Assign assign, Plan.Executor self, ExecutorJob job) {}
+
+  private final Environment environment;
+  private final Settings settings;
+  private final ChildEndpoint worker;
+  private final Peers peers;
+  private final Forwarder requests;
+  private final CheckpointStore store;
+  private @Nullable Assignment assignment;
+  private long term;
+
+  public ExecutorNode(Environment environment, ParentChannel parent, Settings settings) {
+    this.environment = environment;
+    this.settings = settings;
+    worker = new ChildEndpoint(environment.scheduler(), parent, this);
+    peers = new Peers(environment.scheduler(), environment.network(), new Listener());
+    requests = new Forwarder(environment.scheduler(), peers);
+    store = new CheckpointStore(environment, peers, settings.stateDirectory());
+  }
+
+  public void start() {
+    peers.listen();
+    worker.start();
+  }
+
+  @Override
+  public void received(byte[] message) {
+    switch (Wire.decode(ExecutorMessage.class, message)) {
+      case ExecutorMessage.Assign assign -> {
+        assignment =
+            new Assignment(
+                assign,
+                new Plan.Executor(assign.id(), environment.network().address(), settings.heapBytes),
+                new ExecutorJob(environment, peers, requests, store, assign.job(), this::report));
+        report();
+      }
+      case ExecutorMessage.Directed directed -> {
+        term = directed.term();
+        if (assignment != null) {
+          assignment.job.directed(directed);
+        }
+      }
+    }
+  }
+
+  @Override
+  public CompletableFuture<?> reset() {
+    Assignment last = assignment;
+    assignment = null;
+    return last == null ? CompletableFuture.completedFuture(true) : last.job.close();
+  }
+
+  @Override
+  public void tick() {
+    peers.tick(settings.controllers);
+    if (assignment != null) {
+      assignment.job.tick();
+    }
+    report();
+  }
+
+  private void report() {
+    if (assignment != null) {
+      worker.send(
+          Wire.encode(
+              ExecutorMessage.Report.class,
+              new ExecutorMessage.Report(assignment.self, assignment.job.progress())));
+    }
+  }
+
+  private void received(Connection from, Message.Envelope envelope, Payload payload) {
+    Assignment current = assignment;
+    if (current == null || envelope.job() != current.assign.job()) {
+      return;
+    }
+    if (envelope.body().orElse(null) instanceof EpochMessage.Begin(Plan plan)) {
+      int self = plan.members().indexOf(current.assign.worker());
+      // The plan is for an earlier process at this address, or from a deposed leader.
+      if (self < 0
+          || !plan.executors().get(self).equals(current.self)
+          || Term.of(envelope.epoch()) < term) {
+        return;
+      }
+      current.job.begin(plan, envelope.epoch(), self);
+    }
+    current.job.received(from, envelope, payload);
+  }
+
+  private final class Listener implements Peers.Listener {
+    @Override
+    public void received(Connection from, Message message, Payload payload) {
+      switch (message) {
+        case Message.Envelope envelope -> ExecutorNode.this.received(from, envelope, payload);
+        case Message.ClientReply answer -> requests.answered(answer);
+        case Message.Fetch fetch -> store.received(from, fetch);
+        case Message.Fetched fetched -> store.received(fetched, payload);
+        default -> LOG.debug("an executor has no use for a {}", message.getClass().getSimpleName());
+      }
+    }
+
+    @Override
+    public void lost(String address, boolean refused) {
+      if (assignment != null) {
+        assignment.job.lost(address);
+      }
+      store.lost(address);
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package tessera.core.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tessera.core.shuffle.Grid;
+import tessera.core.wire.Member;
+
+class ReplicaSetTest {
+  @Test
+  void everyCheckpointFileHasThreeHoldersOrAsManyAsThereAreWorkers() {
+    for (int count = 1; count < 40; count++) {
+      for (Grid grid : grids(count)) {
+        for (int self = 0; self < count; self++) {
+          ReplicaSet holders = ReplicaSet.of(workers(count, _ -> "one"), grid, self);
+          assertThat(holders.copies()).doesNotHaveDuplicates().startsWith(self);
+          assertThat(holders.copies()).hasSize(Math.min(3, count));
+          assertThat(holders.striped()).doesNotHaveDuplicates();
+          assertThat(holders.striped().size()).isIn(0, 4, 5, 6);
+        }
+      }
+    }
+  }
+
+  @Test
+  void copiesLieInAsManyRacksAsThereAreAndNoTwoStripesShareOne() {
+    for (int racks = 2; racks <= 9; racks++) {
+      int count = 6 * racks;
+      for (IntFunction<String> rack :
+          List.<IntFunction<String>>of(i -> "r" + i % (count / 6), i -> "r" + i / 6)) {
+        List<Member> workers = workers(count, rack);
+        for (Grid grid : grids(count)) {
+          for (int self = 0; self < count; self++) {
+            ReplicaSet holders = ReplicaSet.of(workers, grid, self);
+            assertThat(holders.copies().stream().map(rack::apply).distinct())
+                .hasSize(Math.min(3, racks));
+            assertThat(holders.striped().stream().map(rack::apply)).doesNotHaveDuplicates();
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void onAGridHoldersAreNeighboursAndADeathChangesFewOfThem() {
+    for (int count : new int[] {81, 256, 577, 583, 600}) {
+      List<Member> before = workers(count, _ -> "");
+      List<Member> after = new ArrayList<>(before);
+      after.set(7, after.removeLast());
+      int columns = grids(count).getLast().columns();
+      int changed = 0;
+      for (int self = 0; self < count - 1; self++) {
+        ReplicaSet holders = ReplicaSet.of(before, new Grid(count, columns), self);
+        assertThat(holders.striped()).hasSize(6).startsWith(self);
+        for (int holder :
+            Stream.concat(holders.copies().stream(), holders.striped().stream()).toList()) {
+          assertThat(holder / columns == self / columns || holder % columns == self % columns)
+              .isTrue();
+        }
+        changed += holders.equals(ReplicaSet.of(after, new Grid(count - 1, columns), self)) ? 0 : 1;
+      }
+      assertThat(changed).isLessThan(2 * columns);
+    }
+  }
+
+  private static List<Grid> grids(int count) {
+    return List.of(new Grid(count, 1), new Grid(count, (int) Math.ceil(Math.sqrt(count))));
+  }
+
+  private static List<Member> workers(int count, IntFunction<String> rack) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> new Member("w" + i, i, "h" + i + ":1", rack.apply(i), 1, 1 << 30))
+        .toList();
+  }
+}

@@ -1,0 +1,102 @@
+package tessera.core.coordinator.assignment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tessera.core.metadata.JobMetadata.Owners;
+import tessera.core.wire.Member;
+
+class AssignmentTest {
+  @Test
+  void aDeathMovesOnlyTheDeadWorkersPartitionsAndTheFastestTakeThem() {
+    Owners before = Assignment.first(workers(0, 64), 0);
+    Owners after =
+        Assignment.next(
+            before, workers(1, 64), false, w -> w.incarnation() <= 8 ? 0.6 : 1, alike(before));
+
+    assertThat(moved(before, after)).isEqualTo(8);
+    assertThat(Arrays.copyOf(loads(after), 8)).containsOnly(9);
+  }
+
+  @Test
+  void noWorkerIsGivenMoreThanAnEvenShareHoweverFastItIs() {
+    Owners before = Assignment.first(workers(0, 4), 0);
+    Owners after =
+        Assignment.next(
+            before, workers(1, 4), false, w -> w.incarnation() == 1 ? 0.1 : 1, alike(before));
+
+    assertThat(loads(after)).containsExactlyInAnyOrder(11, 11, 10);
+  }
+
+  @Test
+  void aNewcomerGetsAnEvenShareAndNothingElseMoves() {
+    Owners before = Assignment.first(workers(0, 4), 0);
+    Owners after = Assignment.next(before, workers(0, 5), true, _ -> 1, alike(before));
+
+    assertThat(loads(after)).containsExactly(7, 7, 6, 6, 6);
+    assertThat(moved(before, after)).isEqualTo(6);
+  }
+
+  @Test
+  void theLastWorkerTakesADeadOnesSeatAndNobodyElseChangesNumber() {
+    List<Member> before = workers(0, 6);
+    List<Member> alive = before.stream().filter(worker -> worker.incarnation() != 1).toList();
+
+    assertThat(new MemberRanks().seat(alive, Optional.of(before)))
+        .extracting(Member::name)
+        .containsExactly("w0", "w5", "w2", "w3", "w4");
+  }
+
+  @Test
+  void aNewJobTakesTheSeatsThatTheLastOneLeft() {
+    MemberRanks ranks = new MemberRanks();
+    List<Member> alive = workers(1, 6);
+    List<Member> last = ranks.seat(alive, Optional.of(workers(0, 6)));
+
+    assertThat(ranks.seat(alive, Optional.empty())).isEqualTo(last).isNotEqualTo(alive);
+  }
+
+  @Test
+  void aWorkerThatWasGivenLittleForBeingSlowIsNotTakenForIdle() {
+    Owners before = Assignment.first(workers(0, 64), 0);
+    double[] sizes = alike(before);
+    Arrays.fill(sizes, 8, 16, 0.25);
+
+    Owners after =
+        Assignment.next(before, workers(1, 64), false, w -> w.incarnation() == 1 ? 0.8 : 1, sizes);
+
+    assertThat(loads(after)[0]).isEqualTo(8);
+    assertThat(Arrays.stream(loads(after)).max()).hasValue(9);
+  }
+
+  private static double[] alike(Owners owners) {
+    return Arrays.stream(owners.owners()).mapToDouble(_ -> 1).toArray();
+  }
+
+  private static List<Member> workers(int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj(i -> new Member("w" + i, i, "h" + i + ":1", "", 1, 1 << 30))
+        .toList();
+  }
+
+  private static int[] loads(Owners owners) {
+    int[] loads = new int[owners.members().size()];
+    Arrays.stream(owners.owners()).forEach(owner -> loads[owner]++);
+    return loads;
+  }
+
+  private static long moved(Owners before, Owners after) {
+    return IntStream.range(0, before.owners().length)
+        .filter(
+            p ->
+                !before
+                    .members()
+                    .get(before.owners()[p])
+                    .equals(after.members().get(after.owners()[p])))
+        .count();
+  }
+}

@@ -1,0 +1,88 @@
+package tessera.core.coordinator.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.wire.CheckpointFileName;
+import tessera.core.wire.EpochMessage.ChainChange;
+import tessera.core.wire.EpochMessage.CheckpointFileReport;
+import tessera.core.wire.EpochMessage.SegmentRewrite;
+
+/** One partition, with a table that grows and one that is replaced by every checkpoint. */
+class ChainCompactionTest {
+  private static final long MB = 1 << 20;
+  private static final List<String> HERE = List.of("a", "b", "c");
+
+  private Manifest manifest = Manifest.EMPTY;
+
+  @Test
+  void inheritedCheckpointFilesGoAFewAtATimeAndThoseThatLostACopyFirst() {
+    for (int i = 0; i < 30; i++) {
+      save(i < 20 ? HERE : List.of("a", "b", "dead"), List.of(), MB, 0);
+    }
+    ChainCompaction compaction = epoch(true);
+    int checkpoints = 0;
+    for (; compaction.unfinished(manifest); checkpoints++) {
+      assertThat(manifest.survivableDiskLosses(Set.copyOf(HERE))).hasValue(checkpoints < 2 ? 1 : 2);
+      save(HERE, compaction.choose(manifest).get(0), 0, 0);
+    }
+    assertThat(checkpoints).isEqualTo(6);
+    assertThat(onDisk()).isEqualTo(30 * MB);
+  }
+
+  @Test
+  void checkpointFilesFromASmallerClusterGoAtOnce() {
+    for (int i = 0; i < 30; i++) {
+      save(List.of("a"), List.of(), MB, 0);
+    }
+    assertThat(epoch(true).choose(manifest).get(0)).hasSize(30);
+  }
+
+  @Test
+  void sharedStorageNeedsNothingWrittenAgain() {
+    save(List.of(), List.of(), MB, 0);
+    assertThat(epoch(false).choose(manifest)).isEmpty();
+  }
+
+  @Test
+  void deadSegmentsDoNotKeepTheirDiskSpace() {
+    ChainCompaction compaction = epoch(true);
+    long written = 0;
+    for (int i = 0; i < 1000; i++) {
+      save(HERE, compaction.choose(manifest).getOrDefault(0, List.of()), MB, MB / 2);
+      written += manifest.bytes();
+    }
+    assertThat(onDisk()).isLessThan(1250 * MB);
+    assertThat(written).isLessThan(5000 * MB);
+  }
+
+  private ChainCompaction epoch(boolean ownDisks) {
+    manifest = manifest.lastingPart();
+    return new ChainCompaction(
+        new int[] {0}, Set.copyOf(HERE), ownDisks, manifest.id() + 1, 5 * MB);
+  }
+
+  private void save(List<String> holders, List<SegmentRewrite> renewed, long grown, long replaced) {
+    List<ChainChange> changes = new ArrayList<>();
+    for (SegmentRewrite each : renewed) {
+      long bytes = manifest.chains().get(each.table()).segments().get(each.position()).bytes();
+      changes.add(
+          new ChainChange(each.table(), 0, true, Optional.of(each.position()), 0, 0, 0, bytes, 0));
+    }
+    changes.add(new ChainChange(0, 0, true, Optional.empty(), 0, 0, 0, grown, 0));
+    changes.add(new ChainChange(1, 0, true, Optional.empty(), 1, 0, 0, replaced, 0));
+    long id = manifest.id() + 1;
+    CheckpointFileReport report =
+        new CheckpointFileReport(new CheckpointFileName(id, 0), holders, 0, changes);
+    manifest = manifest.next(id, id, new byte[0], List.of(report));
+  }
+
+  private long onDisk() {
+    return manifest.checkpointFiles().stream().mapToLong(Manifest.CheckpointFile::bytes).sum();
+  }
+}

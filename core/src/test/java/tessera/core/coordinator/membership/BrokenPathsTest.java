@@ -1,0 +1,78 @@
+package tessera.core.coordinator.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tessera.core.step.Activity;
+import tessera.core.wire.Health;
+import tessera.core.wire.Identity;
+import tessera.core.wire.Member;
+import tessera.core.wire.Message;
+import tessera.core.wire.Processes;
+
+class BrokenPathsTest {
+  private static final long EPOCH = 7;
+
+  private final List<Member> members =
+      IntStream.range(0, 4)
+          .mapToObj(i -> new Member("w" + i, i, "h" + i + ":1", "", 1, 1 << 30))
+          .toList();
+  private final FailureDetector failureDetector = new FailureDetector();
+
+  @Test
+  void ofOnePathTheEndThatDoesNotAnswerIsLeftOut() {
+    report(0, "w3");
+
+    assertThat(culprits()).containsExactly(members.get(3));
+  }
+
+  @Test
+  void aWorkerThatReachesNobodyIsLeftOutInPlaceOfThoseItAccuses() {
+    report(2, "w0", "w1", "w3");
+
+    assertThat(culprits()).containsExactly(members.get(2));
+  }
+
+  private void report(int worker, String... unreachable) {
+    Message.JobProgress progress =
+        new Message.JobProgress(
+            1,
+            EPOCH,
+            0,
+            Activity.NONE,
+            List.of(),
+            Health.UNKNOWN,
+            Map.of(),
+            List.of(),
+            List.of(unreachable),
+            "",
+            Optional.empty());
+    failureDetector.heard(
+        new Message.Heartbeat(
+            members.get(worker),
+            Identity.ANY_NODE,
+            1,
+            1,
+            "",
+            Processes.NONE,
+            new Message.MetadataVersion(1, 1, 1),
+            List.of(progress),
+            List.of(),
+            ""));
+  }
+
+  private List<Member> culprits() {
+    BrokenPaths paths =
+        new BrokenPaths(failureDetector, new Exclusions(failureDetector), members, EPOCH);
+    return Stream.generate(() -> paths.tick(List.of()))
+        .limit(100)
+        .filter(culprits -> !culprits.isEmpty())
+        .findFirst()
+        .orElseThrow();
+  }
+}

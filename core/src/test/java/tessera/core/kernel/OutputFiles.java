@@ -1,0 +1,114 @@
+package tessera.core.kernel;
+
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import tessera.api.Output;
+import tessera.core.spi.ColumnFormat;
+import tessera.core.spi.FileStore;
+import tessera.core.spi.OutputServices;
+
+/** A store that can only be written to, and keeps what is committed. */
+final class OutputFiles implements FileStore, OutputServices {
+  final Map<String, String> committed = new TreeMap<>();
+  boolean full;
+  boolean down;
+
+  /** How many writes to temporary files succeed before their disk is full. */
+  int temporaryWritesLeft = Integer.MAX_VALUE;
+
+  @Override
+  public ColumnFormat parquet() {
+    return (_, _, _) -> {
+      throw new UnsupportedOperationException();
+    };
+  }
+
+  @Override
+  public OutputStream compress(Output.Compression compression, OutputStream file) {
+    return file;
+  }
+
+  @Override
+  public SeekableByteChannel temporaryFile() throws IOException {
+    SeekableByteChannel file =
+        Files.newByteChannel(Files.createTempFile("held", ""), READ, WRITE, DELETE_ON_CLOSE);
+    InvocationHandler filling =
+        (_, method, arguments) -> {
+          if (method.getName().equals("write") && temporaryWritesLeft-- <= 0) {
+            ((ByteBuffer) arguments[0]).get();
+            throw new IOException("no space left");
+          }
+          return method.invoke(file, arguments);
+        };
+    return (SeekableByteChannel)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {SeekableByteChannel.class}, filling);
+  }
+
+  @Override
+  public Writer create(String location) throws IOException {
+    if (down) {
+      throw new IOException("no route to the store");
+    }
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    return new Writer() {
+      @Override
+      public void write(byte[] from, int offset, int length) throws IOException {
+        if (full) {
+          throw new IOException("no space left");
+        }
+        bytes.write(from, offset, length);
+      }
+
+      @Override
+      public void commit() {
+        committed.put(location, bytes.toString(StandardCharsets.UTF_8));
+      }
+    };
+  }
+
+  @Override
+  public Optional<Entry> describe(String location) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public List<Entry> list(String directory) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void makeDirectory(String directory) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Reader open(String location) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void move(Map<String, String> targets) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void delete(String location) {
+    throw new UnsupportedOperationException();
+  }
+}

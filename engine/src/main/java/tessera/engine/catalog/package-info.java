@@ -1,7 +1,0 @@
-/**
- * The names and versions of published tables. The leader's {@link tessera.engine.catalog.Catalog}
- * records them, has their files repaired, and says when those may go. {@link
- * tessera.engine.catalog.TableRequests} answers clients, and {@code PublishedInputTable} lets other
- * jobs read a table.
- */
-package tessera.engine.catalog;

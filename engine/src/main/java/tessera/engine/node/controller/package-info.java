@@ -1,5 +1,0 @@
-/**
- * A controller: it listens to workers, and while it leads it also runs the jobs and answers
- * clients. Start at {@link tessera.engine.node.controller.ControllerNode}.
- */
-package tessera.engine.node.controller;

@@ -1,2 +1,0 @@
-/** A driver: the process in which one job is admitted and runs its program. */
-package tessera.engine.node.driver;

@@ -1,2 +1,0 @@
-/** An executor: the process in which one job runs its kernels on one worker. */
-package tessera.engine.node.executor;

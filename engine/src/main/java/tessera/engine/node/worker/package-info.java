@@ -1,5 +1,0 @@
-/**
- * A worker: it sends heartbeats, carries those of others, keeps checkpoint files, and starts an
- * executor for each job. Start at {@link tessera.engine.node.worker.WorkerNode}.
- */
-package tessera.engine.node.worker;

@@ -1,5 +1,0 @@
-/**
- * Everything that the engine is handed: time, threads, the network, files and the record. Real
- * processes and the simulator each implement these, and the engine cannot tell which it has.
- */
-package tessera.engine.port;

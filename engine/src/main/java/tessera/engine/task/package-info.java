@@ -1,5 +1,0 @@
-/**
- * What the protocols make of a {@link tessera.engine.port.Scheduler}: tasks that end together with
- * their epoch, queues of work for a bounded number of them, and the ticks that timeouts count.
- */
-package tessera.engine.task;

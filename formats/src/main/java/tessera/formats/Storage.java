@@ -1,0 +1,54 @@
+package tessera.formats;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.SeekableByteChannel;
+import tessera.api.Output;
+import tessera.core.spi.ColumnFormat;
+import tessera.core.spi.FileStore;
+import tessera.core.spi.OutputServices;
+import tessera.formats.compression.Compression;
+import tessera.formats.edges.EdgeFiles;
+import tessera.formats.edges.EdgeReader;
+import tessera.formats.local.TemporaryFiles;
+import tessera.formats.optional.OptionalLibraries;
+
+/** Makes the real implementations of the engine's storage ports. */
+public final class Storage {
+  private static final FileStore FILES = new FilesByScheme();
+
+  private Storage() {}
+
+  /** Files at plain paths, {@code hdfs://} and {@code s3://}. Connects on first use. */
+  public static FileStore files() {
+    return FILES;
+  }
+
+  /** Links from the files of any store, and from {@code generated:} graphs. */
+  public static EdgeReader links(FileStore files) {
+    return new EdgeFiles(files);
+  }
+
+  /** Formats and temporary files for results. A library is loaded when its first file begins. */
+  public static OutputServices output() {
+    return new OutputServices() {
+      @Override
+      public ColumnFormat parquet() {
+        return (file, columns, names) ->
+            OptionalLibraries.instance(ColumnFormat.class, "tessera.formats.parquet.ParquetResults")
+                .begin(file, columns, names);
+      }
+
+      @Override
+      public OutputStream compress(Output.Compression compression, OutputStream file)
+          throws IOException {
+        return Compression.valueOf(compression.name()).compress(file, Compression.Effort.FASTEST);
+      }
+
+      @Override
+      public SeekableByteChannel temporaryFile() throws IOException {
+        return TemporaryFiles.open();
+      }
+    };
+  }
+}

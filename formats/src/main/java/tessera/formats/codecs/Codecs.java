@@ -1,0 +1,75 @@
+package tessera.formats.codecs;
+
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import net.jpountz.lz4.LZ4Factory;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
+import org.xerial.snappy.Snappy;
+import tessera.formats.compression.BulkInput;
+import tessera.formats.compression.CodecLibraries;
+import tessera.formats.compression.Compression;
+
+/** zstd from zstd-jni, lz4 from lz4-java, snappy from snappy-java, bzip2 from Commons Compress. */
+public final class Codecs implements CodecLibraries {
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  @Override
+  public InputStream decompress(Compression format, InputStream compressed) throws IOException {
+    InputStream content = open(format, compressed);
+    return new BulkInput() {
+      @Override
+      public int read(byte[] into, int offset, int length) throws IOException {
+        try {
+          return content.read(into, offset, length);
+        } catch (RuntimeException e) {
+          // Some of the libraries report damage in this way.
+          throw new IOException(e.getMessage(), e);
+        }
+      }
+
+      @Override
+      public void close() throws IOException {
+        content.close();
+      }
+    };
+  }
+
+  private static InputStream open(Compression format, InputStream compressed) throws IOException {
+    return switch (format) {
+      case ZSTD -> new ZstdFrames(compressed);
+      case BZIP2 ->
+          new BZip2CompressorInputStream(buffered(compressed), /* decompressConcatenated= */ true);
+      case LZ4 -> new Lz4Frames(buffered(compressed));
+      case HADOOP_LZ4 -> new HadoopBlocks(buffered(compressed), Codecs::lz4Chunk);
+      case HADOOP_SNAPPY -> new HadoopBlocks(buffered(compressed), Codecs::snappyChunk);
+      case NONE, GZIP -> throw new IllegalArgumentException(format + " needs no library");
+    };
+  }
+
+  @Override
+  public OutputStream compressZstd(OutputStream file, int level) throws IOException {
+    return new ZstdOutputStreamNoFinalizer(file, level).setChecksum(true);
+  }
+
+  private static int lz4Chunk(byte[] chunk, int length, byte[] into, int room) {
+    return LZ4Factory.fastestInstance()
+        .safeDecompressor()
+        .decompress(chunk, 0, length, into, 0, room);
+  }
+
+  private static int snappyChunk(byte[] chunk, int length, byte[] into, int room)
+      throws IOException {
+    // The native code trusts the array to be long enough.
+    if (Integer.compareUnsigned(Snappy.uncompressedLength(chunk, 0, length), room) > 0) {
+      throw new IOException("a chunk is larger than its block");
+    }
+    return Snappy.uncompress(chunk, 0, length, into, 0);
+  }
+
+  private static InputStream buffered(InputStream compressed) {
+    return new BufferedInputStream(compressed, BUFFER_BYTES);
+  }
+}

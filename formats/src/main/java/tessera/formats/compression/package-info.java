@@ -1,0 +1,2 @@
+/** Compressed streams: recognising them, reading them and writing them. */
+package tessera.formats.compression;

@@ -1,0 +1,191 @@
+package tessera.formats.edges;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalInt;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tessera.api.BadInputException;
+import tessera.formats.edges.EdgeReader.Columns;
+import tessera.formats.records.Schema;
+import tessera.formats.records.Selection;
+import tessera.formats.records.ValueType;
+
+/**
+ * Decides which columns of one file hold the ids, and which the weight or value.
+ *
+ * @param requested the user's {@code --columns}, or none
+ */
+record ColumnChoice(Schema schema, Columns kind, List<String> requested, boolean textIds) {
+  /** The names of source and target that need no {@code --columns}. */
+  static final List<List<String>> USUAL_NAMES =
+      List.of(List.of("src", "dst"), List.of("source", "target"), List.of("from", "to"));
+
+  /** Weights are sometimes stored as strings, or in types that cannot be read. */
+  private static final Pattern WEIGHT_LIKE =
+      Pattern.compile("(?i)w|wt|.*(weight|cost|dist|length|price|score|value|duration).*");
+
+  private static final Pattern WORD_BOUNDARY = Pattern.compile("[^A-Za-z]+|(?<=[a-z])(?=[A-Z])");
+  private static final Pattern SOURCE_WORD =
+      Pattern.compile("(src|source|from|origin|start)(id|node|url)?");
+  private static final Pattern TARGET_WORD =
+      Pattern.compile("(dst|dest|destination|target|tgt|to|end)(id|node|url)?");
+
+  /** What pandas, R and databases call a column of row numbers. */
+  private static final Pattern ROW_NUMBER =
+      Pattern.compile("(?i)|unnamed.*|index|row.*|(edge.?)?id");
+
+  /** How a line without a header is described in an error. */
+  static String layout(Columns kind) {
+    return switch (kind) {
+      case IDS -> "\"id\"";
+      case VALUES -> "\"id value\"";
+      case LINKS -> "\"source target\"";
+      case WEIGHTED_LINKS -> "\"source target [weight]\"";
+    };
+  }
+
+  Selection select() {
+    List<Integer> columns = choose();
+    int ids = kind.areEdges() ? 2 : 1;
+    for (int i = 0; i < columns.size(); i++) {
+      checkType(columns.get(i), i < ids);
+    }
+    int fewest = Collections.max(columns) + 1;
+    int most = requested.isEmpty() ? columns.size() : Integer.MAX_VALUE;
+    String layout = requested.isEmpty() ? layout(kind) : "at least " + fewest + " fields";
+    if (schema.hasNames()) {
+      fewest = schema.fields().size();
+      most = fewest;
+      layout = most + " fields, as the header has";
+    } else if (requested.isEmpty() && schema.format() == Schema.Format.CSV) {
+      layout = layout.replace(" [", "[,").replace(' ', ',');
+    }
+    // A weight at the end of a line may be left out. CSV with a header leaves it empty instead.
+    boolean fixedWidth = schema.hasNames() && schema.format() == Schema.Format.CSV;
+    if (columns.size() == 3 && columns.getLast() == fewest - 1 && !fixedWidth) {
+      fewest--;
+    }
+    return new Selection(columns, textIds ? ids : 0, fewest, most, layout);
+  }
+
+  private List<Integer> choose() {
+    if (!requested.isEmpty()) {
+      return schema.resolve(requested);
+    }
+    if (!schema.hasNames()) {
+      return kind.areEdges() ? List.of(0, 1, 2) : kind == Columns.IDS ? List.of(0) : List.of(0, 1);
+    }
+    if (!kind.areEdges()) {
+      List<String> names = kind == Columns.IDS ? List.of("id") : List.of("id", "value");
+      if (names.stream().allMatch(name -> schema.find(name).isPresent())) {
+        return schema.resolve(names);
+      } else if (schema.fields().size() == names.size()) {
+        return IntStream.range(0, names.size()).boxed().toList();
+      }
+      throw refusal("expected the columns " + String.join(", ", names) + ", found " + schema);
+    }
+    List<Integer> columns = new ArrayList<>(sourceAndTarget());
+    if (kind == Columns.WEIGHTED_LINKS) {
+      weight(columns).ifPresent(columns::add);
+    }
+    return columns;
+  }
+
+  private List<Integer> sourceAndTarget() {
+    for (List<String> names : USUAL_NAMES) {
+      if (names.stream().allMatch(name -> schema.find(name).isPresent())) {
+        return schema.resolve(names);
+      }
+    }
+    int width = schema.fields().size();
+    if (schema.format() != Schema.Format.PARQUET
+        && (width == 2 || width == 3)
+        && namesAllowOrder()) {
+      return List.of(0, 1);
+    }
+    boolean commas =
+        schema.format() == Schema.Format.TEXT && schema.fields().getFirst().name().contains(",");
+    throw refusal(
+        "expected the columns src and dst, found %s; %s"
+            .formatted(
+                schema,
+                commas
+                    ? "if the file is CSV, add --csv or name it *.csv"
+                    : "choose source and target with --columns A,B"));
+  }
+
+  /** Whether nothing in the names speaks against source, target and weight, in that order. */
+  private boolean namesAllowOrder() {
+    boolean three = schema.fields().size() == 3;
+    for (int column = 0; column < schema.fields().size(); column++) {
+      String name = schema.fields().get(column).name();
+      List<String> words =
+          Stream.of(WORD_BOUNDARY.split(name)).map(word -> word.toLowerCase(Locale.ROOT)).toList();
+      boolean source = words.stream().anyMatch(SOURCE_WORD.asMatchPredicate());
+      boolean target = words.stream().anyMatch(TARGET_WORD.asMatchPredicate());
+      boolean notAnId = WEIGHT_LIKE.matcher(name).matches() || ROW_NUMBER.matcher(name).matches();
+      if ((source && column != 0)
+          || (target && column != 1)
+          || (three && column < 2 && notAnId && !source && !target)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Refuses to go on without a weight if some column may be it: all distances would be wrong. */
+  private OptionalInt weight(List<Integer> ids) {
+    OptionalInt named = schema.find("weight");
+    if (named.isPresent() && !ids.contains(named.getAsInt())) {
+      return named;
+    }
+    boolean parquet = schema.format() == Schema.Format.PARQUET;
+    if (!parquet && schema.fields().size() == 3 && !ids.contains(2)) {
+      return OptionalInt.of(2);
+    }
+    for (int column = 0; column < schema.fields().size(); column++) {
+      String name = schema.nameOf(column);
+      ValueType type = schema.typeOf(column);
+      boolean possible =
+          !parquet
+              || type.isNumber()
+              || type == ValueType.NESTED
+              || WEIGHT_LIKE.matcher(name).matches();
+      // pandas adds its row numbers under such a name.
+      if (possible && !ids.contains(column) && !name.startsWith("__index_level_")) {
+        String ends = ids.stream().map(schema::nameOf).collect(Collectors.joining(","));
+        throw refusal(
+            ("no column is called weight, but \"%s\" may be the weight; add --columns %s,%s to use"
+                    + " it, or --columns %s to give every edge the weight 1")
+                .formatted(name, ends, name, ends));
+      }
+    }
+    return OptionalInt.empty();
+  }
+
+  private void checkType(int column, boolean isId) {
+    ValueType type = schema.typeOf(column);
+    boolean text = type == ValueType.TEXT;
+    if (schema.format() != Schema.Format.PARQUET
+        || (isId ? type.isInteger() || (text && textIds) : type.isNumber() || text)) {
+      return;
+    }
+    String expected = !isId ? "numbers" : textIds ? "strings or integers" : "integers";
+    throw refusal(
+        "expected %s in the column \"%s\", found %s; %s"
+            .formatted(
+                expected,
+                schema.nameOf(column),
+                schema,
+                text ? "--ids text reads strings as ids" : "--columns chooses another"));
+  }
+
+  private BadInputException refusal(String reason) {
+    return new BadInputException(schema.location() + ": " + reason);
+  }
+}

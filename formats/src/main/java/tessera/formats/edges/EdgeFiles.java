@@ -1,0 +1,67 @@
+package tessera.formats.edges;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import tessera.api.FileInput;
+import tessera.core.spi.FileStore;
+import tessera.formats.generate.GeneratedEdges;
+import tessera.formats.generate.Recipes;
+import tessera.formats.records.RecordFiles;
+import tessera.formats.records.Split;
+
+/** Edges from the records of files, and from generated graphs. */
+public final class EdgeFiles implements EdgeReader {
+  private final RecordFiles records;
+  private final EdgeReader generated = new GeneratedEdges();
+
+  public EdgeFiles(FileStore files) {
+    records = new RecordFiles(files);
+  }
+
+  @Override
+  public List<Split> split(FileInput input, long targetBytes) throws IOException {
+    List<Split> splits = new ArrayList<>();
+    List<String> files = new ArrayList<>();
+    for (String location : input.locations()) {
+      if (Recipes.isRecipe(location)) {
+        splits.addAll(generated.split(location, targetBytes));
+      } else {
+        files.add(location);
+      }
+    }
+    if (!files.isEmpty()) {
+      splits.addAll(records.split(input.withLocations(files), targetBytes));
+    }
+    return splits;
+  }
+
+  @Override
+  public ReadSummary read(Split split, Columns columns, Sink sink) throws IOException {
+    return Recipes.isRecipe(split.location())
+        ? generated.read(split, columns, sink)
+        : read(split, new EdgeRecords.NumericIds(split, columns, sink));
+  }
+
+  @Override
+  public ReadSummary readText(Split split, Columns columns, TextSink sink) throws IOException {
+    return Recipes.isRecipe(split.location())
+        ? generated.readText(split, columns, sink)
+        : read(split, new EdgeRecords.TextIds(split, columns, sink));
+  }
+
+  private ReadSummary read(Split split, EdgeRecords edges) throws IOException {
+    return edges.summary(records.read(split, edges));
+  }
+
+  @Override
+  public long estimateLinks(List<Split> splits) throws IOException {
+    Map<Boolean, List<Split>> byIsGenerated =
+        splits.stream()
+            .collect(Collectors.partitioningBy(each -> Recipes.isRecipe(each.location())));
+    return generated.estimateLinks(byIsGenerated.getOrDefault(true, List.of()))
+        + records.estimateRecords(byIsGenerated.getOrDefault(false, List.of()));
+  }
+}

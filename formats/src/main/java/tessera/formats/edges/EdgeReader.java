@@ -1,0 +1,61 @@
+package tessera.formats.edges;
+
+import java.io.IOException;
+import java.util.List;
+import tessera.api.FileInput;
+import tessera.formats.records.Split;
+
+/**
+ * Reads edges in any supported format. Methods block. Wrong or missing data, and a file that
+ * changed since it was split, throw {@link tessera.api.BadInputException} naming the place. An
+ * exception from a sink ends the read, and is passed on.
+ */
+public interface EdgeReader {
+  /** Cuts files, directories, globs and generated graphs into splits, in order. Never empty. */
+  List<Split> split(FileInput input, long targetBytes) throws IOException;
+
+  /** Cuts one location, to be read with the default settings. */
+  default List<Split> split(String location, long targetBytes) throws IOException {
+    return split(FileInput.of(location), targetBytes);
+  }
+
+  /**
+   * Hands over each edge of the split exactly once, the same ones in the same order on every
+   * machine. An id is given as its 64 bits, whether it is signed or not.
+   */
+  ReadSummary read(Split split, Columns columns, Sink sink) throws IOException;
+
+  /** As {@link #read}, for ids that are text. An id that is stored as an integer is its decimal. */
+  default ReadSummary readText(Split split, Columns columns, TextSink sink) throws IOException {
+    return read(split, columns, TextEdges.inDecimal(sink));
+  }
+
+  /** Roughly how many edges the splits hold, from a small sample. */
+  long estimateLinks(List<Split> splits) throws IOException;
+
+  /** What each record holds, and so which arrays are filled. */
+  enum Columns {
+    /** One id, delivered as sources. */
+    IDS,
+    /** Source and target. A weight is checked and ignored. */
+    LINKS,
+    /** Source, target and a finite weight that is not negative, 1 where missing. */
+    WEIGHTED_LINKS,
+    /** An id and a number, as graph jobs write them, delivered as sources and weights. */
+    VALUES;
+
+    boolean areEdges() {
+      return this == LINKS || this == WEIGHTED_LINKS;
+    }
+  }
+
+  /** Takes edges a few thousand at a time. It may overwrite the arrays, but not keep them. */
+  interface Sink {
+    void accept(long[] sources, long[] targets, double[] weights, int count);
+  }
+
+  /** Takes edges whose ids are text. The batch is valid only during the call. */
+  interface TextSink {
+    void accept(TextEdges edges);
+  }
+}

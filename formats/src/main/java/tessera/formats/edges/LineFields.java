@@ -1,0 +1,224 @@
+package tessera.formats.edges;
+
+import java.nio.charset.StandardCharsets;
+import tessera.formats.edges.EdgeReader.Columns;
+
+/** A cursor over the fields of a line that ends in a newline. It keeps the line's first fault. */
+final class LineFields {
+  enum Fault {
+    NONE,
+    SYNTAX,
+    ID_TOO_LARGE,
+    BAD_WEIGHT
+  }
+
+  private static final long[] POWERS = {
+    1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000
+  };
+
+  /** Any whole number of so many digits is exactly a double, and so is that power of ten. */
+  private static final int EXACT_DIGITS = 15;
+
+  private final Columns kind;
+  private final SeenIds seen;
+  private byte[] text = new byte[0];
+  private int position;
+  private Fault fault = Fault.NONE;
+  private boolean lastIdNegative;
+
+  LineFields(Columns kind, SeenIds seen) {
+    this.kind = kind;
+    this.seen = seen;
+  }
+
+  void reset() {
+    fault = Fault.NONE;
+  }
+
+  void begin(byte[] line, int start) {
+    text = line;
+    position = start;
+    fault = Fault.NONE;
+    skipBlanks();
+  }
+
+  Fault fault() {
+    return fault;
+  }
+
+  boolean hasNext() {
+    byte next = text[position];
+    return next != '\n' && next != '#' && !(next == '\r' && text[position + 1] == '\n');
+  }
+
+  /** Where the next line begins. */
+  int nextLine() {
+    while (text[position] != '\n') {
+      position++;
+    }
+    return position + 1;
+  }
+
+  /** The id that is all of a range. */
+  long idIn(byte[] bytes, int start, int end) {
+    int length = end - start;
+    if (Digits.length(bytes, start) == length && Digits.isPlainId(bytes, start, length)) {
+      fault = Fault.NONE;
+      lastIdNegative = false;
+      return Digits.plainId(bytes, start, length);
+    }
+    byte replaced = beginRange(bytes, start, end);
+    long id = id();
+    endRange(end, replaced);
+    return id;
+  }
+
+  /** The number that is all of a range. */
+  double numberIn(byte[] bytes, int start, int end) {
+    byte replaced = beginRange(bytes, start, end);
+    double number = number();
+    endRange(end, replaced);
+    return number;
+  }
+
+  /** Makes a line of the range, by putting a newline after it until {@link #endRange}. */
+  private byte beginRange(byte[] bytes, int start, int end) {
+    byte replaced = bytes[end];
+    bytes[end] = '\n';
+    begin(bytes, start);
+    return replaced;
+  }
+
+  private void endRange(int end, byte replaced) {
+    text[end] = replaced;
+    if (position != end) {
+      fail(Fault.SYNTAX);
+    }
+  }
+
+  /** Notes an id of the record that was just read, once that is known to be good. */
+  void noteAccepted(long id) {
+    if (lastIdNegative) {
+      seen.addNegativeText(id);
+    } else {
+      seen.addUnsignedText(id);
+    }
+  }
+
+  /**
+   * An edge's ids are unsigned. Those in a list of vertices or of earlier results may be negative,
+   * as the edges that they go with may come from signed Parquet columns.
+   */
+  long id() {
+    lastIdNegative = text[position] == '-' && !kind.areEdges();
+    if (!lastIdNegative) {
+      return unsignedId();
+    }
+    position++;
+    long id = -unsignedId();
+    if (id >= 0) {
+      fail(Fault.SYNTAX);
+    }
+    return id;
+  }
+
+  private long unsignedId() {
+    int start = position;
+    long id = 0;
+    while (Digits.isDigit(text[position])) {
+      long word = Digits.load(text, position);
+      int digits = Digits.count(word);
+      long shifted = id * POWERS[digits];
+      boolean overflow = Math.unsignedMultiplyHigh(id, POWERS[digits]) != 0;
+      id = shifted + Digits.value(word, digits);
+      if (overflow || Long.compareUnsigned(id, shifted) < 0) {
+        fail(Fault.ID_TOO_LARGE);
+      }
+      position += digits;
+    }
+    endField(start);
+    return id;
+  }
+
+  boolean isValidWeight(double weight) {
+    return Double.isFinite(weight) && (weight >= 0 || kind == Columns.LINKS);
+  }
+
+  /** Describes what {@link #isValidWeight} accepts. */
+  String validWeight() {
+    return kind == Columns.LINKS ? "a finite weight" : "a finite weight that is not negative";
+  }
+
+  double weight() {
+    boolean soundSoFar = fault == Fault.NONE;
+    double weight = number();
+    if (soundSoFar && !isValidWeight(weight)) {
+      fault = Fault.BAD_WEIGHT;
+    }
+    // Adding zero turns -0.0 into 0.0.
+    return weight + 0.0;
+  }
+
+  /** The double nearest to a decimal number. */
+  double number() {
+    int start = position;
+    long whole = 0;
+    double scale = 1;
+    int digits = 0;
+    for (; Digits.isDigit(text[position]); position++, digits++) {
+      whole = 10 * whole + (text[position] - '0');
+    }
+    if (text[position] == '.') {
+      for (position++; Digits.isDigit(text[position]); position++, digits++) {
+        whole = 10 * whole + (text[position] - '0');
+        scale *= 10;
+      }
+    }
+    boolean plain = digits > 0 && digits <= EXACT_DIGITS && atFieldEnd();
+    double number = plain ? whole / scale : unusualNumber(start);
+    endField(start);
+    return number;
+  }
+
+  private double unusualNumber(int start) {
+    boolean decimal = true;
+    for (position = start; !atFieldEnd(); position++) {
+      byte next = text[position];
+      decimal &= Digits.isDigit(next) || ".eE+-".indexOf(next) >= 0;
+    }
+    String field = new String(text, start, position - start, StandardCharsets.ISO_8859_1);
+    try {
+      // Java also takes hexadecimal, and suffixes such as "1f": here those are mistakes.
+      if (decimal || field.equals("Infinity") || field.equals("-Infinity") || field.equals("NaN")) {
+        return Double.parseDouble(field);
+      }
+    } catch (NumberFormatException _) {
+      // A fault like any other, below.
+    }
+    fail(Fault.SYNTAX);
+    return Double.NaN;
+  }
+
+  private boolean atFieldEnd() {
+    return text[position] == ' ' || text[position] == '\t' || !hasNext();
+  }
+
+  private void endField(int start) {
+    if (position == start || !atFieldEnd()) {
+      fail(Fault.SYNTAX);
+    }
+    skipBlanks();
+  }
+
+  private void skipBlanks() {
+    while (text[position] == ' ' || text[position] == '\t') {
+      position++;
+    }
+  }
+
+  private void fail(Fault found) {
+    if (fault == Fault.NONE) {
+      fault = found;
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package tessera.formats.edges;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import tessera.api.BadInputException;
+import tessera.api.FileInput;
+import tessera.core.spi.FileStore;
+import tessera.core.spi.FileStore.Entry;
+import tessera.formats.edges.EdgeReader.Columns;
+import tessera.formats.generate.Recipes;
+import tessera.formats.records.RecordBatch;
+import tessera.formats.records.RecordFiles;
+import tessera.formats.records.RecordSink;
+import tessera.formats.records.Schema;
+import tessera.formats.records.Selection;
+import tessera.formats.records.Split;
+
+/**
+ * Recognises and reads graphs in the layout of Common Crawl's web graphs: edges between numbers,
+ * and a list of vertices whose lines are {@code number name}, perhaps with more fields after those.
+ */
+public final class NamedVertexFiles {
+  private static final Pattern EDGES = Pattern.compile("(.*-)?edges(\\.txt(\\.[a-z0-9]+)?)?");
+  private static final Pattern VERTICES = Pattern.compile("(.*-)?vertices(\\.txt(\\.[a-z0-9]+)?)?");
+  private static final long SAMPLE_BYTES = 1 << 20;
+
+  /**
+   * The two parts of such a graph.
+   *
+   * @param vertices to be read as {@link Columns#IDS}, or by {@link #readNames}
+   */
+  public record Layout(FileInput edges, FileInput vertices) {}
+
+  /** Takes a vertex's name, which is valid only during the call. */
+  public interface Sink {
+    void accept(long vertex, byte[] text, int start, int end);
+  }
+
+  private static final class EndOfSample extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private final FileStore files;
+  private final RecordFiles records;
+
+  public NamedVertexFiles(FileStore files) {
+    this.files = files;
+    records = new RecordFiles(files);
+  }
+
+  /** The layout, if the list of vertices has names, or the input is a directory with both parts. */
+  public Optional<Layout> detect(FileInput input, Optional<String> vertices) throws IOException {
+    if (vertices.isPresent()) {
+      return ifNamed(input, vertices.get());
+    }
+    String location = input.locations().getFirst();
+    if (input.locations().size() > 1
+        || Recipes.isRecipe(location)
+        || files.describe(location).filter(Entry::directory).isEmpty()) {
+      return Optional.empty();
+    }
+    List<Entry> children = files.list(location);
+    List<String> edgeParts = matching(children, EDGES);
+    List<String> vertexParts = matching(children, VERTICES);
+    if (edgeParts.isEmpty() || vertexParts.isEmpty()) {
+      return Optional.empty();
+    }
+    Optional<Layout> layout = ifNamed(input.withLocations(edgeParts), vertexParts.getFirst());
+    if (layout.isPresent() && edgeParts.size() + vertexParts.size() > 2) {
+      throw new BadInputException(
+          location + ": holds several graphs; choose one with --input EDGES --vertices VERTICES");
+    }
+    return layout;
+  }
+
+  /** Hands over the names in a split of {@link Layout#vertices}. */
+  public void readNames(Split split, Sink sink) throws IOException {
+    LineFields fields = new LineFields(Columns.LINKS, new SeenIds());
+    records.read(
+        split,
+        new RecordSink() {
+          @Override
+          public Selection select(Schema schema) {
+            return new Selection(List.of(0, 1), 2, 2, Integer.MAX_VALUE, "\"number name\"");
+          }
+
+          @Override
+          public void accept(RecordBatch batch) {
+            RecordBatch.Column ids = batch.column(0);
+            RecordBatch.Column names = batch.column(1);
+            for (int i = 0; i < batch.count(); i++) {
+              long id = fields.idIn(batch.bytes(), ids.starts[i], ids.ends[i]);
+              if (fields.fault() != LineFields.Fault.NONE
+                  || names.missing[i]
+                  || names.ends[i] - names.starts[i] > TextEdges.LONGEST_ID_BYTES) {
+                batch.reject(i, 0, "a number and a name of at most 16 KiB");
+              } else {
+                sink.accept(id, batch.bytes(), names.starts[i], names.ends[i]);
+              }
+            }
+          }
+        });
+  }
+
+  private static List<String> matching(List<Entry> children, Pattern name) {
+    return children.stream()
+        .filter(child -> name.matcher(child.name()).matches())
+        .map(Entry::location)
+        .toList();
+  }
+
+  private Optional<Layout> ifNamed(FileInput edges, String vertices) throws IOException {
+    FileInput.Header none = FileInput.Header.ABSENT;
+    List<String> location = List.of(vertices);
+    if (Recipes.isRecipe(vertices)
+        || !mostLinesHaveNames(new FileInput(location, List.of(), none, false, Long.MAX_VALUE))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Layout(
+            edges, new FileInput(location, List.of("0"), none, false, edges.maxBadRecords())));
+  }
+
+  /** Judges by the first lines. A file of edges, given by mistake, has numbers in both fields. */
+  private boolean mostLinesHaveNames(FileInput vertices) throws IOException {
+    LineFields fields = new LineFields(Columns.LINKS, new SeenIds());
+    int[] lead = {0};
+    RecordSink sample =
+        new RecordSink() {
+          @Override
+          public Selection select(Schema schema) {
+            if (schema.format() != Schema.Format.TEXT) {
+              throw new EndOfSample();
+            }
+            return new Selection(List.of(0, 1), 2, 1, Integer.MAX_VALUE, "");
+          }
+
+          @Override
+          public void accept(RecordBatch batch) {
+            for (int i = 0; i < batch.count(); i++) {
+              boolean named =
+                  isNumber(batch, 0, i) && !batch.column(1).missing[i] && !isNumber(batch, 1, i);
+              // A plain list may have a comment after each id.
+              lead[0] += named && batch.bytes()[batch.column(1).starts[i]] != '#' ? 1 : -1;
+            }
+            throw new EndOfSample();
+          }
+
+          private boolean isNumber(RecordBatch batch, int column, int record) {
+            RecordBatch.Column field = batch.column(column);
+            fields.numberIn(batch.bytes(), field.starts[record], field.ends[record]);
+            return fields.fault() == LineFields.Fault.NONE;
+          }
+        };
+    try {
+      for (Split split : records.split(vertices, SAMPLE_BYTES)) {
+        records.read(split, sample);
+      }
+    } catch (EndOfSample _) {
+      // The only way to stop within a split, which may be a whole compressed file.
+    }
+    return lead[0] > 0;
+  }
+}

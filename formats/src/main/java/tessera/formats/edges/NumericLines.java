@@ -1,0 +1,203 @@
+package tessera.formats.edges;
+
+import java.util.Arrays;
+import tessera.formats.edges.EdgeReader.Columns;
+import tessera.formats.edges.EdgeReader.Sink;
+import tessera.formats.records.BadRecordLog;
+import tessera.formats.records.LineParser;
+
+/** The fast path for text with numeric ids in the usual columns. It allocates nothing. */
+final class NumericLines implements LineParser {
+  private static final int BATCH_LINKS = 4096;
+  private static final int RUN_LINKS = 64;
+
+  /** With a mask of 0, no text equals this word. */
+  private static final long NO_PREFIX = 1;
+
+  /** By the length of a line's prefix: its bits in the line's first word, and in its second. */
+  private static final long[] FIRST_MASKS = new long[25];
+
+  private static final long[] SECOND_MASKS = new long[FIRST_MASKS.length];
+
+  static {
+    // A prefix that two words cannot hold keeps masks of 0.
+    for (int bytes = 1; bytes <= 2 * Long.BYTES; bytes++) {
+      FIRST_MASKS[bytes] = bytes >= Long.BYTES ? -1 : -1L >>> (Long.SIZE - Byte.SIZE * bytes);
+      SECOND_MASKS[bytes] = bytes <= Long.BYTES ? 0 : FIRST_MASKS[bytes - Long.BYTES];
+    }
+  }
+
+  private final Columns columns;
+  private final Sink sink;
+  private final SeenIds seen;
+  private final BadRecordLog log;
+  private final LineFields fields;
+  private final long[] sources;
+  private final long[] targets;
+  private final double[] weights;
+  private int count;
+
+  /** Whether the last link had no weight, as the next one then probably has none. */
+  private boolean tryPlainLines;
+
+  NumericLines(Columns columns, Sink sink, long expectedBytes, SeenIds seen, BadRecordLog log) {
+    this.seen = seen;
+    this.log = log;
+    fields = new LineFields(columns, seen);
+    this.columns = columns;
+    this.sink = sink;
+    int capacity = Math.clamp(expectedBytes, 16, BATCH_LINKS);
+    sources = new long[capacity];
+    targets = new long[capacity];
+    weights = new double[capacity];
+  }
+
+  @Override
+  public void parse(byte[] text, int start, int limit, long base) {
+    int position = start;
+    while (position < limit) {
+      int next =
+          tryPlainLines
+              ? parsePlainLines(text, position, limit)
+              : columns.areEdges() ? parseWeightedLines(text, position, limit) : position;
+      position = next > position ? next : parseAnyLine(text, position, base);
+      if (count == sources.length) {
+        flush();
+      }
+    }
+  }
+
+  @Override
+  public void finish() {
+    flush();
+  }
+
+  private void flush() {
+    if (count > 0) {
+      sink.accept(sources, targets, weights, count);
+      count = 0;
+    }
+  }
+
+  /**
+   * The hot loop: takes lines of two ids with one blank between them, and stops at any other. It
+   * returns after a few, so that the JIT compiles it soon and as a whole method. A source that
+   * repeats the line before's is not parsed again, which spares most where edges are grouped by
+   * source.
+   */
+  private int parsePlainLines(byte[] text, int start, int limit) {
+    int position = start;
+    int link = count;
+    long bits = 0;
+    long sourceId = 0;
+    // The last source that was parsed, as text with its blank: its length, and two masked words.
+    int prefixBytes = 0;
+    long firstMask = 0;
+    long secondMask = 0;
+    long firstWord = NO_PREFIX;
+    long secondWord = 0;
+    for (int most = Math.min(sources.length, link + RUN_LINKS); link < most && position < limit; ) {
+      long first = Digits.load(text, position);
+      long second = Digits.load(text, position + Long.BYTES);
+      if ((((first & firstMask) ^ firstWord) | ((second & secondMask) ^ secondWord)) != 0) {
+        int sourceDigits = Digits.length(text, position);
+        byte gap = text[position + sourceDigits];
+        if ((gap != ' ' && gap != '\t') || !Digits.isPlainId(text, position, sourceDigits)) {
+          break;
+        }
+        sourceId = Digits.plainId(text, position, sourceDigits);
+        prefixBytes = sourceDigits + 1;
+        firstMask = FIRST_MASKS[prefixBytes];
+        secondMask = SECOND_MASKS[prefixBytes];
+        firstWord = prefixBytes > 2 * Long.BYTES ? NO_PREFIX : first & firstMask;
+        secondWord = second & secondMask;
+      }
+      int target = position + prefixBytes;
+      int targetDigits = Digits.length(text, target);
+      int end = target + targetDigits;
+      if ((text[end] != '\n' && (text[end] != '\r' || text[++end] != '\n'))
+          || !Digits.isPlainId(text, target, targetDigits)) {
+        break;
+      }
+      long targetId = Digits.plainId(text, target, targetDigits);
+      bits |= sourceId | targetId;
+      sources[link] = sourceId;
+      targets[link++] = targetId;
+      position = end + 1;
+    }
+    if (columns == Columns.WEIGHTED_LINKS) {
+      Arrays.fill(weights, count, link, 1);
+    }
+    seen.addUnsignedText(bits);
+    count = link;
+    return position;
+  }
+
+  /** As {@link #parsePlainLines}, for lines that have a weight. */
+  private int parseWeightedLines(byte[] text, int start, int limit) {
+    int position = start;
+    for (int most = Math.min(sources.length, count + RUN_LINKS);
+        count < most && position < limit; ) {
+      int target = readIdAndBlank(text, position, sources);
+      int weight = target < 0 ? target : readIdAndBlank(text, target, targets);
+      if (weight < 0) {
+        break;
+      }
+      fields.begin(text, weight);
+      weights[count] = fields.weight();
+      if (fields.fault() != LineFields.Fault.NONE || fields.hasNext()) {
+        break;
+      }
+      seen.addUnsignedText(sources[count] | targets[count]);
+      count++;
+      position = fields.nextLine();
+    }
+    return position;
+  }
+
+  /** Returns where the next field begins, or -1 if this is not a plain id with a blank after it. */
+  private int readIdAndBlank(byte[] text, int start, long[] ids) {
+    int digits = Digits.length(text, start);
+    byte gap = text[start + digits];
+    if ((gap != ' ' && gap != '\t') || !Digits.isPlainId(text, start, digits)) {
+      return -1;
+    }
+    ids[count] = Digits.plainId(text, start, digits);
+    return start + digits + 1;
+  }
+
+  private int parseAnyLine(byte[] text, int start, long base) {
+    fields.begin(text, start);
+    if (fields.hasNext()) {
+      if (readFields() && !fields.hasNext()) {
+        fields.noteAccepted(columns.areEdges() ? sources[count] | targets[count] : sources[count]);
+        count++;
+      } else {
+        log.addText(base + start, expected(), text, start, fields.nextLine());
+      }
+    }
+    return fields.nextLine();
+  }
+
+  private boolean readFields() {
+    sources[count] = fields.id();
+    switch (columns) {
+      case IDS -> {}
+      case VALUES -> weights[count] = fields.number();
+      case LINKS, WEIGHTED_LINKS -> {
+        targets[count] = fields.id();
+        tryPlainLines = !fields.hasNext();
+        weights[count] = tryPlainLines ? 1 : fields.weight();
+      }
+    }
+    return fields.fault() == LineFields.Fault.NONE;
+  }
+
+  private String expected() {
+    return switch (fields.fault()) {
+      case ID_TOO_LARGE -> "ids of at most 18446744073709551615";
+      case BAD_WEIGHT -> "\"source target weight\" with " + fields.validWeight();
+      case NONE, SYNTAX -> ColumnChoice.layout(columns);
+    };
+  }
+}

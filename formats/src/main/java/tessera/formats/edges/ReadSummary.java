@@ -1,0 +1,103 @@
+package tessera.formats.edges;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import tessera.api.BadInputException;
+import tessera.api.FileInput;
+import tessera.formats.records.BadRecords;
+
+/**
+ * What reading some splits found besides their edges. A loader adds up the summaries of its first
+ * read of every split, in any order, and calls {@link #check}.
+ *
+ * @param checksum of one split: a later read that gives another has found changed content
+ * @param columnTypes a bit for each {@link IdType} that a Parquet column of ids had
+ * @param textBits the bitwise or of the ids in text and CSV, with negative ones complemented
+ * @param negativeIn a file that has a negative id
+ * @param largeIn a file that has an id of 2^63 or more
+ */
+public record ReadSummary(
+    BadRecords badRecords,
+    int checksum,
+    int columnTypes,
+    long textBits,
+    Optional<String> negativeIn,
+    Optional<String> largeIn) {
+  public static final ReadSummary EMPTY =
+      new ReadSummary(BadRecords.NONE, 0, 0, 0, Optional.empty(), Optional.empty());
+
+  public ReadSummary with(ReadSummary other) {
+    return new ReadSummary(
+        badRecords.with(other.badRecords),
+        checksum ^ other.checksum,
+        columnTypes | other.columnTypes,
+        textBits | other.textBits,
+        first(negativeIn, other.negativeIn),
+        first(largeIn, other.largeIn));
+  }
+
+  /** Throws if the whole input has too many bad records, or ids that no one type can hold. */
+  public void check(FileInput input) {
+    badRecords.check(input.maxBadRecords());
+    if (negativeIn.isPresent() && largeIn.isPresent()) {
+      throw new BadInputException(
+          ("%s has negative ids and %s has ids of 2^63 or more, and no 64-bit type holds both;"
+                  + " --ids text accepts them")
+              .formatted(negativeIn.get(), largeIn.get()));
+    }
+    if (negativeIn.isPresent() && !has(IdType.INT32) && !has(IdType.INT64)) {
+      throw new BadInputException(
+          negativeIn.get()
+              + " has negative ids, but the edges' ids are unsigned; --ids text accepts both");
+    }
+  }
+
+  /** The type of the Parquet columns, widened if they differ or text has ids that do not fit it. */
+  public IdType idType() {
+    if (columnTypes == 0 || largeIn.isPresent()) {
+      return IdType.UINT64;
+    } else if (columnTypes == bit(IdType.INT32) && textBits >>> (Integer.SIZE - 1) == 0) {
+      return IdType.INT32;
+    } else if (columnTypes == bit(IdType.UINT32) && textBits >>> Integer.SIZE == 0) {
+      return IdType.UINT32;
+    }
+    return has(IdType.INT32) || has(IdType.INT64) ? IdType.INT64 : IdType.UINT64;
+  }
+
+  /** What a load records and reports of it. {@link IdType#recordedIn} reads the type back. */
+  public Map<String, Long> counts() {
+    Map<String, Long> counts = new TreeMap<>(idType().toCounts());
+    counts.put("bad_records", badRecords.count());
+    return counts;
+  }
+
+  /** What to tell the user about parts of the input that the job did not use, a line each. */
+  public List<String> notes(FileInput input, boolean weighted) {
+    List<String> notes = new ArrayList<>(badRecords.report());
+    if (!weighted && input.columns().size() == 3) {
+      notes.add("This job uses no weights, so it ignores the column " + input.columns().getLast());
+    }
+    return notes;
+  }
+
+  static int bit(IdType type) {
+    return switch (type) {
+      case INT32 -> 1;
+      case UINT32 -> 2;
+      case INT64 -> 4;
+      case UINT64 -> 8;
+    };
+  }
+
+  private boolean has(IdType type) {
+    return (columnTypes & bit(type)) != 0;
+  }
+
+  private static Optional<String> first(Optional<String> one, Optional<String> other) {
+    return Stream.concat(one.stream(), other.stream()).min(String::compareTo);
+  }
+}

@@ -1,0 +1,41 @@
+package tessera.formats.edges;
+
+import java.util.Optional;
+import tessera.formats.records.RecordFiles;
+
+/** Notes the types and signs of the numeric ids in one split, for its {@link ReadSummary}. */
+final class SeenIds {
+  private int columnTypes;
+  private long textBits;
+  private boolean negative;
+  private boolean large;
+
+  /** Takes a typed id. */
+  void add(IdType type, long id) {
+    columnTypes |= ReadSummary.bit(type);
+    if (id < 0) {
+      negative |= type.isSigned();
+      large |= !type.isSigned();
+    }
+  }
+
+  /** Takes an id from text without a minus sign, or the bitwise or of several. */
+  void addUnsignedText(long bits) {
+    textBits |= bits;
+  }
+
+  void addNegativeText(long id) {
+    textBits |= ~id;
+    negative = true;
+  }
+
+  ReadSummary summary(String location, RecordFiles.Result read) {
+    return new ReadSummary(
+        read.badRecords(),
+        read.checksum(),
+        columnTypes,
+        textBits,
+        negative ? Optional.of(location) : Optional.empty(),
+        large || textBits < 0 ? Optional.of(location) : Optional.empty());
+  }
+}

@@ -1,0 +1,100 @@
+package tessera.formats.edges;
+
+import java.nio.charset.StandardCharsets;
+import tessera.formats.records.RecordBatch;
+
+/**
+ * A batch of edges whose ids are ranges of one array, each of at most {@link #LONGEST_ID_BYTES}. An
+ * id from CSV or Parquet may be empty. At least {@link RecordBatch#PADDING_BYTES} of the array
+ * follow every range.
+ */
+public final class TextEdges {
+  public static final int LONGEST_ID_BYTES = 16 << 10;
+  public static final int CAPACITY = RecordBatch.CAPACITY;
+
+  private static final int LONGEST_DECIMAL_BYTES = 20;
+
+  private final int[] sourceStarts = new int[CAPACITY];
+  private final int[] sourceEnds = new int[CAPACITY];
+  private final int[] targetStarts = new int[CAPACITY];
+  private final int[] targetEnds = new int[CAPACITY];
+  private final double[] weights = new double[CAPACITY];
+  private byte[] bytes = new byte[0];
+  private int count;
+
+  /** Passes numeric edges on with their ids in unsigned decimal. */
+  static EdgeReader.Sink inDecimal(EdgeReader.TextSink sink) {
+    return spelling(TextEdges::appendDecimal, LONGEST_DECIMAL_BYTES, sink);
+  }
+
+  /** Turns a number into a text id. */
+  public interface Speller {
+    /** Writes the id from {@code start}, and returns where it ends. */
+    int append(long id, byte[] text, int start);
+  }
+
+  /** Passes numeric edges on with text ids, each of at most {@code longestBytes}. */
+  public static EdgeReader.Sink spelling(
+      Speller speller, int longestBytes, EdgeReader.TextSink sink) {
+    TextEdges edges = new TextEdges();
+    byte[] text = new byte[2 * CAPACITY * longestBytes + RecordBatch.PADDING_BYTES];
+    return (sources, targets, weights, count) -> {
+      for (int first = 0; first < count; first += CAPACITY) {
+        int size = Math.min(CAPACITY, count - first);
+        for (int i = 0, end = 0; i < size; i++) {
+          edges.sourceStarts[i] = end;
+          edges.sourceEnds[i] = speller.append(sources[first + i], text, end);
+          edges.targetStarts[i] = edges.sourceEnds[i];
+          end = speller.append(targets[first + i], text, edges.targetStarts[i]);
+          edges.targetEnds[i] = end;
+          edges.weights[i] = weights[first + i];
+        }
+        edges.handTo(sink, text, size);
+      }
+    };
+  }
+
+  private static int appendDecimal(long id, byte[] text, int start) {
+    byte[] digits = Long.toUnsignedString(id).getBytes(StandardCharsets.US_ASCII);
+    System.arraycopy(digits, 0, text, start, digits.length);
+    return start + digits.length;
+  }
+
+  /** Hands over the first {@code size} edges in the arrays. */
+  public void handTo(EdgeReader.TextSink sink, byte[] text, int size) {
+    bytes = text;
+    count = size;
+    if (size > 0) {
+      sink.accept(this);
+    }
+  }
+
+  public int count() {
+    return count;
+  }
+
+  /** The sink must not change it. */
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  public int[] sourceStarts() {
+    return sourceStarts;
+  }
+
+  public int[] sourceEnds() {
+    return sourceEnds;
+  }
+
+  public int[] targetStarts() {
+    return targetStarts;
+  }
+
+  public int[] targetEnds() {
+    return targetEnds;
+  }
+
+  public double[] weights() {
+    return weights;
+  }
+}

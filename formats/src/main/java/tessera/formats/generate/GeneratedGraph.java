@@ -1,0 +1,84 @@
+package tessera.formats.generate;
+
+import static tessera.formats.generate.GraphRecipe.LINKS_A_HUB_LINK;
+
+/** A recipe's links, by number: its shape with the skew that it asks for. For one thread. */
+final class GeneratedGraph {
+  /** Links are made this many at a time, so that they stay in the processor's cache. */
+  static final int BATCH_LINKS = 2048;
+
+  /** A sparse id is the dense one followed by this many random bits. */
+  private static final int SPARSE_BITS = 10;
+
+  private final GraphRecipe recipe;
+  private final GraphShape shape;
+  private final CounterRandom ids;
+  private final Permutation order;
+  private final long[] hubs;
+  private final long[] numbers = new long[BATCH_LINKS];
+
+  GeneratedGraph(GraphRecipe recipe) {
+    this.recipe = recipe;
+    CounterRandom random = new CounterRandom(recipe.seed());
+    shape =
+        recipe.shape().equals("web")
+            ? new Web(recipe.links(), recipe.nonLocal(), random.fork(0))
+            : new Rmat(recipe.links(), random.fork(1));
+    ids = random.fork(2);
+    order = new Permutation(recipe.links(), random.fork(3));
+    hubs = new long[recipe.hubs()];
+    for (int hub = 0; hub < hubs.length; hub++) {
+      // Low numbers are the shape's own busiest pages, which would get more than their fifth.
+      hubs[hub] = shape.page((1L << 20) - 1 - hub);
+    }
+  }
+
+  /** The URLs of this graph's vertices, by their dense numbers. */
+  Urls urls() {
+    return new Urls(shape.sites(), new CounterRandom(recipe.seed()).fork(4));
+  }
+
+  /** Makes the links of {@code count} lines, from line {@code first}. */
+  void fill(long first, int count, long[] sources, long[] targets) {
+    for (int i = 0; i < count; i++) {
+      numbers[i] = recipe.shuffle() ? order.of(first + i) : first + i;
+    }
+    if (recipe.shuffle()) {
+      shape.fill(numbers, count, sources, targets);
+    } else {
+      shape.fill(first, count, sources, targets);
+    }
+    if (recipe.fanOut() > 0 || hubs.length > 0) {
+      addSkew(count, sources, targets);
+    }
+    rename(sources, count);
+    rename(targets, count);
+  }
+
+  private void addSkew(int count, long[] sources, long[] targets) {
+    for (int i = 0; i < count; i++) {
+      if (numbers[i] < recipe.fanOut()) {
+        // Page 0, so that a web graph stays sorted by source.
+        sources[i] = 0;
+        targets[i] = shape.page(numbers[i]);
+      }
+      int hub = (int) (numbers[i] % LINKS_A_HUB_LINK);
+      if (hub < hubs.length) {
+        targets[i] = hubs[hub];
+      }
+    }
+  }
+
+  private void rename(long[] vertices, int count) {
+    if (recipe.ids() == GraphRecipe.Ids.HASHED) {
+      for (int i = 0; i < count; i++) {
+        vertices[i] = ids.roll(vertices[i]);
+      }
+    } else if (recipe.ids() == GraphRecipe.Ids.SPARSE) {
+      for (int i = 0; i < count; i++) {
+        vertices[i] =
+            vertices[i] << SPARSE_BITS | ids.roll(vertices[i]) >>> (Long.SIZE - SPARSE_BITS);
+      }
+    }
+  }
+}

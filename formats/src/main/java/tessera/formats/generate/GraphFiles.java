@@ -1,0 +1,119 @@
+package tessera.formats.generate;
+
+import static tessera.formats.generate.Recipes.require;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import tessera.core.spi.FileStore;
+import tessera.formats.compression.Compression;
+
+/** Writes a generated graph as text. Read in name order, the files hold its links in order. */
+public final class GraphFiles {
+  private final FileStore store;
+  private final GraphRecipe recipe;
+  private final Queue<EdgeText> spareTexts = new ConcurrentLinkedQueue<>();
+
+  public GraphFiles(FileStore store, GraphRecipe recipe) {
+    this.store = store;
+    this.recipe = recipe;
+  }
+
+  /**
+   * Which links to write, and into how many files.
+   *
+   * @param part which of the graph's even parts, from 0
+   * @param files how many files this part gets; 0 chooses from its size
+   * @param uneven whether file sizes follow a power law
+   */
+  public record Layout(int part, int parts, int files, boolean uneven, Compression compression) {
+    public static final Layout WHOLE = new Layout(0, 1, 0, false);
+
+    /** Plain text. */
+    public Layout(int part, int parts, int files, boolean uneven) {
+      this(part, parts, files, uneven, Compression.NONE);
+    }
+
+    public Layout {
+      PartFiles.check(part, parts);
+      require(files >= 0 && files <= PartFiles.MOST, "files", "1 to " + PartFiles.MOST, files);
+    }
+  }
+
+  /**
+   * Writes the files, on all cores. A whole graph needs an empty directory, unless {@code
+   * overwrite}, and gets {@code _SUCCESS}. Parts may share a directory; each replaces only itself.
+   */
+  public void write(String location, Layout layout, boolean overwrite) throws IOException {
+    long[] bounds = bounds(layout);
+    int files = bounds.length - 1;
+    int threads = Runtime.getRuntime().availableProcessors();
+    int ahead = 1 + Math.ceilDiv(threads, files);
+    try (ExecutorService formatters = Executors.newFixedThreadPool(threads)) {
+      new PartFiles(store, location, layout.part(), layout.parts())
+          .write(
+              files,
+              layout.compression().extension(),
+              overwrite,
+              (out, file) -> {
+                try (OutputStream text = layout.compression().compress(out)) {
+                  writeLinks(text, bounds[file], bounds[file + 1], formatters, ahead);
+                }
+              });
+    }
+  }
+
+  /** The number of each file's first link, and of the link after the last. */
+  private long[] bounds(Layout layout) {
+    long links = recipe.links();
+    long start = PartFiles.start(links, layout.part(), layout.parts());
+    long end = PartFiles.start(links, layout.part() + 1, layout.parts());
+    long usual = Math.max(Math.min(64, Math.ceilDiv(links, 1_000_000)), links / 16_000_000);
+    int files =
+        layout.files() > 0
+            ? layout.files()
+            : Math.clamp(Math.ceilDiv(usual, layout.parts()), 1, PartFiles.MOST);
+    CounterRandom random = new CounterRandom(recipe.seed());
+    double[] reached = new double[files + 1];
+    for (int file = 0; file < files; file++) {
+      double weight =
+          layout.uneven() ? 1 / (CounterRandom.fraction(random.roll(file)) + 1.0 / files) : 1;
+      reached[file + 1] = reached[file] + weight;
+    }
+    long[] bounds = new long[files + 1];
+    for (int file = 0; file <= files; file++) {
+      bounds[file] = start + Math.round(reached[file] / reached[files] * (end - start));
+    }
+    return bounds;
+  }
+
+  /** Keeps some text being formatted ahead of the writing, so that one file can use all cores. */
+  private void writeLinks(OutputStream out, long start, long end, Executor formatters, int ahead)
+      throws IOException {
+    Deque<CompletableFuture<EdgeText>> coming = new ArrayDeque<>();
+    for (long next = start; next < end || !coming.isEmpty(); ) {
+      if (next < end && coming.size() < ahead) {
+        long from = next;
+        long to = Math.min(end, from + EdgeText.MOST_LINKS);
+        coming.add(CompletableFuture.supplyAsync(() -> spareText().format(from, to), formatters));
+        next = to;
+      } else {
+        EdgeText text = coming.remove().join();
+        text.writeTo(out);
+        spareTexts.add(text);
+      }
+    }
+  }
+
+  private EdgeText spareText() {
+    EdgeText spare = spareTexts.poll();
+    return spare != null ? spare : new EdgeText(recipe);
+  }
+}

@@ -1,0 +1,110 @@
+package tessera.formats.generate;
+
+import static tessera.formats.generate.Recipes.require;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import tessera.api.BadInputException;
+import tessera.core.spi.FileStore;
+import tessera.core.spi.PeerHosts;
+import tessera.formats.remote.Parallel;
+
+/**
+ * The files of one part of some generated data, which appear only once all are written. Whole data
+ * needs an empty directory, unless it may overwrite, and gets {@code _SUCCESS}. Parts may share a
+ * directory; each replaces only itself.
+ */
+record PartFiles(FileStore store, String location, int part, int parts) {
+  /** The most parts, and files in a part, whose names still sort as their numbers do. */
+  static final int MOST = 100_000;
+
+  private static final String SUCCESS = "_SUCCESS";
+
+  /** What the files hold. They are numbered from 0 within the part. */
+  interface Content {
+    void writeTo(OutputStream out, int file) throws IOException;
+  }
+
+  static void check(int part, int parts) {
+    boolean valid = part >= 0 && part < parts && parts <= MOST;
+    require(valid, "part", "I/N with 0 <= I < N <= " + MOST, part + "/" + parts);
+  }
+
+  /** Where one of some even parts of a count begins. */
+  static long start(long count, int part, int parts) {
+    return count / parts * part + Math.min(part, count % parts);
+  }
+
+  /** Has hidden files filled, on all cores, and then gives them their names. */
+  void write(int files, String suffix, boolean overwrite, Content content) throws IOException {
+    String directory = location.replaceFirst("(?<=[^/])/+$", "");
+    String prefix = parts == 1 ? "part-" : "part-" + padded(part) + "-";
+    List<FileStore.Entry> replaced = replacedFiles(directory, prefix, overwrite);
+    store.makeDirectory(directory);
+    if (parts > 1) {
+      store.keep(new PeerHosts.Writers(part, parts));
+    }
+    Map<String, String> finalNames = new LinkedHashMap<>();
+    for (int file = 0; file < files; file++) {
+      String name = prefix + padded(file) + suffix;
+      finalNames.put(directory + "/." + name, directory + "/" + name);
+    }
+    fill(List.copyOf(finalNames.keySet()), content);
+    if (parts == 1) {
+      store.delete(directory + "/" + SUCCESS);
+    }
+    for (FileStore.Entry old : replaced) {
+      if (!finalNames.containsKey(old.location())) {
+        store.delete(old.location());
+      }
+    }
+    store.move(finalNames);
+    if (parts == 1) {
+      try (FileStore.Writer success = store.create(directory + "/" + SUCCESS)) {
+        success.commit();
+      }
+    }
+  }
+
+  private void fill(List<String> locations, Content content) throws IOException {
+    Parallel.forEach(
+        IntStream.range(0, locations.size()).boxed().toList(),
+        Runtime.getRuntime().availableProcessors(),
+        file -> {
+          try (FileStore.Writer out = store.create(locations.get(file))) {
+            content.writeTo(out, file);
+            out.commit();
+          }
+        });
+  }
+
+  private List<FileStore.Entry> replacedFiles(String directory, String prefix, boolean overwrite)
+      throws IOException {
+    Optional<FileStore.Entry> existing = store.describe(directory);
+    if (existing.isPresent() && !existing.get().directory()) {
+      throw new BadInputException(directory + ": the output is a file, not a directory");
+    }
+    List<FileStore.Entry> content = store.list(directory);
+    if (parts > 1) {
+      if (content.stream().anyMatch(entry -> entry.name().equals(SUCCESS))) {
+        throw new BadInputException(directory + ": the output is not empty: it has whole data");
+      }
+      return content.stream().filter(entry -> entry.name().startsWith(prefix)).toList();
+    }
+    if (!content.isEmpty() && !overwrite) {
+      throw new BadInputException(
+          directory + ": the output is not empty; choose another, or add --overwrite");
+    }
+    return content;
+  }
+
+  private static String padded(int number) {
+    return String.format(Locale.ROOT, "%05d", number);
+  }
+}

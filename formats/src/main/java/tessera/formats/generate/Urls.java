@@ -1,0 +1,130 @@
+package tessera.formats.generate;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.Arrays;
+
+/**
+ * Gives each vertex of a generated graph a URL of about 70 bytes. For one thread.
+ *
+ * <p>The vertices of one site share a host. Host names and paths are drawn at random, so the order
+ * of the URLs has nothing to do with the order of the numbers. The last run of digits in a URL is
+ * the vertex's number, so no two are equal, and results can be compared with the numbered graph's.
+ */
+final class Urls {
+  /** The room that {@link #append} needs. */
+  static final int MAX_BYTES = 136;
+
+  private static final byte[][] SCHEMES = choices("https://,https://,https://,http://");
+  private static final byte[][] SUBDOMAINS = choices("www.,www.,www.,www.,,,blog.,shop.");
+  private static final byte[][] DOMAINS =
+      choices(".com,.com,.com,.com,.com,.com,.com,.org,.net,.de,.co.uk,.ru,.fr,.jp,.edu,.com.br");
+  private static final byte[][] ENDINGS = choices(".html,.html,/,,,.php,?ref=home,/index.html");
+  private static final byte[] CONSONANTS = "bcdfghklmnprstvw".getBytes(US_ASCII);
+  private static final byte[] VOWELS = "aeioueao".getBytes(US_ASCII);
+  private static final int VOCABULARY = 1 << 12;
+
+  /** A site's vertices are spread over about one directory for each so many. */
+  private static final int VERTICES_PER_DIRECTORY = 40;
+
+  private final Sites sites;
+  private final CounterRandom hosts;
+  private final CounterRandom paths;
+  private final byte[][] words = new byte[VOCABULARY][];
+
+  /**
+   * For each region of {@link Sites} met so far, where its sites start, and where the last ends.
+   */
+  private int[][] siteStarts = new int[0][];
+
+  private long siteStart;
+  private long siteEnd;
+
+  Urls(Sites sites, CounterRandom random) {
+    this.sites = sites;
+    hosts = random.fork(0);
+    paths = random.fork(1);
+    CounterRandom spelling = random.fork(2);
+    for (int word = 0; word < VOCABULARY; word++) {
+      long roll = spelling.roll(word);
+      words[word] = new byte[3 + (int) (roll >>> 58) % 7];
+      for (int i = 0; i < words[word].length; i++, roll >>>= 4) {
+        words[word][i] = i % 2 == 0 ? CONSONANTS[(int) roll & 15] : VOWELS[(int) roll & 7];
+      }
+    }
+  }
+
+  /** Writes a vertex's URL at {@code start}, and returns where it ends. */
+  int append(long vertex, byte[] text, int start) {
+    if (vertex < siteStart || vertex >= siteEnd) {
+      findSite(vertex);
+    }
+    long host = hosts.roll(siteStart);
+    int end = pick(SCHEMES, host, text, start);
+    end = pick(SUBDOMAINS, host >>> 2, text, end);
+    end = pick(words, host >>> 10, text, end);
+    end = pick(words, host >>> 22, text, end);
+    if ((host & 1L << 34) != 0) {
+      text[end++] = '-';
+      end = pick(words, host >>> 35, text, end);
+    }
+    end = pick(DOMAINS, host >>> 5, text, end);
+
+    long path = paths.roll(vertex);
+    long directory = (path >>> 40) % (1 + (siteEnd - siteStart) / VERTICES_PER_DIRECTORY);
+    text[end++] = '/';
+    end = pick(words, paths.roll(host + directory % 16), text, end);
+    if (directory >= 16) {
+      text[end++] = '/';
+      end = pick(words, paths.roll(host - directory), text, end);
+    }
+    text[end++] = '/';
+    for (int word = 0; word < 2 + (path >>> 36 & 1); word++) {
+      end = pick(words, path >>> 12 * word, text, end);
+      text[end++] = '-';
+    }
+    return pick(ENDINGS, host >>> 47, text, decimal(vertex, text, end));
+  }
+
+  private void findSite(long vertex) {
+    int region = Math.toIntExact(vertex / Sites.REGION_PAGES);
+    long first = (long) region * Sites.REGION_PAGES;
+    if (region >= siteStarts.length) {
+      siteStarts = Arrays.copyOf(siteStarts, 2 * region + 1);
+    }
+    int[] starts = siteStarts[region];
+    if (starts == null) {
+      starts = sites.startsInRegion(first);
+      siteStarts[region] = starts;
+    }
+    int found = Arrays.binarySearch(starts, (int) (vertex - first));
+    int site = found >= 0 ? found : -found - 2;
+    siteStart = first + starts[site];
+    siteEnd = first + starts[site + 1];
+  }
+
+  /** Copies the choice that the low bits name. The number of choices is a power of two. */
+  private static int pick(byte[][] choices, long bits, byte[] text, int start) {
+    byte[] choice = choices[(int) bits & (choices.length - 1)];
+    System.arraycopy(choice, 0, text, start, choice.length);
+    return start + choice.length;
+  }
+
+  private static int decimal(long number, byte[] text, int start) {
+    int end = start + 1;
+    for (long power = 10; power <= number; power *= 10) {
+      end++;
+    }
+    long left = number;
+    for (int at = end - 1; at >= start; at--, left /= 10) {
+      text[at] = (byte) ('0' + left % 10);
+    }
+    return end;
+  }
+
+  private static byte[][] choices(String commaSeparated) {
+    return Arrays.stream(commaSeparated.split(",", -1))
+        .map(choice -> choice.getBytes(US_ASCII))
+        .toArray(byte[][]::new);
+  }
+}

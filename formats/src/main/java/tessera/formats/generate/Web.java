@@ -1,0 +1,224 @@
+package tessera.formats.generate;
+
+import java.lang.ref.SoftReference;
+import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A crawl with ids in URL order, sorted by source. Sites have power-law sizes. By default nine
+ * links in ten stay in their site, and the rest go to pages of power-law popularity anywhere. A
+ * page has 13 links on average, and a quarter of the pages have none.
+ *
+ * <p>Every block of pages has the same number of links, which is how a link is found by its number
+ * without making those before it.
+ */
+final class Web implements GraphShape {
+  private static final int LINKS_A_PAGE = 13;
+  private static final int BLOCK_PAGES = 1 << 12;
+  private static final int BLOCK_LINKS = BLOCK_PAGES * LINKS_A_PAGE;
+  private static final double WITHOUT_LINKS = 0.25;
+
+  /** Bounds the memory of an {@link Index}, at 12 bytes an entry. */
+  private static final long MOST_INDEX_ENTRIES = 1 << 23;
+
+  private static final int SMALLEST_INDEX_STEP = 8;
+
+  /** The last index that was built, which all threads that make the same graph share. */
+  private static SoftReference<Index> sharedIndex = new SoftReference<>(null);
+
+  /**
+   * Lets a single link be made without the rest of its block. It has an entry for every {@code
+   * step} pages.
+   *
+   * @param weightsAfter the summed weight of a block's pages, up to the entry's last
+   * @param siteOffsets how far before the entry's first page that page's site begins
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Index(
+      long links, CounterRandom degrees, int step, double[] weightsAfter, int[] siteOffsets) {}
+
+  private final long links;
+  private final long pages;
+  private final int leavingIn1024;
+  private final Sites sites;
+  private final CounterRandom degrees;
+  private final CounterRandom destinations;
+  private final long stride;
+  private final long offset;
+  private final double popularityRange;
+
+  /** For each page of the current block, how many of the block's links end with its own. */
+  private final int[] ends = new int[BLOCK_PAGES];
+
+  private final double[] weights = new double[BLOCK_PAGES];
+  private long block = -1;
+  private int cursor;
+  private @Nullable Index index;
+
+  Web(long links, double nonLocal, CounterRandom random) {
+    this.links = links;
+    leavingIn1024 = (int) Math.round(nonLocal * 1024);
+    pages = Math.ceilDiv(links, LINKS_A_PAGE);
+    sites = new Sites(pages, random.fork(0));
+    degrees = random.fork(1);
+    destinations = random.fork(2);
+    offset = Long.remainderUnsigned(random.roll(3), pages);
+    long candidate = (long) (pages * 0.6180339887498949);
+    while (!BigInteger.valueOf(candidate).gcd(BigInteger.valueOf(pages)).equals(BigInteger.ONE)) {
+      candidate++;
+    }
+    stride = candidate;
+    popularityRange = StrictMath.pow(pages + 1.0, 0.1) - 1;
+  }
+
+  @Override
+  public void fill(long first, int count, long[] sources, long[] targets) {
+    for (int done = 0; done < count; ) {
+      long link = first + done;
+      int within = (int) (link % BLOCK_LINKS);
+      seek(link / BLOCK_LINKS, within);
+      long source = block * BLOCK_PAGES + cursor;
+      sites.seek(source);
+      int end = done + Math.min(count - done, ends[cursor] - within);
+      for (; done < end; done++) {
+        sources[done] = source;
+        targets[done] = target(destinations.roll(first + done));
+      }
+    }
+  }
+
+  @Override
+  public void fill(long[] numbers, int count, long[] sources, long[] targets) {
+    if (index == null) {
+      index = sharedIndex();
+    }
+    // Separate loops, so that the processor can overlap the cache misses of several links.
+    for (int i = 0; i < count; i++) {
+      sources[i] = sourceOf(numbers[i], index);
+    }
+    for (int i = 0; i < count; i++) {
+      long entry = sources[i] / index.step;
+      targets[i] = entry * index.step - index.siteOffsets[(int) entry];
+    }
+    for (int i = 0; i < count; i++) {
+      sites.seekFrom(targets[i], sources[i]);
+      targets[i] = target(destinations.roll(numbers[i]));
+    }
+  }
+
+  @Override
+  public long page(long number) {
+    // The product overflows, but the quotient from doubles is nearly right and the wrap cancels.
+    long quotient = (long) ((double) number * stride / pages);
+    return Math.floorMod(number * stride - quotient * pages + offset, pages);
+  }
+
+  @Override
+  public Sites sites() {
+    return sites;
+  }
+
+  private long target(long roll) {
+    double fraction = CounterRandom.fraction(roll);
+    if ((roll & 1023) >= leavingIn1024) {
+      // Pages near the top of a site get more of its links.
+      return sites.firstPage() + (long) (fraction * fraction * sites.pageCount());
+    }
+    // Zipf's law with exponent 0.9, which gives in-degrees the web's exponent of 2.1.
+    double root = 1 + fraction * popularityRange;
+    double square = root * root;
+    double eighth = square * square * (square * square);
+    return page((long) (eighth * square) - 1);
+  }
+
+  /** Moves the cursor to the page that has a link of a block. */
+  private void seek(long wanted, int link) {
+    if (block != wanted) {
+      block = wanted;
+      dealLinks();
+      cursor = 0;
+    } else if (cursor > 0 && ends[cursor - 1] > link) {
+      cursor = 0;
+    }
+    while (ends[cursor] <= link) {
+      cursor++;
+    }
+  }
+
+  /** Shares the block's links among its pages, by weights with a power-law tail. */
+  private void dealLinks() {
+    int pageCount = (int) Math.min(BLOCK_PAGES, pages - block * BLOCK_PAGES);
+    int linkCount = (int) Math.min(BLOCK_LINKS, links - block * BLOCK_LINKS);
+    double total = 0;
+    for (int page = 0; page < pageCount; page++) {
+      total += weightOf(block * BLOCK_PAGES + page);
+      weights[page] = total;
+    }
+    for (int page = 0; page < pageCount; page++) {
+      ends[page] = (int) (weights[page] / total * linkCount);
+    }
+    ends[pageCount - 1] = linkCount;
+  }
+
+  private double weightOf(long page) {
+    double fraction = 1 - CounterRandom.fraction(degrees.roll(page));
+    return fraction > 1 - WITHOUT_LINKS ? 0 : 1 / Math.sqrt(fraction) - 1;
+  }
+
+  /** The page to which {@link #dealLinks} gives a link. It repeats that arithmetic exactly. */
+  private long sourceOf(long link, Index index) {
+    long firstPage = link / BLOCK_LINKS * BLOCK_PAGES;
+    long lastPage = Math.min(pages, firstPage + BLOCK_PAGES) - 1;
+    int within = (int) (link % BLOCK_LINKS);
+    int linkCount = (int) Math.min(BLOCK_LINKS, links - (link - within));
+    int first = (int) (firstPage / index.step);
+    int last = (int) (lastPage / index.step);
+    double[] after = index.weightsAfter;
+    double total = after[last];
+    int entry = first + (last - first) * within / linkCount;
+    while (entry > first && (int) (after[entry - 1] / total * linkCount) > within) {
+      entry--;
+    }
+    while (entry < last && (int) (after[entry] / total * linkCount) <= within) {
+      entry++;
+    }
+    double weight = entry == first ? 0 : after[entry - 1];
+    for (long page = (long) entry * index.step; page < lastPage; page++) {
+      weight += weightOf(page);
+      if ((int) (weight / total * linkCount) > within) {
+        return page;
+      }
+    }
+    return lastPage;
+  }
+
+  private Index sharedIndex() {
+    synchronized (Web.class) {
+      Index shared = sharedIndex.get();
+      if (shared == null || shared.links != links || !shared.degrees.equals(degrees)) {
+        shared = buildIndex();
+        sharedIndex = new SoftReference<>(shared);
+      }
+      return shared;
+    }
+  }
+
+  private Index buildIndex() {
+    long fitting = 2 * Long.highestOneBit(pages / MOST_INDEX_ENTRIES);
+    int step = Math.clamp(fitting, SMALLEST_INDEX_STEP, BLOCK_PAGES);
+    double[] weightsAfter = new double[Math.toIntExact(Math.ceilDiv(pages, step))];
+    int[] siteOffsets = new int[weightsAfter.length];
+    double total = 0;
+    for (int entry = 0; entry < weightsAfter.length; entry++) {
+      long firstPage = (long) entry * step;
+      sites.seek(firstPage);
+      siteOffsets[entry] = (int) (firstPage - sites.firstPage());
+      total = firstPage % BLOCK_PAGES == 0 ? 0 : total;
+      for (long page = firstPage; page < Math.min(pages, firstPage + step); page++) {
+        total += weightOf(page);
+      }
+      weightsAfter[entry] = total;
+    }
+    return new Index(links, degrees, step, weightsAfter, siteOffsets);
+  }
+}

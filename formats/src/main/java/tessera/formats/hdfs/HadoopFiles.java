@@ -1,0 +1,309 @@
+package tessera.formats.hdfs;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.BlockLocation;
+import org.apache.hadoop.fs.EtagSource;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FileUtil;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.StreamCapabilities;
+import org.apache.hadoop.fs.UnsupportedFileSystemException;
+import org.apache.hadoop.fs.viewfs.ViewFileSystem;
+import tessera.api.BadInputException;
+import tessera.core.spi.FileStore;
+import tessera.formats.optional.OptionalLibraries;
+import tessera.formats.remote.InterruptibleCall;
+import tessera.formats.remote.Parallel;
+import tessera.formats.remote.ReadAhead;
+import tessera.formats.remote.StoreUri;
+
+/**
+ * Files in any file system that Hadoop's client has a connector for, such as {@code gs://}, {@code
+ * abfs://} and {@code webhdfs://}. Each step is as atomic and as durable as the connector makes it.
+ */
+public final class HadoopFiles implements FileStore {
+  private static final int PARALLEL_MOVES = 16;
+  private static final int FETCH_BYTES = 480 << 10;
+  private static final int WRITE_BYTES = 256 << 10;
+
+  /** By scheme and authority. */
+  private final Map<String, FileSystem> fileSystems = new HashMap<>();
+
+  @Override
+  public Optional<Entry> describe(String location) throws IOException {
+    try {
+      return Optional.of(entry(location, at(location, FileSystem::getFileStatus)));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public List<Entry> list(String directory) throws IOException {
+    List<Entry> entries = new ArrayList<>();
+    for (FileStatus child : children(directory)) {
+      String location = StoreUri.child(directory, child.getPath().getName());
+      entries.add(
+          entry(location, child.isSymlink() ? at(location, FileSystem::getFileStatus) : child));
+    }
+    entries.sort(Comparator.comparing(Entry::location));
+    return entries;
+  }
+
+  @Override
+  public Map<String, List<Block>> blocks(String location) throws IOException {
+    return at(
+        location,
+        (files, path) -> {
+          boolean directory = files.getFileStatus(path).isDirectory();
+          Map<String, List<Block>> blocks = new HashMap<>();
+          for (var listing = files.listLocatedStatus(path); listing.hasNext(); ) {
+            var file = listing.next();
+            if (file.isFile()) {
+              blocks.put(
+                  directory ? StoreUri.child(location, file.getPath().getName()) : location,
+                  blocksOf(file.getBlockLocations()));
+            }
+          }
+          return blocks;
+        });
+  }
+
+  private static List<Block> blocksOf(BlockLocation[] locations) throws IOException {
+    List<Block> blocks = new ArrayList<>();
+    for (BlockLocation block : locations) {
+      // Connectors to object stores make up blocks, and say that they are on localhost.
+      List<String> hosts =
+          List.of(block.getHosts()).stream().filter(host -> !host.equals("localhost")).toList();
+      blocks.add(new Block(block.getOffset(), block.getOffset() + block.getLength(), hosts));
+    }
+    return blocks;
+  }
+
+  /** For viewfs, where the mount table puts the location, whether or not anything is there. */
+  @Override
+  public String resolveLinks(String location) throws IOException {
+    if (!(InterruptibleCall.await(() -> fileSystem(location)) instanceof ViewFileSystem view)) {
+      return location;
+    }
+    String path = "/" + StoreUri.of(location).path();
+    String resolved = location;
+    int longest = 0;
+    for (ViewFileSystem.MountPoint mount : view.getMountPoints()) {
+      String prefix = mount.getMountedOnPath().toUri().getPath().replaceFirst("/$", "");
+      if ((path + "/").startsWith(prefix + "/")
+          && prefix.length() >= longest
+          && mount.getTargetFileSystemPaths().length == 1) {
+        longest = prefix.length();
+        String target = new Path(mount.getTargetFileSystemURIs()[0]).toString();
+        resolved = target.replaceFirst("/$", "") + path.substring(prefix.length());
+      }
+    }
+    return resolved.replaceFirst("^file:", "");
+  }
+
+  @Override
+  public void makeDirectory(String directory) throws IOException {
+    if (!at(directory, FileSystem::mkdirs)) {
+      throw new IOException(directory + ": could not be made");
+    }
+  }
+
+  @Override
+  public Writer create(String location) throws IOException {
+    FSDataOutputStream file = at(location, HadoopFiles::createInExistingDirectory);
+    return new Writer() {
+      private boolean committed;
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        for (int done = 0; done < length; done += WRITE_BYTES) {
+          // A copy, as a write that was given up may go on after the caller has reused its array.
+          byte[] part = new byte[Math.min(WRITE_BYTES, length - done)];
+          System.arraycopy(bytes, offset + done, part, 0, part.length);
+          run(location, (_, _) -> file.write(part));
+        }
+      }
+
+      @Override
+      public void commit() throws IOException {
+        if (file.hasCapability(StreamCapabilities.HSYNC)) {
+          run(location, (_, _) -> file.hsync());
+        }
+        run(location, (_, _) -> file.close());
+        committed = true;
+      }
+
+      @Override
+      public void close() {
+        if (!committed) {
+          InterruptibleCall.detach(file);
+        }
+      }
+    };
+  }
+
+  /** Not all connectors can refuse to make a missing directory, so it is looked for first. */
+  private static FSDataOutputStream createInExistingDirectory(FileSystem files, Path path)
+      throws IOException {
+    files.getFileStatus(path.getParent());
+    return files.create(path, /* overwrite= */ true);
+  }
+
+  @Override
+  public Reader open(String location) throws IOException {
+    long bytes = at(location, FileSystem::getFileStatus).getLen();
+    FSDataInputStream file = at(location, FileSystem::open);
+    return new ReadAhead(bytes, FETCH_BYTES) {
+      @Override
+      protected byte[] fetch(long position, int length, byte[] spare) throws IOException {
+        run(
+            location,
+            (_, _) -> {
+              file.seek(position);
+              file.readFully(spare, 0, length);
+            });
+        return spare;
+      }
+
+      @Override
+      public void close() {
+        InterruptibleCall.detach(file);
+      }
+    };
+  }
+
+  @Override
+  public void move(Map<String, String> targets) throws IOException {
+    Parallel.forEach(
+        targets.entrySet(), PARALLEL_MOVES, move -> move(move.getKey(), move.getValue()));
+  }
+
+  private void move(String source, String target) throws IOException {
+    try {
+      run(
+          source,
+          (files, path) -> FileUtil.rename(files, path, path(target), Options.Rename.OVERWRITE));
+    } catch (NoSuchFileException e) {
+      if (describe(target).isEmpty()) {
+        throw e;
+      }
+    }
+  }
+
+  @Override
+  public void delete(String location) throws IOException {
+    if (!at(location, (files, path) -> files.delete(path, true) || !files.exists(path))) {
+      throw new IOException(location + ": could not be deleted");
+    }
+  }
+
+  private List<FileStatus> children(String directory) throws IOException {
+    try {
+      return at(
+          directory,
+          (files, path) ->
+              files.getFileStatus(path).isDirectory()
+                  ? List.of(files.listStatus(path))
+                  : List.of());
+    } catch (NoSuchFileException _) {
+      return List.of();
+    }
+  }
+
+  private interface Operation<T> {
+    T run(FileSystem files, Path path) throws IOException;
+  }
+
+  private interface Action {
+    void run(FileSystem files, Path path) throws IOException;
+  }
+
+  private void run(String location, Action action) throws IOException {
+    at(
+        location,
+        (files, path) -> {
+          action.run(files, path);
+          return true;
+        });
+  }
+
+  /** Runs an operation, interruptibly, and fails as a file system would. */
+  private <T> T at(String location, Operation<T> operation) throws IOException {
+    try {
+      return InterruptibleCall.await(() -> operation.run(fileSystem(location), path(location)));
+    } catch (IOException e) {
+      throw Failures.translate(location, e);
+    }
+  }
+
+  private synchronized FileSystem fileSystem(String location) throws IOException {
+    String root = scheme(location) + "://" + StoreUri.of(location).authority();
+    FileSystem files = fileSystems.get(root);
+    if (files == null) {
+      files = connect(location);
+      fileSystems.put(root, files);
+    }
+    return files;
+  }
+
+  private static FileSystem connect(String location) throws IOException {
+    Configuration settings = HadoopSettings.loadWithAllDefaults();
+    try {
+      return FileSystem.newInstance(path(location).toUri(), settings);
+    } catch (UnsupportedFileSystemException | NoClassDefFoundError e) {
+      throw noConnector(location, e);
+    } catch (RuntimeException e) {
+      // Hadoop reports a missing class in this way, and connectors their missing settings.
+      throw e.getCause() instanceof ClassNotFoundException
+          ? noConnector(location, e.getCause())
+          : new BadInputException(location + ": " + Failures.firstLine(e));
+    }
+  }
+
+  private static BadInputException noConnector(String location, Throwable cause) {
+    return new BadInputException(
+        ("%s: expected a path, hdfs://..., s3://... or a file system that Hadoop has a connector"
+                + " for (%s); name the connector's jars in %s")
+            .formatted(location, Failures.firstLine(cause), OptionalLibraries.CLASS_PATH_VARIABLE));
+  }
+
+  private static String scheme(String location) {
+    return location.substring(0, location.indexOf(':'));
+  }
+
+  private static Path path(String location) {
+    StoreUri address = StoreUri.of(location);
+    return new Path(
+        scheme(location),
+        address.authority().isEmpty() ? null : address.authority(),
+        "/" + address.path());
+  }
+
+  private static Entry entry(String location, FileStatus status) {
+    if (status.getLen() < 0) {
+      throw new BadInputException(
+          location + ": this file system does not tell a file's size; copy the file to another");
+    }
+    String tag = status instanceof EtagSource tagged ? "-" + tagged.getEtag() : "";
+    return status.isDirectory()
+        ? new Entry(location, true, 0, "")
+        : new Entry(
+            location,
+            false,
+            status.getLen(),
+            status.getLen() + "-" + status.getModificationTime() + tag);
+  }
+}

@@ -1,0 +1,94 @@
+package tessera.formats.hdfs;
+
+import static java.util.Map.entry;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.HdfsConfiguration;
+import org.apache.hadoop.security.UserGroupInformation;
+
+/** Hadoop's settings: the site's own files, from where Hadoop looks, over a few better defaults. */
+final class HadoopSettings {
+  private static final Map<String, String> DEFAULTS =
+      Map.ofEntries(
+          // Closing a file polls the NameNode, by default after 400 ms. Poll sooner and as long.
+          entry("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", "2"),
+          entry("dfs.client.block.write.locateFollowingBlock.max.delay.ms", "250"),
+          entry("dfs.client.block.write.locateFollowingBlock.retries", "240"),
+          // A cluster with no DataNode to spare may finish a block with two copies.
+          entry("dfs.client.block.write.replace-datanode-on-failure.min-replication", "2"),
+          // Each packet costs every DataNode an acknowledgement. As many bytes are in flight as
+          // usual.
+          entry("dfs.client-write-packet-size", "262144"),
+          entry("dfs.client.write.max-packets-in-flight", "20"),
+          // Packets are reused, or all output would pass through the heap as garbage. A stream that
+          // is given up never returns its packets, so their number must not be limited.
+          entry("dfs.client.write.byte-array-manager.enabled", "true"),
+          entry("dfs.client.write.byte-array-manager.count-threshold", "1"),
+          entry("dfs.client.write.byte-array-manager.count-limit", "2000000000"),
+          entry("dfs.client.retry.window.base", "500"),
+          entry("dfs.client.max.block.acquire.failures", "6"),
+          // Finding a user's groups would start a shell, and only servers use them.
+          entry("hadoop.security.group.mapping", "org.apache.hadoop.security.NullGroupsMapping"));
+
+  /** It warns that Hadoop's native library is missing, which a client does not need. */
+  private static final Logger NATIVE_CODE =
+      Logger.getLogger("org.apache.hadoop.util.NativeCodeLoader");
+
+  private HadoopSettings() {}
+
+  /**
+   * For HDFS. Hadoop's own XML files repeat the defaults in its code, so only a site's need them.
+   */
+  static Configuration load() throws IOException {
+    return load(siteDirectory().isPresent());
+  }
+
+  /** For other file systems, some of whose classes only Hadoop's own XML files name. */
+  static Configuration loadWithAllDefaults() throws IOException {
+    return load(true);
+  }
+
+  private static Configuration load(boolean withHadoopsFiles) throws IOException {
+    NATIVE_CODE.setLevel(Level.SEVERE);
+    Configuration defaults = new Configuration(false);
+    DEFAULTS.forEach(defaults::set);
+    Optional<Path> site = siteDirectory();
+    Configuration settings = new HdfsConfiguration(withHadoopsFiles);
+    settings.setClassLoader(HadoopSettings.class.getClassLoader());
+    settings.addResource(defaults);
+    for (String name : List.of("core-site.xml", "hdfs-site.xml")) {
+      site.map(directory -> directory.resolve(name))
+          .filter(Files::exists)
+          .ifPresent(file -> settings.addResource(new org.apache.hadoop.fs.Path(file.toUri())));
+    }
+    try {
+      UserGroupInformation.setConfiguration(settings);
+    } catch (RuntimeException e) {
+      // Hadoop reads the files only now, when a setting is first asked for.
+      throw new IOException(
+          "cannot use Hadoop's settings%s: %s"
+              .formatted(site.map(directory -> " in " + directory).orElse(""), e.getMessage()),
+          e);
+    }
+    return settings;
+  }
+
+  private static Optional<Path> siteDirectory() {
+    List<Path> candidates = new ArrayList<>();
+    Optional.ofNullable(System.getenv("HADOOP_CONF_DIR")).map(Path::of).ifPresent(candidates::add);
+    Optional.ofNullable(System.getenv("HADOOP_HOME"))
+        .map(home -> Path.of(home, "etc", "hadoop"))
+        .ifPresent(candidates::add);
+    candidates.add(Path.of("/etc/hadoop/conf"));
+    return candidates.stream().filter(Files::isDirectory).findFirst();
+  }
+}

@@ -1,0 +1,212 @@
+package tessera.formats.hdfs;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.hdfs.protocol.DirectoryListing;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import tessera.core.spi.FileStore;
+import tessera.core.spi.PeerHosts;
+import tessera.formats.remote.InterruptibleCall;
+import tessera.formats.remote.Parallel;
+import tessera.formats.remote.StoreUri;
+
+/**
+ * Files at {@code hdfs://} locations. The NameNode logs each change of a name before it answers.
+ */
+public final class HdfsFiles implements FileStore {
+  private static final int PARALLEL_MOVES = 32;
+  private static final Duration OUT_OF_REACH = Duration.ofSeconds(20);
+  private static final Duration BETWEEN_GIVING_UP = Duration.ofMinutes(15);
+
+  private final Map<String, HdfsConnection> connections = new HashMap<>();
+  private volatile PeerHosts peerHosts = PeerHosts.Workers.NONE;
+  private volatile List<String> slowHosts = List.of();
+  private volatile long mayGiveUpAtNanos = System.nanoTime();
+
+  @Override
+  public void keep(PeerHosts peerHosts) {
+    this.peerHosts = peerHosts;
+  }
+
+  @Override
+  public void avoid(List<String> hosts) {
+    slowHosts = hosts;
+  }
+
+  @Override
+  public Optional<Entry> describe(String location) throws IOException {
+    return at(
+        location,
+        (hdfs, path) ->
+            Optional.ofNullable(hdfs.client().getFileInfo(path))
+                .map(status -> entry(location, status)));
+  }
+
+  @Override
+  public List<Entry> list(String directory) throws IOException {
+    return children(directory, false).stream()
+        .filter(status -> !status.isEmptyLocalName())
+        .map(status -> entry(StoreUri.child(directory, status.getLocalName()), status))
+        .sorted(Comparator.comparing(Entry::location))
+        .toList();
+  }
+
+  @Override
+  public Map<String, List<Block>> blocks(String location) throws IOException {
+    Map<String, List<Block>> blocks = new HashMap<>();
+    for (HdfsFileStatus status : children(location, true)) {
+      if (status instanceof HdfsLocatedFileStatus file && file.getLocatedBlocks() != null) {
+        blocks.put(
+            file.isEmptyLocalName() ? location : StoreUri.child(location, file.getLocalName()),
+            file.getLocatedBlocks().getLocatedBlocks().stream().map(HdfsFiles::block).toList());
+      }
+    }
+    return blocks;
+  }
+
+  /** A NameNode has many names, so both are asked for the number of the directory. */
+  @Override
+  public boolean liesIn(String location, String directory) throws IOException {
+    String path = path(directory);
+    if (!FileStore.super.liesIn(path(location), path)) {
+      return false;
+    }
+    Operation<Optional<Long>> number =
+        (hdfs, _) ->
+            Optional.ofNullable(hdfs.client().getFileInfo(path)).map(HdfsFileStatus::getFileId);
+    Optional<Long> own = at(directory, number);
+    return own.isPresent() && own.equals(at(location, number));
+  }
+
+  @Override
+  public void makeDirectory(String directory) throws IOException {
+    at(directory, (hdfs, path) -> hdfs.client().mkdirs(path, null, true));
+  }
+
+  @Override
+  public Writer create(String location) throws IOException {
+    return at(location, HdfsWriter::new);
+  }
+
+  @Override
+  public Reader open(String location) throws IOException {
+    return at(location, HdfsReader::open);
+  }
+
+  @Override
+  public void move(Map<String, String> targets) throws IOException {
+    Parallel.forEach(
+        targets.entrySet(), PARALLEL_MOVES, move -> move(move.getKey(), move.getValue()));
+  }
+
+  @Override
+  public void delete(String location) throws IOException {
+    at(location, (hdfs, path) -> hdfs.client().delete(path, true));
+  }
+
+  private void move(String source, String target) throws IOException {
+    try {
+      at(
+          source,
+          (hdfs, path) -> {
+            hdfs.client().rename(path, path(target), Options.Rename.OVERWRITE);
+            return true;
+          });
+    } catch (NoSuchFileException e) {
+      if (describe(target).isEmpty()) {
+        throw e;
+      }
+    }
+  }
+
+  /** A file is listed as its own child, with an empty name. */
+  private List<HdfsFileStatus> children(String location, boolean withBlocks) throws IOException {
+    return at(
+        location,
+        (hdfs, path) -> {
+          List<HdfsFileStatus> children = new ArrayList<>();
+          for (byte[] after = HdfsFileStatus.EMPTY_NAME; ; ) {
+            DirectoryListing page = hdfs.client().listPaths(path, after, withBlocks);
+            if (page == null) {
+              return List.of();
+            }
+            children.addAll(List.of(page.getPartialListing()));
+            if (!page.hasMore()) {
+              return children;
+            }
+            after = page.getLastName();
+          }
+        });
+  }
+
+  private interface Operation<T> {
+    T run(HdfsConnection hdfs, String path) throws IOException;
+  }
+
+  /** Runs an operation, interruptibly, and fails as a file system would. */
+  private <T> T at(String location, Operation<T> operation) throws IOException {
+    String authority = StoreUri.of(location).authority();
+    long startNanos = System.nanoTime();
+    try {
+      return InterruptibleCall.await(
+          () -> operation.run(connection(authority), path(location)),
+          () -> checkNameNode(startNanos));
+    } catch (IOException e) {
+      throw Failures.translate(location, e);
+    }
+  }
+
+  /**
+   * Hadoop tries a silent NameNode for a quarter of an hour, which one worker among many must not
+   * make all wait for. It gives up only once, so a NameNode that is silent to all is waited for.
+   */
+  private void checkNameNode(long startNanos) throws IOException {
+    long now = System.nanoTime();
+    if (now - startNanos > OUT_OF_REACH.toNanos()
+        && now - mayGiveUpAtNanos >= 0
+        && peerHosts.hasOneToSpare()) {
+      mayGiveUpAtNanos = now + BETWEEN_GIVING_UP.toNanos();
+      throw new IOException("the NameNode does not answer");
+    }
+  }
+
+  private synchronized HdfsConnection connection(String authority) throws IOException {
+    HdfsConnection connection = connections.get(authority);
+    if (connection == null) {
+      connection = HdfsConnection.open(authority, HadoopSettings.load(), () -> slowHosts);
+      connections.put(authority, connection);
+    }
+    connection.proxy().keep(peerHosts);
+    return connection;
+  }
+
+  private static String path(String location) {
+    return "/" + StoreUri.of(location).path();
+  }
+
+  private static Entry entry(String location, HdfsFileStatus status) {
+    String version =
+        status.getFileId() + "-" + status.getLen() + "-" + status.getModificationTime();
+    return new Entry(location, status.isDirectory(), status.getLen(), version);
+  }
+
+  private static Block block(LocatedBlock block) {
+    List<String> hosts =
+        Stream.of(block.getLocations())
+            .flatMap(node -> Stream.of(node.getHostName(), node.getIpAddr()))
+            .distinct()
+            .toList();
+    return new Block(block.getStartOffset(), block.getStartOffset() + block.getBlockSize(), hosts);
+  }
+}

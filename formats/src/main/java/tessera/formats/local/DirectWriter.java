@@ -1,0 +1,112 @@
+package tessera.formats.local;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import org.jspecify.annotations.Nullable;
+import tessera.core.spi.FileStore;
+
+/**
+ * Writes a file's whole blocks past the page cache ({@code O_DIRECT}). That saves the kernel a copy
+ * and the search for free pages, and the disk works while the file is written, not only once it is
+ * synced. The last part of a file, and all of it where the file system refuses, is written as
+ * usual.
+ */
+final class DirectWriter extends FileStore.Writer {
+  private static final int BLOCK_BYTES = 1 << 20;
+
+  /** A multiple of the block size of every common file system. */
+  private static final int ALIGNMENT_BYTES = 64 << 10;
+
+  private static final Queue<ByteBuffer> FREE = new ArrayBlockingQueue<>(16);
+
+  private final Path path;
+  private final FileChannel cached;
+  private @Nullable FileChannel direct;
+  private @Nullable ByteBuffer block;
+  private long position;
+
+  /** Takes over the channel of an empty file. */
+  DirectWriter(Path path, FileChannel cached) {
+    this.path = path;
+    this.cached = cached;
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    if (block == null) {
+      block = freeBlock();
+    }
+    for (int done = 0; done < length; ) {
+      int part = Math.min(block.remaining(), length - done);
+      block.put(bytes, offset + done, part);
+      done += part;
+      if (!block.hasRemaining()) {
+        if (direct == null) {
+          direct = openDirect();
+        }
+        flush(block, direct);
+      }
+    }
+  }
+
+  @Override
+  public void commit() throws IOException {
+    try {
+      if (block != null) {
+        flush(block, cached);
+      }
+      // This syncs the file, whichever channel wrote to it.
+      cached.force(true);
+    } finally {
+      close();
+    }
+    LocalFiles.syncDirectoryOf(path);
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (block != null) {
+      FREE.offer(block.clear());
+      block = null;
+    }
+    try (cached) {
+      if (direct != null) {
+        direct.close();
+      }
+    }
+  }
+
+  private void flush(ByteBuffer bytes, FileChannel channel) throws IOException {
+    bytes.flip();
+    position += channel.write(bytes, position);
+    // A disk that is nearly full may take a part, and the rest is then not aligned.
+    while (bytes.hasRemaining()) {
+      position += cached.write(bytes, position);
+    }
+    bytes.clear();
+  }
+
+  private FileChannel openDirect() {
+    try {
+      return FileChannel.open(path, WRITE, ExtendedOpenOption.DIRECT);
+    } catch (IOException | UnsupportedOperationException _) {
+      return cached;
+    }
+  }
+
+  private static ByteBuffer freeBlock() {
+    ByteBuffer free = FREE.poll();
+    return free != null
+        ? free
+        : ByteBuffer.allocateDirect(BLOCK_BYTES + ALIGNMENT_BYTES)
+            .alignedSlice(ALIGNMENT_BYTES)
+            .slice(0, BLOCK_BYTES);
+  }
+}

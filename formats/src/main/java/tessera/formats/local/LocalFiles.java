@@ -1,0 +1,258 @@
+package tessera.formats.local;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import tessera.core.spi.FileStore;
+
+/** Files at plain paths and {@code file:} URIs. A name is durable once its directory is synced. */
+public final class LocalFiles implements FileStore {
+  /** The JDK copies through a native buffer as large as the call, which each thread then keeps. */
+  private static final int MOST_BYTES_A_CALL = 1 << 18;
+
+  private static final int DELETE_ATTEMPTS = 8;
+
+  @Override
+  public Optional<Entry> describe(String location) throws IOException {
+    Path path = path(location);
+    Map<String, Object> attributes;
+    try {
+      attributes = Files.readAttributes(path, "unix:isDirectory,size,lastModifiedTime");
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    } catch (FileSystemException e) {
+      if (Files.isRegularFile(parent(path))) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+    long bytes = (Long) Objects.requireNonNull(attributes.get("size"));
+    // Not the change time, which chmod, chown and a new hard link advance too.
+    String version = bytes + "-" + nanos(attributes, "lastModifiedTime");
+    boolean directory = Boolean.TRUE.equals(attributes.get("isDirectory"));
+    return Optional.of(new Entry(location, directory, directory ? 0 : bytes, version));
+  }
+
+  @Override
+  public List<Entry> list(String directory) throws IOException {
+    String prefix = directory.endsWith("/") ? directory : directory + "/";
+    List<Entry> entries = new ArrayList<>();
+    for (Path child : children(path(directory))) {
+      String location = prefix + child.getFileName();
+      Optional<Entry> entry = describe(location);
+      if (entry.isPresent()) {
+        entries.add(entry.get());
+      } else if (Files.isSymbolicLink(child)) {
+        // Leaving out a link to nowhere would silently drop a part of an input.
+        entries.add(new Entry(location, false, 1, "broken link"));
+      }
+    }
+    entries.sort(Comparator.comparing(Entry::location));
+    return entries;
+  }
+
+  @Override
+  public boolean liesIn(String location, String directory) throws IOException {
+    return FileStore.super.liesIn(location, directory)
+        || SymbolicLinks.leadInto(path(location), path(directory));
+  }
+
+  @Override
+  public String resolveLinks(String location) throws IOException {
+    try {
+      return path(location).toRealPath().toString();
+    } catch (NoSuchFileException _) {
+      return location;
+    }
+  }
+
+  @Override
+  public void makeDirectory(String directory) throws IOException {
+    Path path = path(directory);
+    Path existing = parent(path);
+    while (!Files.exists(existing)) {
+      existing = parent(existing);
+    }
+    Files.createDirectories(path);
+    for (Path made = path; !made.equals(existing); made = parent(made)) {
+      if (Files.isReadable(parent(made))) {
+        sync(parent(made));
+      }
+    }
+  }
+
+  @Override
+  public Writer create(String location) throws IOException {
+    Path path = path(location);
+    FileChannel channel = FileChannel.open(path, CREATE, WRITE, TRUNCATE_EXISTING);
+    return new Writer() {
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        for (int done = 0; done < length; ) {
+          int count = Math.min(length - done, MOST_BYTES_A_CALL);
+          done += channel.write(ByteBuffer.wrap(bytes, offset + done, count));
+        }
+      }
+
+      @Override
+      public void commit() throws IOException {
+        try (channel) {
+          channel.force(true);
+        }
+        sync(parent(path));
+      }
+
+      @Override
+      public void close() throws IOException {
+        channel.close();
+      }
+    };
+  }
+
+  @Override
+  public Writer createUncached(String location) throws IOException {
+    Path path = path(location);
+    return new DirectWriter(path, FileChannel.open(path, CREATE, WRITE, TRUNCATE_EXISTING));
+  }
+
+  static void syncDirectoryOf(Path file) throws IOException {
+    sync(parent(file));
+  }
+
+  @Override
+  public Reader open(String location) throws IOException {
+    FileChannel channel = FileChannel.open(path(location), READ);
+    return new Reader() {
+      @Override
+      public int read(long position, byte[] into, int offset, int length) throws IOException {
+        int done = 0;
+        while (done < length) {
+          int wanted = Math.min(length - done, MOST_BYTES_A_CALL);
+          int count = channel.read(ByteBuffer.wrap(into, offset + done, wanted), position + done);
+          if (count < 0) {
+            break;
+          }
+          done += count;
+        }
+        return done;
+      }
+
+      @Override
+      public void close() throws IOException {
+        channel.close();
+      }
+    };
+  }
+
+  @Override
+  public void move(Map<String, String> targets) throws IOException {
+    Set<Path> changed = new LinkedHashSet<>();
+    for (Map.Entry<String, String> move : targets.entrySet()) {
+      Path source = path(move.getKey());
+      Path target = path(move.getValue());
+      try {
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+      } catch (NoSuchFileException e) {
+        if (!Files.exists(target)) {
+          throw e;
+        }
+      }
+      changed.add(parent(target));
+      changed.add(parent(source));
+    }
+    for (Path directory : changed) {
+      syncIfPresent(directory);
+    }
+  }
+
+  @Override
+  public void delete(String location) throws IOException {
+    Path path = path(location);
+    if (Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+      deleteTree(path);
+      syncIfPresent(parent(path));
+    }
+  }
+
+  private static void deleteTree(Path path) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+        for (Path child : children(path)) {
+          deleteTree(child);
+        }
+      }
+      try {
+        Files.deleteIfExists(path);
+        return;
+      } catch (DirectoryNotEmptyException e) {
+        // A stale writer made a file after the listing.
+        if (attempt == DELETE_ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static List<Path> children(Path directory) throws IOException {
+    List<Path> children = new ArrayList<>();
+    try (DirectoryStream<Path> stream = Files.newDirectoryStream(directory)) {
+      stream.forEach(children::add);
+    } catch (NoSuchFileException _) {
+      return List.of();
+    } catch (DirectoryIteratorException e) {
+      throw e.getCause();
+    }
+    return children;
+  }
+
+  private static void sync(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, READ)) {
+      channel.force(true);
+    }
+  }
+
+  private static void syncIfPresent(Path directory) throws IOException {
+    try {
+      sync(directory);
+    } catch (NoSuchFileException _) {
+      // Removed since, with all that was in it.
+    }
+  }
+
+  private static long nanos(Map<String, Object> attributes, String name) {
+    return ((FileTime) Objects.requireNonNull(attributes.get(name))).to(TimeUnit.NANOSECONDS);
+  }
+
+  private static Path parent(Path path) {
+    return Objects.requireNonNullElse(path.getParent(), path);
+  }
+
+  private static Path path(String location) {
+    return Path.of(location.startsWith("file:/") ? location.substring("file:".length()) : location)
+        .toAbsolutePath();
+  }
+}

@@ -1,0 +1,2 @@
+/** Parquet records in and results out. Loaded with the optional libraries. */
+package tessera.formats.parquet;

@@ -1,0 +1,123 @@
+package tessera.formats.parsed;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import tessera.api.BadInputException;
+import tessera.api.BadRecordException;
+import tessera.api.Records;
+import tessera.formats.records.RecordBatch;
+import tessera.formats.records.RecordSink;
+import tessera.formats.records.Schema;
+import tessera.formats.records.Selection;
+import tessera.formats.records.ValueType;
+
+/** Passes the records of one split through a job's parser, and on to a visitor. */
+final class ParsingSink<T> implements RecordSink {
+  private final Records.Source<T> source;
+  private final Runnable beforeBatch;
+  private final Consumer<? super T> visitor;
+  private String file = "";
+  private List<String> names = List.of();
+
+  ParsingSink(Records.Source<T> source, Runnable beforeBatch, Consumer<? super T> visitor) {
+    this.source = source;
+    this.beforeBatch = beforeBatch;
+    this.visitor = visitor;
+  }
+
+  @Override
+  public TextLayout textLayout() {
+    return source.columns().isEmpty() && source.files().columns().isEmpty()
+        ? TextLayout.LINES
+        : TextLayout.PHRASES;
+  }
+
+  @Override
+  public Selection select(Schema schema) {
+    List<Integer> columns = choose(schema);
+    for (int column : columns) {
+      ValueType type = schema.typeOf(column);
+      if (type == ValueType.NESTED || type == ValueType.OTHER) {
+        throw new BadInputException(
+            "%s: Tessera reads text, numbers and lists of numbers, and column %s is none of them"
+                .formatted(schema.location(), schema.nameOf(column)));
+      }
+    }
+    file = schema.location();
+    names = columns.stream().map(schema::nameOf).toList();
+    int fields = schema.hasNames() ? schema.fields().size() : Collections.max(columns) + 1;
+    // Without a header, a field too many may be a value that was cut in two, unless the user chose.
+    boolean exact = schema.hasNames() || source.files().columns().isEmpty();
+    return new Selection(
+        columns,
+        0,
+        fields,
+        exact ? fields : Integer.MAX_VALUE,
+        (exact ? "" : "at least ") + fields + (fields == 1 ? " field" : " fields"));
+  }
+
+  private List<Integer> choose(Schema schema) {
+    if (!source.files().columns().isEmpty()) {
+      return schema.resolve(source.files().columns());
+    }
+    if (source.columns().isEmpty()) {
+      return List.of(schema.format() == Schema.Format.PARQUET ? onlyTextColumn(schema) : 0);
+    }
+    if (!schema.hasNames()) {
+      return IntStream.range(0, source.columns().size()).boxed().toList();
+    }
+    return source.columns().stream().map(name -> named(schema, name)).toList();
+  }
+
+  private int named(Schema schema, String name) {
+    return schema
+        .find(name)
+        .orElseThrow(
+            () ->
+                new BadInputException(
+                    "%s: the job reads %s, but the file has %s; name others with --columns"
+                        .formatted(schema.location(), String.join(",", source.columns()), schema)));
+  }
+
+  private static int onlyTextColumn(Schema schema) {
+    int[] texts =
+        IntStream.range(0, schema.fields().size())
+            .filter(column -> schema.typeOf(column) == ValueType.TEXT)
+            .toArray();
+    if (texts.length != 1) {
+      throw new BadInputException(
+          "%s has %s; name the one that holds the text with --columns"
+              .formatted(schema.location(), schema));
+    }
+    return texts[0];
+  }
+
+  @Override
+  public void accept(RecordBatch batch) {
+    beforeBatch.run();
+    BatchFields fields = new BatchFields(file, names, batch);
+    for (int record = 0; record < batch.count(); record++) {
+      fields.moveTo(record);
+      T parsed;
+      try {
+        parsed = source.parser().apply(fields);
+      } catch (BadRecordException e) {
+        batch.reject(record, fields.lastColumn(), String.valueOf(e.getMessage()));
+        continue;
+      } catch (NumberFormatException _) {
+        batch.reject(record, fields.lastColumn(), "a number");
+        continue;
+      } catch (BadInputException e) {
+        throw new BadInputException(batch.placeOf(file, record) + ": " + e.getMessage());
+      } catch (RuntimeException e) {
+        throw new IllegalStateException(
+            "%s: the parser threw %s on the record %s; throw BadRecordException to skip it, within --max-bad-records"
+                .formatted(batch.placeOf(file, record), e, batch.show(record)),
+            e);
+      }
+      visitor.accept(parsed);
+    }
+  }
+}

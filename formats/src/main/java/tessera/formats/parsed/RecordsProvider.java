@@ -1,0 +1,76 @@
+package tessera.formats.parsed;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import tessera.api.Codec;
+import tessera.api.Input;
+import tessera.api.Records;
+import tessera.core.kernel.InputEstimate;
+import tessera.core.kernel.InputProvider;
+import tessera.core.kernel.KernelInput;
+import tessera.core.spi.Environment;
+import tessera.core.spi.FileStore;
+import tessera.formats.records.RecordFiles;
+import tessera.formats.records.Split;
+
+/** Implements {@link Records}. */
+public final class RecordsProvider implements InputProvider {
+  private static final int SAMPLED_SPLITS = 8;
+  private static final int SAMPLED_RECORDS_PER_SPLIT = 2000;
+
+  @Override
+  public Optional<KernelInput> open(Input<?> handle, Environment environment) {
+    return handle instanceof Records<?> records
+        ? Optional.of(new RecordTable<>(records, environment.files()))
+        : Optional.empty();
+  }
+
+  @Override
+  public Optional<InputEstimate> estimate(Input<?> handle, FileStore store) throws IOException {
+    return handle instanceof Records<?> records
+        ? Optional.of(sample(records, new RecordFiles(store)))
+        : Optional.empty();
+  }
+
+  private static <T> InputEstimate sample(Records<T> records, RecordFiles files)
+      throws IOException {
+    List<Split> splits = files.split(records.source().files(), RecordTable.LARGEST_SPLIT_BYTES);
+    long count = files.estimateRecords(splits);
+    Map<String, Long> counts = RecordTable.sizesOf(splits);
+    counts.put("records", count);
+    LongSummaryStatistics sizes = new LongSummaryStatistics();
+    int stride = Math.ceilDiv(splits.size(), SAMPLED_SPLITS);
+    for (int index = 0; index < splits.size() && records.cached().isPresent(); index += stride) {
+      Codec<T> codec = records.cached().get();
+      long enough = sizes.getCount() + SAMPLED_RECORDS_PER_SPLIT;
+      Consumer<T> measure =
+          record -> {
+            sizes.accept(codec.encode(record).length);
+            if (sizes.getCount() == enough) {
+              throw new SampleComplete();
+            }
+          };
+      try {
+        files.read(splits.get(index), new ParsingSink<>(records.source(), () -> {}, measure));
+      } catch (SampleComplete _) {
+        // The rest of the split is not needed.
+      }
+    }
+    return new Estimate(counts, Math.round(count * sizes.getAverage()));
+  }
+
+  private record Estimate(Map<String, Long> counts, long bytes) implements InputEstimate {
+    @Override
+    public long heldBytes(int workers) {
+      return bytes;
+    }
+  }
+
+  private static final class SampleComplete extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+}

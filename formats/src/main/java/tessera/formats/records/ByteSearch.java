@@ -1,0 +1,72 @@
+package tessera.formats.records;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * Finds bytes eight at a time, within a long (SWAR). A search that has no limit needs a newline
+ * ahead of it, and each may load seven bytes past what it finds.
+ */
+final class ByteSearch {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private static final long ONES = 0x0101010101010101L;
+
+  private ByteSearch() {}
+
+  static int indexOf(byte[] text, int from, byte wanted) {
+    return indexOf(text, from, text.length, wanted);
+  }
+
+  /** The first such byte, or an index from {@code limit} on if there is none before that. */
+  static int indexOf(byte[] text, int from, int limit, byte wanted) {
+    int position = from;
+    for (; position < limit; position += Long.BYTES) {
+      long found = equalTo(load(text, position), wanted);
+      if (found != 0) {
+        return position + firstOf(found);
+      }
+    }
+    return position;
+  }
+
+  /** The first space or control character. */
+  static int indexOfSpaceOrControl(byte[] text, int from) {
+    for (int position = from; ; position += Long.BYTES) {
+      long found = below(load(text, position), ' ' + 1);
+      if (found != 0) {
+        return position + firstOf(found);
+      }
+    }
+  }
+
+  /** The first comma, quote or newline. */
+  static int indexOfCsvSyntax(byte[] text, int from) {
+    for (int position = from; ; position += Long.BYTES) {
+      long word = load(text, position);
+      long found = equalTo(word, ',') | equalTo(word, '"') | equalTo(word, '\n');
+      if (found != 0) {
+        return position + firstOf(found);
+      }
+    }
+  }
+
+  private static long load(byte[] text, int position) {
+    return (long) WORDS.get(text, position);
+  }
+
+  private static long equalTo(long word, int wanted) {
+    return below(word ^ ONES * wanted, 1);
+  }
+
+  /** Sets the high bit of the first byte below the bound, and perhaps of later ones. */
+  private static long below(long word, int bound) {
+    return (word - ONES * bound) & ~word & (ONES << 7);
+  }
+
+  private static int firstOf(long found) {
+    return Long.numberOfTrailingZeros(found) >>> 3;
+  }
+}

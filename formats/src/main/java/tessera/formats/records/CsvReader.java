@@ -1,0 +1,213 @@
+package tessera.formats.records;
+
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Reads CSV as RFC 4180 defines it, with LF or CRLF line ends. Empty lines are skipped.
+ *
+ * <p>A quoted field may hold line breaks, so not every line starts a record. Two rules let a split
+ * find its first record exactly, whatever is in the file, without reading it from the start:
+ *
+ * <ol>
+ *   <li>A record of several lines is malformed if it is longer than {@link #MULTILINE_BYTES}.
+ *   <li>A malformed record is only its first line, and the next line starts a record. So an
+ *       unclosed quote costs one line, and where a record ends depends only on where it starts.
+ * </ol>
+ *
+ * A line therefore starts a record if none of the lines in the {@code MULTILINE_BYTES} before it,
+ * taken as a start, gives a record that reaches over it. From such a line, reading goes on as
+ * usual.
+ */
+final class CsvReader {
+  private static final int MULTILINE_BYTES = 1 << 20;
+  private static final int SEARCH_MARGIN_BYTES = 1 << 14;
+  private static final int BATCH_BYTES = 1 << 17;
+
+  // What a scan returns in place of the record's end.
+  private static final int MALFORMED = -1;
+  private static final int INCOMPLETE = -2;
+
+  private static final String WELL_FORMED =
+      "RFC 4180 CSV (quotes around whole fields, doubled inside them, and closed within 1 MiB)";
+
+  private final TextWindow window;
+
+  /** The last record's fields, with their quotes. */
+  private final FieldRanges fields = new FieldRanges();
+
+  CsvReader(TextWindow window) {
+    this.window = window;
+  }
+
+  /** The start of some record at or before a position. The first record is at {@code first}. */
+  static long findRecordStart(OpenSplit input, long first, long position) throws IOException {
+    for (long margin = SEARCH_MARGIN_BYTES; ; margin *= 8) {
+      long from = position - margin - MULTILINE_BYTES;
+      if (from <= first) {
+        return first;
+      }
+      TextWindow window = new TextWindow(input.bytesFrom(from), from, position);
+      window.skipLine(position);
+      long found = new CsvReader(window).lastCertainStart(from + MULTILINE_BYTES, position);
+      if (found >= 0) {
+        return found;
+      }
+    }
+  }
+
+  /** Tries every line as a start. Returns -1 if none from {@code least} to {@code most} is one. */
+  private long lastCertainStart(long least, long most) throws IOException {
+    long found = -1;
+    long reach = 0;
+    while (window.position() <= most && !window.atEnd()) {
+      long start = window.position();
+      if (start >= least && reach <= start) {
+        found = start;
+      }
+      int end = window.hasWholeLine() ? scan() : MALFORMED;
+      if (end != MALFORMED) {
+        reach = Math.max(reach, start + end - window.cursor());
+      }
+      window.skipLine(most + 1);
+    }
+    return found;
+  }
+
+  /** The fields of the record at the cursor, which stays there; none if it is malformed. */
+  List<String> peekNames() throws IOException {
+    if (scan() == MALFORMED) {
+      return List.of();
+    }
+    return fields.toStrings(window.buffer()).stream()
+        .map(name -> name.startsWith("\"") ? unquote(name) : name.strip())
+        .toList();
+  }
+
+  private static String unquote(String field) {
+    return field.substring(1, field.length() - 1).replace("\"\"", "\"");
+  }
+
+  void skipRecord() throws IOException {
+    int end = window.hasWholeLine() ? scan() : MALFORMED;
+    if (end == MALFORMED) {
+      window.skipLine(Long.MAX_VALUE);
+    } else {
+      window.moveTo(end);
+    }
+  }
+
+  /** Hands over the records that begin from {@code start} and before {@code end}. */
+  void read(long start, long end, Selection selection, RecordSink sink, BadRecordLog log)
+      throws IOException {
+    while (window.position() < start && !window.atEnd()) {
+      skipRecord();
+    }
+    int[] columns = selection.columns().stream().mapToInt(Integer::intValue).toArray();
+    RecordBatch batch =
+        new RecordBatch(Collections.nCopies(columns.length, ValueType.TEXT), log, sink);
+    while (window.position() < end && !window.atEnd()) {
+      if (!window.hasWholeLine()) {
+        batch.flush();
+        window.rejectLongLine(log);
+        continue;
+      }
+      int scanned = scan();
+      int next = scanned == MALFORMED ? window.endOfLine(window.cursor()) : scanned;
+      if (scanned != MALFORMED && fields.count == 1 && fields.starts[0] == fields.ends[0]) {
+        window.moveTo(next);
+        continue;
+      }
+      if (scanned == MALFORMED
+          || fields.count < selection.fewestFields()
+          || fields.count > selection.mostFields()) {
+        // The sink may reject earlier records, which must be logged first.
+        batch.flush();
+        String expected = scanned == MALFORMED ? WELL_FORMED : selection.layout();
+        log.addText(window.position(), expected, window.buffer(), window.cursor(), next);
+      } else {
+        add(batch, columns, next);
+      }
+      window.moveTo(next);
+    }
+    batch.flush();
+  }
+
+  /** Copies the scanned record into the batch, as the window may move before that is full. */
+  private void add(RecordBatch batch, int[] columns, int end) {
+    if (batch.usedBytes() > BATCH_BYTES) {
+      batch.flush();
+    }
+    byte[] text = window.buffer();
+    int length = end - window.cursor();
+    int copy = batch.allocate(length);
+    System.arraycopy(text, window.cursor(), batch.bytes(), copy, length);
+    int shift = copy - window.cursor();
+    int record = batch.count();
+    for (int i = 0; i < columns.length; i++) {
+      RecordBatch.Column column = batch.column(i);
+      int from = columns[i] < fields.count ? fields.starts[columns[i]] : end;
+      int to = columns[i] < fields.count ? fields.ends[columns[i]] : end;
+      int quotes = from < to && text[from] == '"' ? 1 : 0;
+      column.missing[record] = from == to;
+      column.starts[record] = from + quotes + shift;
+      column.ends[record] = to - quotes + shift;
+      if (quotes == 1 && ByteSearch.indexOf(text, from + 1, (byte) '"') < to - 1) {
+        column.starts[record] = batch.allocate(to - from);
+        column.ends[record] =
+            unescape(text, from + 1, to - 1, batch.bytes(), column.starts[record]);
+      }
+    }
+    batch.addLine(window.position(), copy, copy + length);
+  }
+
+  private static int unescape(byte[] text, int from, int to, byte[] into, int offset) {
+    int end = offset;
+    for (int i = from; i < to; i += text[i] == '"' ? 2 : 1) {
+      into[end++] = text[i];
+    }
+    return end;
+  }
+
+  /** Where the record at the cursor ends, or MALFORMED. Its first line must be in the window. */
+  private int scan() throws IOException {
+    while (true) {
+      int start = window.cursor();
+      int end = scanBuffered(window.buffer(), start, window.limit());
+      if (end != INCOMPLETE) {
+        return end - start > MULTILINE_BYTES && window.endOfLine(start) < end ? MALFORMED : end;
+      }
+      if (window.limit() - start >= MULTILINE_BYTES || !window.extend()) {
+        return MALFORMED;
+      }
+    }
+  }
+
+  private int scanBuffered(byte[] text, int recordStart, int limit) {
+    fields.count = 0;
+    for (int start = recordStart; ; ) {
+      int end;
+      int separator;
+      if (text[start] == '"') {
+        end = start;
+        do {
+          end = ByteSearch.indexOf(text, end + 1, limit, (byte) '"') + 1;
+          if (end > limit) {
+            return INCOMPLETE;
+          }
+        } while (text[end] == '"');
+        separator = text[end] == '\r' && text[end + 1] == '\n' ? end + 1 : end;
+      } else {
+        separator = ByteSearch.indexOfCsvSyntax(text, start);
+        boolean crlf = text[separator] == '\n' && separator > start && text[separator - 1] == '\r';
+        end = crlf ? separator - 1 : separator;
+      }
+      fields.add(start, end);
+      if (text[separator] != ',') {
+        return text[separator] == '\n' ? separator + 1 : MALFORMED;
+      }
+      start = separator + 1;
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package tessera.formats.records;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
+import tessera.formats.remote.Sampling;
+
+/** Guesses how many records an input has, from how dense a few of its splits are. */
+record Estimate(Density density) {
+  private static final int SAMPLED_SPLITS = 12;
+  private static final Duration FOR_FIRST_SAMPLE = Duration.ofSeconds(6);
+  private static final Duration FOR_NEXT_SAMPLE = Duration.ofMillis(300);
+  private static final double USUAL_RECORDS_PER_BYTE = 1.0 / 24;
+
+  /** Takes one sample. */
+  interface Density {
+    /** Records for each of {@link Split#bytes}. */
+    double of(Split split) throws IOException;
+  }
+
+  long recordsIn(List<Split> splits) throws IOException {
+    double totalBytes = splits.stream().mapToLong(Split::bytes).sum();
+    List<Split> samples = samples(splits, totalBytes);
+    if (samples.isEmpty()) {
+      return 0;
+    }
+    boolean scattered = samples.getFirst().location().matches("(hdfs|viewfs):.*");
+    return Math.round(totalBytes * (scattered ? meanOfThePrompt(samples) : meanOfAll(samples)));
+  }
+
+  /** Samples lie at even distances in the input, so a split stands for as many as fall in it. */
+  private static List<Split> samples(List<Split> splits, double totalBytes) {
+    double bytesASample = totalBytes / Math.min(SAMPLED_SPLITS, 2 * splits.size());
+    List<Split> samples = new ArrayList<>();
+    double passedBytes = 0;
+    for (Split split : splits) {
+      passedBytes += split.bytes();
+      while (samples.size() < Math.round(passedBytes / bytesASample)) {
+        samples.add(split);
+      }
+    }
+    return samples;
+  }
+
+  /** On the caller's thread alone, as the simulator needs. */
+  private double meanOfAll(List<Split> samples) throws IOException {
+    Map<Split, Double> taken = new HashMap<>();
+    double sum = 0;
+    for (Split split : samples) {
+      Double known = taken.get(split);
+      double sample = known != null ? known : density.of(split);
+      taken.put(split, sample);
+      sum += sample;
+    }
+    return sum / samples.size();
+  }
+
+  /** Each lies on machines of its own, to which this one may have no path, and the job waits. */
+  private double meanOfThePrompt(List<Split> samples) throws IOException {
+    OptionalDouble mean =
+        Sampling.mean(
+            samples.stream().<Callable<Double>>map(split -> () -> density.of(split)).toList(),
+            FOR_FIRST_SAMPLE,
+            FOR_NEXT_SAMPLE);
+    if (mean.isEmpty()) {
+      LoggerFactory.getLogger(Estimate.class)
+          .warn("no sample of the input could be read in time; guessing how many records it has");
+    }
+    return mean.orElse(USUAL_RECORDS_PER_BYTE);
+  }
+}

@@ -1,0 +1,94 @@
+package tessera.formats.records;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import tessera.api.BadInputException;
+import tessera.formats.compression.Compression;
+import tessera.formats.optional.OptionalLibraries;
+
+/**
+ * Tells a file's format from its first bytes, or from its name where they cannot tell. A text field
+ * may hold any bytes, so other formats must be refused here, or they would be read as text.
+ */
+final class FormatDetection {
+  /** Text may begin with a magic number's letters, so the control character after them counts. */
+  private static final String CONTROL = "[\\x00-\\x08\\x0e-\\x1f]";
+
+  private static final Pattern PARQUET = Pattern.compile("PAR1" + CONTROL);
+
+  private record Unsupported(String description, Pattern magic, Pattern name) {
+    Unsupported(String description, String magic, String extensions) {
+      this(
+          description,
+          Pattern.compile(magic.isEmpty() ? "(?!)" : magic),
+          Pattern.compile(extensions.isEmpty() ? "(?!)" : "(?s).*\\.(" + extensions + ")"));
+    }
+  }
+
+  private static final Unsupported JSON = new Unsupported("JSON", "", "json|jsonl|ndjson");
+
+  private static final List<Unsupported> UNSUPPORTED =
+      List.of(
+          new Unsupported("xz", "\\xfd7zXZ\\x00", ""),
+          new Unsupported("a zip archive", "PK\\x03\\x04", ""),
+          new Unsupported("a 7z archive", "7z\\xbc\\xaf\\x27\\x1c", ""),
+          new Unsupported("a tar archive", "", "tar|tgz"),
+          new Unsupported("LZO", "\\x89LZO\\x00", "lzo_deflate"),
+          new Unsupported("lz4's legacy format", "\\x02\\x21\\x4c\\x18", ""),
+          new Unsupported(
+              "snappy without Hadoop's framing", "\\xff\\x06\\x00\\x00sNaPpY|\\x82SNAPPY", ""),
+          new Unsupported("deflate", "", "deflate"),
+          new Unsupported("Brotli", "", "(txt|tsv|csv)\\.br"),
+          new Unsupported("ORC", "ORC" + CONTROL, "orc"),
+          new Unsupported("Avro", "Obj\\x01", ""),
+          new Unsupported("Arrow", "ARROW1\\x00", ""),
+          new Unsupported("a SequenceFile", "SEQ" + CONTROL, ""),
+          new Unsupported("encrypted Parquet", "PARE" + CONTROL, ""),
+          JSON,
+          new Unsupported("UTF-16 text", "\\xff\\xfe.\\x00|\\xfe\\xff\\x00", ""));
+
+  private FormatDetection() {}
+
+  /** A reader of whole lines takes CSV and JSON as any other text. */
+  static RecordFormat of(OpenSplit input, boolean wholeLines) throws IOException {
+    String location = input.split().location();
+    byte[] head = input.bytesFrom(0).readNBytes(Compression.MAGIC_BYTES);
+    String magic = new String(head, StandardCharsets.ISO_8859_1);
+    if (PARQUET.matcher(magic).lookingAt()) {
+      return OptionalLibraries.instance(
+          RecordFormat.class, "tessera.formats.parquet.ParquetRecords");
+    }
+    String name = location.toLowerCase(Locale.ROOT);
+    String innerName =
+        Compression.ofName(name) == Compression.NONE
+            ? name
+            : name.substring(0, name.lastIndexOf('.'));
+    for (Unsupported format : UNSUPPORTED) {
+      if (wholeLines && format.equals(JSON)) {
+        continue;
+      }
+      if (format.magic.matcher(magic).lookingAt() || format.name.matcher(innerName).matches()) {
+        throw unsupported(location, format.description);
+      }
+    }
+    Compression compression = Compression.detect(name, head);
+    if (compression != Compression.NONE && innerName.endsWith(".parquet")) {
+      throw unsupported(location, "Parquet inside " + compression);
+    }
+    return new TextFormat(
+        compression,
+        !wholeLines && (input.split().settings().csv() || innerName.endsWith(".csv")),
+        innerName.endsWith(".tsv"),
+        TextWindow.startsWithByteOrderMark(head));
+  }
+
+  private static BadInputException unsupported(String location, String description) {
+    return new BadInputException(
+        ("%s: this is %s, which Tessera cannot read. It reads Parquet, and UTF-8 text or CSV that"
+                + " is plain, gzip, zstd, bzip2 or lz4; a glob in --input can leave other files out")
+            .formatted(location, description));
+  }
+}

@@ -1,0 +1,89 @@
+package tessera.formats.records;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import tessera.api.BadInputException;
+import tessera.core.spi.FileStore;
+import tessera.formats.compression.BulkInput;
+
+/**
+ * A split whose file is open. It remembers whether the store failed, because decoders report that,
+ * which is worth a retry, just as they report damage, which is not.
+ */
+public final class OpenSplit {
+  private final Split split;
+  private final FileStore.Reader reader;
+  private final long fileBytes;
+  private @Nullable IOException storeFailure;
+
+  OpenSplit(Split split, FileStore.Reader reader, long fileBytes) {
+    this.split = split;
+    this.reader = reader;
+    this.fileBytes = fileBytes;
+  }
+
+  public Split split() {
+    return split;
+  }
+
+  public long fileBytes() {
+    return fileBytes;
+  }
+
+  /** The file's bytes from a position to its end. */
+  public Bytes bytesFrom(long position) {
+    return new Bytes(position, Integer.MAX_VALUE);
+  }
+
+  /** From the start, a few at a time, so that the position shows how far a decoder has come. */
+  Bytes inSmallReads(int bytesEach) {
+    return new Bytes(0, bytesEach);
+  }
+
+  /** The error for a decoder's failure. If the store caused that, throws the store's instead. */
+  public BadInputException damaged(String format, Throwable failure) throws IOException {
+    if (storeFailure != null) {
+      throw storeFailure;
+    }
+    String reason = failure.getMessage() == null ? "it is cut short" : failure.getMessage();
+    return new BadInputException(
+        "%s: damaged %s file: %s".formatted(split.location(), format, Printable.of(reason)));
+  }
+
+  /** A position in the file. Closing it leaves the file open. */
+  public final class Bytes extends BulkInput {
+    private final int mostBytesARead;
+    private long position;
+
+    private Bytes(long position, int mostBytesARead) {
+      this.position = position;
+      this.mostBytesARead = mostBytesARead;
+    }
+
+    public long position() {
+      return position;
+    }
+
+    public void seek(long newPosition) {
+      position = newPosition;
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      if (position >= fileBytes || position < 0) {
+        return length == 0 ? 0 : -1;
+      }
+      int wanted = (int) Math.min(Math.min(length, mostBytesARead), fileBytes - position);
+      try {
+        if (reader.read(position, into, offset, wanted) < wanted) {
+          throw new IOException("the file ended before its stated " + fileBytes + " bytes");
+        }
+      } catch (IOException e) {
+        storeFailure = e;
+        throw e;
+      }
+      position += wanted;
+      return wanted;
+    }
+  }
+}

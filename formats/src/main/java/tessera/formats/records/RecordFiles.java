@@ -1,0 +1,119 @@
+package tessera.formats.records;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import tessera.api.BadInputException;
+import tessera.api.FileInput;
+import tessera.core.spi.FileStore;
+
+/**
+ * Records from text, CSV and Parquet files. Methods block. Wrong or missing data, and a file that
+ * changed since it was split, throw {@link BadInputException} naming the place. An {@link
+ * IOException} is a failure of the store, and worth a retry.
+ */
+public final class RecordFiles {
+  private final FileStore files;
+
+  /**
+   * What a read found besides the records.
+   *
+   * @param checksum differs from an earlier read's if the content has changed behind an unchanged
+   *     version
+   */
+  public record Result(BadRecords badRecords, int checksum) {}
+
+  public RecordFiles(FileStore files) {
+    this.files = files;
+  }
+
+  /** Cuts the input into splits, in the order of its locations and then of names. Never empty. */
+  public List<Split> split(FileInput input, long targetBytes) throws IOException {
+    try {
+      return new Splitter(files, input, Math.max(1, targetBytes)).split();
+    } catch (AccessDeniedException e) {
+      throw forbidden(Objects.requireNonNullElse(e.getFile(), input.name()));
+    }
+  }
+
+  /**
+   * Hands over each record of the split exactly once, in the file's order. The caller adds up the
+   * bad records of all splits, and checks the total.
+   */
+  public Result read(Split split, RecordSink sink) throws IOException {
+    long fileBytes = unchanged(split).bytes();
+    BadRecordLog log = new BadRecordLog(split);
+    int checksum;
+    try (FileStore.Reader file = open(split)) {
+      ChecksumReader summed = new ChecksumReader(file);
+      // These stores give every change a new version.
+      FileStore.Reader reader = split.location().matches("(hdfs|s3a?)://.*") ? file : summed;
+      OpenSplit input = new OpenSplit(split, reader, fileBytes);
+      FormatDetection.of(input, sink.textLayout() == RecordSink.TextLayout.LINES)
+          .read(input, sink, log);
+      checksum = summed.checksum();
+    } catch (IOException | BadInputException e) {
+      // A file that is being rewritten looks malformed, but that is not the cause.
+      if (!Thread.currentThread().isInterrupted()) {
+        unchanged(split);
+      }
+      throw e;
+    }
+    unchanged(split);
+    return new Result(log.result(), checksum);
+  }
+
+  /** The footer of the split's file, if that is Parquet. */
+  public Optional<Footer> footer(Split split) throws IOException {
+    long fileBytes = unchanged(split).bytes();
+    try (FileStore.Reader reader = open(split)) {
+      OpenSplit input = new OpenSplit(split, reader, fileBytes);
+      return FormatDetection.of(input, /* wholeLines= */ false).footer(input);
+    }
+  }
+
+  /** Roughly how many records the splits hold, from a small sample. */
+  public long estimateRecords(List<Split> splits) throws IOException {
+    return new Estimate(split -> estimateRecords(split) / split.bytes()).recordsIn(splits);
+  }
+
+  private double estimateRecords(Split split) throws IOException {
+    long fileBytes = unchanged(split).bytes();
+    try (FileStore.Reader reader = open(split)) {
+      OpenSplit input = new OpenSplit(split, reader, fileBytes);
+      return FormatDetection.of(input, /* wholeLines= */ true).recordsPerByte(input)
+          * (split.end() - split.start());
+    }
+  }
+
+  private FileStore.Reader open(Split split) throws IOException {
+    try {
+      return files.open(split.location());
+    } catch (NoSuchFileException _) {
+      throw missing(split);
+    } catch (AccessDeniedException _) {
+      throw forbidden(split.location());
+    }
+  }
+
+  private FileStore.Entry unchanged(Split split) throws IOException {
+    Optional<FileStore.Entry> file = files.describe(split.location());
+    if (!file.orElseThrow(() -> missing(split)).version().equals(split.version())) {
+      throw new BadInputException(
+          split.location() + ": the input changed after the job started; run the job again");
+    }
+    return file.get();
+  }
+
+  private static BadInputException missing(Split split) {
+    return new BadInputException(
+        split.location() + ": no such file; the input changed after the job started");
+  }
+
+  private static BadInputException forbidden(String location) {
+    return new BadInputException(location + ": permission denied");
+  }
+}

@@ -1,0 +1,47 @@
+package tessera.formats.records;
+
+import java.util.List;
+import java.util.Optional;
+
+/** Takes the records of one split. An exception that it throws ends the read, and is passed on. */
+public interface RecordSink {
+  /** How a line of text is cut into fields. */
+  enum TextLayout {
+    /** At spaces and tabs. A tab-separated file's tabs count only if it has unread columns. */
+    WORDS,
+    /** The same, but any field of a tab-separated file may be empty or have spaces in it. */
+    PHRASES,
+    /** Not at all, even if the file is named as CSV or JSON. */
+    LINES
+  }
+
+  /** Rows of a file, numbered from 0, up to but not including the end. */
+  record RowRange(long first, long end) {}
+
+  default TextLayout textLayout() {
+    return TextLayout.WORDS;
+  }
+
+  /** For Parquet: the rows that are wanted, of those in the split. */
+  default RowRange rows() {
+    return new RowRange(0, Long.MAX_VALUE);
+  }
+
+  /** Chooses columns, before any record is read. */
+  Selection select(Schema schema);
+
+  /** Takes the next records. The batch is valid only during the call. */
+  void accept(RecordBatch batch);
+
+  /** After {@link #select}, for text: a parser of the sink's own, to use in place of batches. */
+  default Optional<LineParser> lineParser(BadRecordLog log) {
+    return Optional.empty();
+  }
+
+  /**
+   * Options of the sink's own that might get a bad line accepted, given the line as it is shown.
+   */
+  default List<String> adviceFor(String line) {
+    return List.of();
+  }
+}

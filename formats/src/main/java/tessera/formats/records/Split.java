@@ -1,0 +1,35 @@
+package tessera.formats.records;
+
+import java.util.List;
+import tessera.api.FileInput;
+
+/**
+ * A part of an input that can be read alone.
+ *
+ * @param start where it begins: in a file, a byte offset
+ * @param bytes its size as plain text, roughly: the cost of reading it
+ * @param version the file's version when it was split
+ * @param hosts names and addresses of the machines that hold it, if the store knows
+ */
+public record Split(
+    String location,
+    long start,
+    long end,
+    long bytes,
+    String version,
+    List<String> hosts,
+    Settings settings) {
+  /** How to read it. The fields are those of {@link FileInput}. */
+  public record Settings(
+      List<String> columns, FileInput.Header header, boolean csv, long maxBadRecords) {
+    static Settings of(FileInput input) {
+      return new Settings(input.columns(), input.header(), input.csv(), input.maxBadRecords());
+    }
+  }
+
+  /** With the default settings. */
+  public Split(
+      String location, long start, long end, long bytes, String version, List<String> hosts) {
+    this(location, start, end, bytes, version, hosts, Settings.of(FileInput.of(location)));
+  }
+}

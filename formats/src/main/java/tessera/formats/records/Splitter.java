@@ -1,0 +1,141 @@
+package tessera.formats.records;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tessera.api.BadInputException;
+import tessera.api.FileInput;
+import tessera.core.job.Glob;
+import tessera.core.spi.FileStore;
+import tessera.core.spi.FileStore.Block;
+import tessera.core.spi.FileStore.Entry;
+import tessera.formats.compression.Compression;
+
+/**
+ * Lists one input's files and cuts them into even ranges of bytes, none of which crosses a block.
+ * It opens no file.
+ */
+final class Splitter {
+  /** About how many bytes of text one byte of a compressed or Parquet file stands for. */
+  private static final int EXPANSION = 3;
+
+  private static final int DEEPEST_DIRECTORY = 16;
+
+  private final FileStore files;
+  private final FileInput input;
+  private final Split.Settings settings;
+  private final long targetBytes;
+  private final TableFormats tables;
+  private final List<Split> splits = new ArrayList<>();
+
+  /** Each file's location in the input, by its location without symbolic links. */
+  private final Map<String, String> added = new HashMap<>();
+
+  Splitter(FileStore files, FileInput input, long targetBytes) {
+    this.files = files;
+    this.input = input;
+    this.targetBytes = targetBytes;
+    settings = Split.Settings.of(input);
+    tables = new TableFormats(files);
+  }
+
+  List<Split> split() throws IOException {
+    boolean hasDirectory = false;
+    for (String location : input.locations()) {
+      List<Entry> matches = Glob.expand(files, location);
+      // A glob may match thousands of files, so their blocks are asked for by directory.
+      Map<String, Map<String, List<Block>>> blocksByPlace = new HashMap<>();
+      for (Entry match : matches) {
+        String place =
+            match.directory() || matches.size() == 1
+                ? match.location()
+                : TableFormats.parentOf(match.location()).orElse(match.location());
+        if (!blocksByPlace.containsKey(place)) {
+          tables.refuseIfInside(place);
+          blocksByPlace.put(place, match.directory() ? Map.of() : files.blocks(place));
+          if (!place.equals(match.location())) {
+            tables.refuseIfRoot(place, files.list(place));
+          }
+        }
+        if (match.directory()) {
+          hasDirectory = true;
+          addDirectory(match.location(), 0);
+        } else {
+          addFile(match, blocksByPlace.getOrDefault(place, Map.of()));
+        }
+      }
+    }
+    if (splits.isEmpty()) {
+      String hint = hasDirectory ? " (names that start with _ or . are skipped)" : "";
+      throw new BadInputException(input.name() + ": the input is empty" + hint);
+    }
+    return List.copyOf(splits);
+  }
+
+  private void addDirectory(String directory, int depth) throws IOException {
+    if (depth > DEEPEST_DIRECTORY) {
+      throw new BadInputException(directory + ": directories nest too deeply; is there a loop?");
+    }
+    Map<String, List<Block>> blocks = files.blocks(directory);
+    List<Entry> children = files.list(directory);
+    tables.refuseIfRoot(directory, children);
+    for (Entry child : children) {
+      if (Glob.isHidden(child.name())) {
+        continue;
+      }
+      if (child.directory()) {
+        addDirectory(child.location(), depth + 1);
+      } else {
+        addFile(child, blocks);
+      }
+    }
+  }
+
+  private void addFile(Entry file, Map<String, List<Block>> blocksByFile) throws IOException {
+    String resolved = files.resolveLinks(file.location());
+    String earlier = added.put(resolved, file.location());
+    if (earlier != null) {
+      throw new BadInputException(
+          earlier.equals(file.location())
+              ? earlier + ": more than one --input holds this file, which would count it twice"
+              : "%s and %s are one file, which would count twice; name inputs that hold it once"
+                  .formatted(earlier, file.location()));
+    }
+    if (!resolved.equals(file.location())) {
+      tables.refuseIfInside(resolved);
+    }
+    List<Block> blocks = blocksByFile.getOrDefault(file.location(), List.of());
+    boolean parquet = file.name().endsWith(".parquet");
+    if (Compression.ofName(file.name()) != Compression.NONE) {
+      List<String> hosts = blocks.isEmpty() ? List.of() : blocks.getFirst().hosts();
+      add(file, 0, file.bytes(), EXPANSION, hosts);
+      return;
+    }
+    int expansion = parquet ? EXPANSION : 1;
+    long start = 0;
+    for (Block block : blocks) {
+      long end = Math.clamp(block.end(), start, file.bytes());
+      cut(file, start, end, expansion, block.hosts());
+      start = end;
+    }
+    cut(file, start, file.bytes(), expansion, List.of());
+  }
+
+  private void cut(Entry file, long start, long end, int expansion, List<String> hosts) {
+    long pieces = Math.ceilDiv((end - start) * expansion, targetBytes);
+    for (long from = start; from < end; pieces--) {
+      long to = from + Math.ceilDiv(end - from, pieces);
+      add(file, from, to, expansion, hosts);
+      from = to;
+    }
+  }
+
+  private void add(Entry file, long start, long end, int expansion, List<String> hosts) {
+    if (end > start) {
+      long bytes = (end - start) * expansion;
+      splits.add(new Split(file.location(), start, end, bytes, file.version(), hosts, settings));
+    }
+  }
+}

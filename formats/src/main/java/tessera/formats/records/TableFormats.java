@@ -1,0 +1,112 @@
+package tessera.formats.records;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import tessera.api.BadInputException;
+import tessera.core.spi.FileStore;
+import tessera.core.spi.FileStore.Entry;
+import tessera.formats.remote.StoreUri;
+
+/**
+ * Refuses the directories of table formats. Only such a table's log says which of its files and
+ * rows are current, so reading all its files would bring back deleted rows and repeat others.
+ */
+final class TableFormats {
+  /**
+   * A format whose root holds a directory of a certain name.
+   *
+   * @param proof for a name that could be anybody's, what one of that directory's files is called
+   */
+  private record Format(String description, Optional<String> proof) {}
+
+  /** By the name of the directory that marks a table's root. */
+  private static final Map<String, Format> FORMATS =
+      new TreeMap<>(
+          Map.of(
+              "_delta_log", new Format("a Delta Lake table", Optional.empty()),
+              ".hoodie", new Format("a Hudi table", Optional.empty()),
+              "_spark_metadata",
+                  new Format("the output of a Spark streaming query", Optional.empty()),
+              "metadata",
+                  new Format(
+                      "an Iceberg table",
+                      Optional.of(".*\\.metadata\\.json(\\.gz)?|snap-.*\\.avro")),
+              "snapshot", new Format("a Paimon table", Optional.of("snapshot-\\d+"))));
+
+  /** Hive has no marker, but keeps each transaction in a directory named after its number. */
+  private static final Pattern HIVE_TRANSACTION =
+      Pattern.compile("(base|delta|delete_delta)_\\d{7}(_v?\\d+)*");
+
+  private static final Format HIVE = new Format("a transactional Hive table", Optional.empty());
+
+  private final FileStore files;
+  private final Set<String> checkedAncestors = new HashSet<>();
+
+  TableFormats(FileStore files) {
+    this.files = files;
+  }
+
+  /** The directory that holds a location; none for the root of a store or a bucket. */
+  static Optional<String> parentOf(String location) {
+    String parent = location.replaceFirst("[^/]+/*$", "");
+    if (parent.isEmpty() || parent.equals(location) || parent.endsWith("://")) {
+      return Optional.empty();
+    }
+    return Optional.of(parent.replaceFirst("(?<=[^:/])/+$", ""));
+  }
+
+  void refuseIfRoot(String directory, List<Entry> children) throws IOException {
+    for (Entry child : children) {
+      refuseIfMarker(directory, child);
+    }
+  }
+
+  /** Looks at every directory above the location, also where symbolic links lead. */
+  void refuseIfInside(String location) throws IOException {
+    for (String name : List.of(location, files.resolveLinks(location))) {
+      for (Optional<String> above = parentOf(name);
+          above.isPresent() && checkedAncestors.add(above.get());
+          above = parentOf(above.get())) {
+        refuseIfRoot(above.get());
+      }
+    }
+  }
+
+  /** Asks for each marker by name: a directory above the input may be huge, or not ours to list. */
+  private void refuseIfRoot(String directory) throws IOException {
+    for (String marker : FORMATS.keySet()) {
+      try {
+        Optional<Entry> child = files.describe(StoreUri.child(directory, marker));
+        if (child.isPresent()) {
+          refuseIfMarker(directory, child.get());
+        }
+      } catch (AccessDeniedException _) {
+        // Permission may have been given for the input alone.
+      }
+    }
+  }
+
+  private void refuseIfMarker(String directory, Entry child) throws IOException {
+    Format format =
+        HIVE_TRANSACTION.matcher(child.name()).matches() ? HIVE : FORMATS.get(child.name());
+    if (child.directory()
+        && format != null
+        && (format.proof.isEmpty() || holds(child, format.proof.get()))) {
+      throw new BadInputException(
+          ("%s is %s. Its files may hold deleted or repeated rows, and Tessera cannot read its"
+                  + " log; export the rows to plain Parquet in another directory")
+              .formatted(directory, format.description));
+    }
+  }
+
+  private boolean holds(Entry directory, String name) throws IOException {
+    return files.list(directory.location()).stream().anyMatch(file -> file.name().matches(name));
+  }
+}

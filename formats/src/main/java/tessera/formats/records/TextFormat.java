@@ -1,0 +1,207 @@
+package tessera.formats.records;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import tessera.api.FileInput;
+import tessera.formats.compression.BulkInput;
+import tessera.formats.compression.Compression;
+
+/**
+ * Text and CSV. A record belongs to the split that holds its first byte. A compressed file can be
+ * read only from its start, so all its records belong to its first split.
+ *
+ * @param namedTsv whether the file's name says that tabs separate its fields
+ */
+record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolean byteOrderMark)
+    implements RecordFormat {
+  private static final int PLAIN_SAMPLE_BYTES = 1 << 15;
+  private static final int COMPRESSED_SAMPLE_BYTES = 1 << 20;
+  private static final int SAMPLE_READ_BYTES = 1 << 11;
+
+  @Override
+  public void read(OpenSplit input, RecordSink sink, BadRecordLog log) throws IOException {
+    try {
+      if (compression == Compression.NONE) {
+        readPlain(input, sink, log);
+      } else if (input.split().start() == 0) {
+        readCompressed(input, sink, log);
+      }
+    } catch (BadRecordLog.LimitExceeded e) {
+      long line = lineNumber(input, e.position());
+      throw e.at(input.split().location() + ":" + line, advice(input.split(), e, line, sink));
+    }
+  }
+
+  private void readPlain(OpenSplit input, RecordSink sink, BadRecordLog log) throws IOException {
+    Split split = input.split();
+    long first = byteOrderMark ? TextWindow.BYTE_ORDER_MARK_BYTES : 0;
+    HeaderLine header = HeaderLine.NONE;
+    if (split.settings().header() != FileInput.Header.ABSENT) {
+      TextWindow head = new TextWindow(input.bytesFrom(first), first, first);
+      header = HeaderLine.read(head, csv, split);
+      first = head.position();
+    }
+    // Starting a byte early tells whether a line begins exactly at the split's start.
+    boolean inLine = !csv && split.start() > first;
+    long from = inLine ? split.start() - 1 : first;
+    if (csv) {
+      from = CsvReader.findRecordStart(input, first, split.start());
+    }
+    TextWindow window = new TextWindow(input.bytesFrom(from), from, split.end());
+    if (inLine) {
+      window.skipLine(split.end());
+    }
+    readRecords(window, header, split, split.end(), sink, log);
+  }
+
+  private void readCompressed(OpenSplit input, RecordSink sink, BadRecordLog log)
+      throws IOException {
+    try (InputStream text = decompress(input, input.bytesFrom(0))) {
+      TextWindow window = new TextWindow(text, 0, Long.MAX_VALUE);
+      window.skipByteOrderMark();
+      HeaderLine header =
+          input.split().settings().header() == FileInput.Header.ABSENT
+              ? HeaderLine.NONE
+              : HeaderLine.read(window, csv, input.split());
+      readRecords(window, header, input.split(), Long.MAX_VALUE, sink, log);
+    }
+  }
+
+  private void readRecords(
+      TextWindow window,
+      HeaderLine header,
+      Split split,
+      long end,
+      RecordSink sink,
+      BadRecordLog log)
+      throws IOException {
+    if (window.position() >= end || window.atEnd()) {
+      return;
+    }
+    List<Schema.Field> fields =
+        header.names().stream().map(name -> new Schema.Field(name, ValueType.TEXT)).toList();
+    Selection selection =
+        sink.select(
+            new Schema(split.location(), csv ? Schema.Format.CSV : Schema.Format.TEXT, fields));
+    if (csv) {
+      new CsvReader(window).read(split.start(), end, selection, sink, log);
+      return;
+    }
+    if (sink.textLayout() == RecordSink.TextLayout.LINES) {
+      window.parseLines(end, new WholeLines(sink, log), log);
+      return;
+    }
+    // Among words, only unread columns can make the difference, by being empty or having spaces.
+    boolean tabSeparated =
+        (header.tabSeparated() || namedTsv)
+            && (sink.textLayout() == RecordSink.TextLayout.PHRASES
+                || selection.mostFields() > selection.columns().size());
+    LineParser parser =
+        sink.lineParser(log)
+            .orElseGet(() -> new DelimitedLines(selection, tabSeparated, sink, log));
+    window.parseLines(end, parser, log);
+  }
+
+  private List<String> advice(
+      Split split, BadRecordLog.LimitExceeded bad, long line, RecordSink sink) {
+    if (bad.found().equals(Printable.BINARY)) {
+      return List.of("Tessera reads text, CSV and Parquet, and this may be none of them");
+    }
+    List<String> advice = new ArrayList<>();
+    if (!csv && sink.textLayout() != RecordSink.TextLayout.LINES && bad.found().contains(",")) {
+      advice.add("if the file is CSV, add --csv or name it *.csv");
+    }
+    if (line == 1 && split.settings().header() == FileInput.Header.ABSENT) {
+      advice.add("if this line names the columns, add --header");
+    }
+    advice.addAll(sink.adviceFor(bad.found()));
+    return advice;
+  }
+
+  /** Lines are counted only once one has ended the job. */
+  private long lineNumber(OpenSplit input, long position) throws IOException {
+    byte[] buffer = new byte[1 << 16];
+    long line = 1;
+    try (InputStream text = decompress(input, input.bytesFrom(0))) {
+      int count = 0;
+      for (long left = position; left > 0 && count >= 0; left -= count) {
+        count = text.read(buffer, 0, (int) Math.min(left, buffer.length));
+        for (int i = 0; i < count; i++) {
+          line += buffer[i] == '\n' ? 1 : 0;
+        }
+      }
+    }
+    return line;
+  }
+
+  @Override
+  public double recordsPerByte(OpenSplit input) throws IOException {
+    if (compression != Compression.NONE) {
+      return recordsPerCompressedByte(input);
+    }
+    Split split = input.split();
+    // From the middle, as a file's head may be all comments and its fields the shortest.
+    long middle = (split.start() + split.end()) / 2;
+    long position = Math.max(0, Math.min(middle, input.fileBytes() - PLAIN_SAMPLE_BYTES));
+    byte[] sample = input.bytesFrom(position).readNBytes(PLAIN_SAMPLE_BYTES);
+    return countRecords((byte) '\n', sample, sample.length) / (double) Math.max(1, sample.length);
+  }
+
+  /** Stops when the decoder asks for more, as only then has it handed over all that it read. */
+  private double recordsPerCompressedByte(OpenSplit input) throws IOException {
+    OpenSplit.Bytes compressed = input.inSmallReads(SAMPLE_READ_BYTES);
+    byte[] buffer = new byte[1 << 13];
+    byte previous = '\n';
+    long records = 0;
+    try (InputStream text = decompress(input, compressed)) {
+      for (long textBytes = 0; ; ) {
+        long consumed = compressed.position();
+        int count = text.read(buffer);
+        if (count < 0
+            || (textBytes >= COMPRESSED_SAMPLE_BYTES && compressed.position() > consumed)) {
+          return records / (double) (count < 0 ? input.fileBytes() : consumed);
+        }
+        records += countRecords(previous, buffer, count);
+        previous = count > 0 ? buffer[count - 1] : previous;
+        textBytes += count;
+      }
+    }
+  }
+
+  /** The lines that are neither empty nor comments, given the byte before the text. */
+  private static int countRecords(byte before, byte[] text, int length) {
+    int records = 0;
+    for (int i = 0; i < length; i++) {
+      boolean atStart = (i == 0 ? before : text[i - 1]) == '\n';
+      records += atStart && text[i] != '\n' && text[i] != '\r' && text[i] != '#' ? 1 : 0;
+    }
+    return records;
+  }
+
+  /** The text, from a stream that reports damage as bad input. */
+  private InputStream decompress(OpenSplit input, InputStream file) throws IOException {
+    InputStream text;
+    try {
+      text = compression.decompress(file);
+    } catch (IOException e) {
+      throw input.damaged(compression.toString(), e);
+    }
+    return new BulkInput() {
+      @Override
+      public int read(byte[] into, int offset, int length) throws IOException {
+        try {
+          return text.read(into, offset, length);
+        } catch (IOException e) {
+          throw input.damaged(compression.toString(), e);
+        }
+      }
+
+      @Override
+      public void close() throws IOException {
+        text.close();
+      }
+    };
+  }
+}

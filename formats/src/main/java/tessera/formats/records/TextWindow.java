@@ -1,0 +1,156 @@
+package tessera.formats.records;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+
+/**
+ * A cursor in a stream of text, with whole lines ahead of it in a buffer that is small enough to
+ * stay in the processor's cache. A missing last newline is supplied.
+ */
+final class TextWindow {
+  static final int BYTE_ORDER_MARK_BYTES = 3;
+
+  private static final int BUFFER_BYTES = 1 << 17;
+  private static final int LONGEST_LINE_BYTES = 1 << 24;
+
+  /** How far to read past the expected end at first, for the rest of the last line. */
+  private static final int OVERRUN_BYTES = 256;
+
+  /** Room after the text for a missing last newline, and for wide loads. */
+  private static final int SLACK_BYTES = 1 + RecordBatch.PADDING_BYTES;
+
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
+
+  private final InputStream text;
+  private byte[] buffer;
+  private int cursor;
+
+  /** Just after the last newline in the buffer, or 0. */
+  private int limit;
+
+  private int filled;
+  private boolean exhausted;
+
+  /** Where the buffer's first byte lies in the whole text. */
+  private long base;
+
+  /** {@code text} starts at {@code position}, and will be read up to about {@code expectedEnd}. */
+  TextWindow(InputStream text, long position, long expectedEnd) {
+    this.text = text;
+    base = position;
+    int bytes = Math.clamp(expectedEnd - position, 0, BUFFER_BYTES);
+    buffer = new byte[bytes + OVERRUN_BYTES + SLACK_BYTES];
+  }
+
+  static boolean startsWithByteOrderMark(byte[] head) {
+    return head.length >= BYTE_ORDER_MARK_BYTES
+        && Arrays.equals(head, 0, BYTE_ORDER_MARK_BYTES, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK_BYTES);
+  }
+
+  byte[] buffer() {
+    return buffer;
+  }
+
+  int cursor() {
+    return cursor;
+  }
+
+  int limit() {
+    return limit;
+  }
+
+  /** Where the cursor lies in the whole text. */
+  long position() {
+    return base + cursor;
+  }
+
+  void moveTo(int index) {
+    cursor = index;
+  }
+
+  /** Call it first, and only at the start of the whole text. */
+  void skipByteOrderMark() throws IOException {
+    extend();
+    cursor = startsWithByteOrderMark(buffer) ? BYTE_ORDER_MARK_BYTES : 0;
+  }
+
+  /** Hands over the lines that begin before {@code end}. */
+  void parseLines(long end, LineParser parser, BadRecordLog log) throws IOException {
+    while (position() < end && !atEnd()) {
+      if (!hasWholeLine()) {
+        rejectLongLine(log);
+        continue;
+      }
+      int last = end - base < limit ? endOfLine((int) (end - base - 1)) : limit;
+      parser.parse(buffer, cursor, last, base);
+      cursor = last;
+    }
+    parser.finish();
+  }
+
+  boolean atEnd() throws IOException {
+    return cursor == filled && !extend();
+  }
+
+  /** Whether the line at the cursor is now in the buffer; false only if it is too long. */
+  boolean hasWholeLine() throws IOException {
+    while (limit <= cursor) {
+      if (!extend()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void rejectLongLine(BadRecordLog log) throws IOException {
+    log.addText(position(), "a line of at most 16 MiB", buffer, cursor, filled);
+    skipLine(Long.MAX_VALUE);
+  }
+
+  /** Just after the first newline from an index that is before the limit. */
+  int endOfLine(int index) {
+    return ByteSearch.indexOf(buffer, index, (byte) '\n') + 1;
+  }
+
+  /** Moves to the start of the next line, or gives up somewhere from {@code end} on. */
+  void skipLine(long end) throws IOException {
+    while (limit <= cursor) {
+      cursor = filled;
+      if (position() >= end || !extend()) {
+        return;
+      }
+    }
+    cursor = endOfLine(cursor);
+  }
+
+  /**
+   * Drops the text before the cursor and reads more, which changes all indexes. False if there is
+   * no more, or no room for it.
+   */
+  boolean extend() throws IOException {
+    if (exhausted || filled - cursor == LONGEST_LINE_BYTES) {
+      return false;
+    }
+    System.arraycopy(buffer, cursor, buffer, 0, filled - cursor);
+    filled -= cursor;
+    base += cursor;
+    cursor = 0;
+    int capacity = buffer.length - SLACK_BYTES;
+    if (filled == capacity) {
+      capacity = Math.min(2 * capacity, LONGEST_LINE_BYTES);
+      buffer = Arrays.copyOf(buffer, capacity + SLACK_BYTES);
+    }
+    int before = filled;
+    filled += text.readNBytes(buffer, filled, capacity - filled);
+    exhausted = filled < capacity;
+    if (exhausted && filled > 0 && buffer[filled - 1] != '\n') {
+      buffer[filled++] = '\n';
+    }
+    limit = filled;
+    while (limit > 0 && buffer[limit - 1] != '\n') {
+      limit--;
+    }
+    return filled > before;
+  }
+}

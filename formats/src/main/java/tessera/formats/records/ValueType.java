@@ -1,0 +1,38 @@
+package tessera.formats.records;
+
+/** What a column holds. */
+public enum ValueType {
+  /** Bytes: any field of text or CSV, or a Parquet string. */
+  TEXT("string"),
+  INT32("int32"),
+  UINT32("uint32"),
+  INT64("int64"),
+  UINT64("uint64"),
+  /** A float, a double or a decimal. */
+  REAL("double"),
+  /** A list of numbers, which are read as doubles. */
+  NUMBER_LIST("list of numbers"),
+  /** A struct, a map or any other list. */
+  NESTED("nested"),
+  /** Something else that cannot be read, such as a date. */
+  OTHER("other");
+
+  private final String displayName;
+
+  ValueType(String displayName) {
+    this.displayName = displayName;
+  }
+
+  public boolean isInteger() {
+    return this == INT32 || this == UINT32 || this == INT64 || this == UINT64;
+  }
+
+  public boolean isNumber() {
+    return isInteger() || this == REAL;
+  }
+
+  @Override
+  public String toString() {
+    return displayName;
+  }
+}

@@ -1,0 +1,213 @@
+package tessera.formats.s3;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.S3Object;
+import tessera.core.spi.FileStore;
+import tessera.formats.remote.Parallel;
+import tessera.formats.remote.StoreUri;
+
+/**
+ * Objects at {@code s3://} locations. A directory is a prefix of keys; an empty one is kept by an
+ * object whose key ends in a slash, as Hadoop and the AWS console do it.
+ */
+public final class S3Files implements FileStore {
+  private static final int PARALLEL_REQUESTS = 32;
+
+  /** One request can copy at most 5 GiB. */
+  private static final long COPY_PART_BYTES = 1L << 30;
+
+  @Override
+  public Optional<Entry> describe(String location) throws IOException {
+    S3Key at = S3Key.of(location);
+    Optional<Entry> file = at.key().isEmpty() ? Optional.empty() : file(at);
+    if (file.isPresent()) {
+      return file;
+    }
+    try {
+      boolean exists =
+          !at.send(s3 -> s3.listObjectsV2(below(at).maxKeys(1).build())).contents().isEmpty();
+      return exists || at.key().isEmpty() ? Optional.of(directory(location)) : Optional.empty();
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public List<Entry> list(String directory) throws IOException {
+    S3Key at = S3Key.of(directory);
+    List<Entry> entries = new ArrayList<>();
+    for (ListObjectsV2Response page : pages(at, below(at).delimiter("/").build())) {
+      for (S3Object object : page.contents()) {
+        String name = object.key().substring(at.prefix().length());
+        if (!name.isEmpty() && !name.endsWith("/")) {
+          entries.add(file(StoreUri.child(directory, name), object.size(), object.eTag()));
+        }
+      }
+      for (CommonPrefix child : page.commonPrefixes()) {
+        String name = child.prefix().substring(at.prefix().length(), child.prefix().length() - 1);
+        entries.add(directory(StoreUri.child(directory, name)));
+      }
+    }
+    entries.sort(Comparator.comparing(Entry::location));
+    return entries;
+  }
+
+  @Override
+  public void makeDirectory(String directory) throws IOException {
+    S3Key at = S3Key.of(directory);
+    if (!at.key().isEmpty()) {
+      at.send(
+          s3 -> s3.putObject(put -> put.bucket(at.bucket()).key(at.prefix()), RequestBody.empty()));
+    }
+  }
+
+  @Override
+  public Writer create(String location) {
+    return new S3Writer(S3Key.of(location));
+  }
+
+  @Override
+  public Reader open(String location) throws IOException {
+    S3Key at = S3Key.of(location);
+    HeadObjectResponse head = at.head();
+    return new S3Reader(at, head.contentLength(), head.eTag());
+  }
+
+  @Override
+  public void move(Map<String, String> targets) throws IOException {
+    Parallel.forEach(
+        targets.entrySet(),
+        PARALLEL_REQUESTS,
+        move -> move(S3Key.of(move.getKey()), S3Key.of(move.getValue())));
+  }
+
+  @Override
+  public void delete(String location) throws IOException {
+    S3Key at = S3Key.of(location);
+    remove(at, keysBelow(at), key -> delete(at, key));
+    if (!at.key().isEmpty()) {
+      delete(at, at.key());
+    }
+  }
+
+  @Override
+  public void makeBin(String bin) throws IOException {
+    Tombstone.make(bin);
+  }
+
+  @Override
+  public void discard(String directory, List<String> names, String bin) throws IOException {
+    S3Key at = S3Key.of(directory);
+    // Listed before the bin is seen to exist, so none of them is a later job's.
+    List<Upload> unfinished = Upload.unfinishedIn(at);
+    Optional<Tombstone> tombstone = Tombstone.find(bin);
+    if (tombstone.isEmpty()) {
+      return;
+    }
+    // A copy in several requests outlives its source: its maker could wake and complete it.
+    for (Upload upload : unfinished) {
+      upload.abort();
+    }
+    Set<String> unwanted = new HashSet<>(names);
+    List<String> keys =
+        keysBelow(at).stream()
+            .filter(key -> unwanted.contains(key.substring(at.prefix().length()).split("/", -1)[0]))
+            .toList();
+    remove(at, keys, key -> tombstone.get().bury(at.withKey(key)));
+  }
+
+  private static void remove(S3Key at, List<String> keys, Parallel.Action<String> removeFile)
+      throws IOException {
+    Parallel.forEach(
+        keys.stream().filter(key -> !key.endsWith("/")).toList(), PARALLEL_REQUESTS, removeFile);
+    // Innermost first, for stores that keep real directories.
+    for (String marker : keys.reversed()) {
+      if (marker.endsWith("/")) {
+        delete(at, marker);
+      }
+    }
+  }
+
+  private static List<String> keysBelow(S3Key at) throws IOException {
+    return pages(at, below(at).build()).stream()
+        .flatMap(page -> page.contents().stream())
+        .map(S3Object::key)
+        .toList();
+  }
+
+  private static void delete(S3Key at, String key) throws IOException {
+    try {
+      at.send(s3 -> s3.deleteObject(delete -> delete.bucket(at.bucket()).key(key)));
+    } catch (NoSuchFileException _) {
+      // Gone already.
+    }
+  }
+
+  private static void move(S3Key source, S3Key target) throws IOException {
+    try {
+      copy(source, target, source.head().contentLength());
+    } catch (NoSuchFileException e) {
+      if (file(target).isEmpty()) {
+        throw e;
+      }
+    }
+    delete(source, source.key());
+  }
+
+  private static void copy(S3Key source, S3Key target, long bytes) throws IOException {
+    if (bytes <= COPY_PART_BYTES) {
+      source.copyTo(target);
+      return;
+    }
+    try (Upload upload = Upload.start(target)) {
+      for (long start = 0; start < bytes; start += COPY_PART_BYTES) {
+        upload.copyPart(source, start, Math.min(bytes, start + COPY_PART_BYTES));
+      }
+      upload.complete();
+    }
+  }
+
+  private static List<ListObjectsV2Response> pages(S3Key at, ListObjectsV2Request request)
+      throws IOException {
+    try {
+      return at.send(s3 -> s3.listObjectsV2Paginator(request).stream().toList());
+    } catch (NoSuchFileException _) {
+      return List.of();
+    }
+  }
+
+  private static ListObjectsV2Request.Builder below(S3Key at) {
+    return ListObjectsV2Request.builder().bucket(at.bucket()).prefix(at.prefix());
+  }
+
+  private static Optional<Entry> file(S3Key at) throws IOException {
+    try {
+      HeadObjectResponse head = at.head();
+      return Optional.of(file(at.location(), head.contentLength(), head.eTag()));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static Entry file(String location, long bytes, String tag) {
+    // Some stores quote a tag in one kind of answer and not in another.
+    return new Entry(location, false, bytes, bytes + "-" + String.valueOf(tag).replace("\"", ""));
+  }
+
+  private static Entry directory(String location) {
+    return new Entry(location, true, 0, "");
+  }
+}

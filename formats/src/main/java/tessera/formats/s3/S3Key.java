@@ -1,0 +1,71 @@
+package tessera.formats.s3;
+
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import tessera.api.BadInputException;
+import tessera.formats.remote.InterruptibleCall;
+import tessera.formats.remote.StoreUri;
+
+/** A place in a bucket, and the way to make requests about it. */
+record S3Key(String location, String bucket, String key) {
+  private static final int FORBIDDEN = 403;
+  private static final int NOT_FOUND = 404;
+
+  interface Request<T> {
+    T send(S3Client client) throws IOException;
+  }
+
+  static S3Key of(String location) {
+    StoreUri address = StoreUri.of(location);
+    if (address.authority().isEmpty()) {
+      throw new BadInputException(location + ": expected s3://bucket/path");
+    }
+    return new S3Key(location, address.authority(), address.path());
+  }
+
+  /** What the keys below this one begin with. */
+  String prefix() {
+    return key.isEmpty() ? "" : key + "/";
+  }
+
+  S3Key withKey(String other) {
+    return new S3Key("s3://" + bucket + "/" + other, bucket, other);
+  }
+
+  HeadObjectResponse head() throws IOException {
+    return send(s3 -> s3.headObject(head -> head.bucket(bucket).key(key)));
+  }
+
+  /** Copies in one request, which fails if this object is gone, and returns the copy's tag. */
+  String copyTo(S3Key target) throws IOException {
+    return send(s3 ->
+            s3.copyObject(
+                copy ->
+                    copy.sourceBucket(bucket)
+                        .sourceKey(key)
+                        .destinationBucket(target.bucket)
+                        .destinationKey(target.key)))
+        .copyObjectResult()
+        .eTag();
+  }
+
+  /** Sends a request, interruptibly, and fails as a file system would. */
+  <T> T send(Request<T> request) throws IOException {
+    try {
+      return InterruptibleCall.await(() -> request.send(S3Settings.client()));
+    } catch (S3Exception e) {
+      throw switch (e.statusCode()) {
+        case NOT_FOUND -> new NoSuchFileException(location, null, e.getMessage());
+        case FORBIDDEN -> new AccessDeniedException(location, null, e.getMessage());
+        default -> new IOException(location + ": " + e.getMessage(), e);
+      };
+    } catch (SdkException e) {
+      throw new IOException(location + ": " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package tessera.formats.vectors;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import tessera.api.BadInputException;
+import tessera.core.spi.FileStore;
+import tessera.formats.vectors.PointFile.Encoding;
+
+/** The header of a NumPy {@code .npy} file, of format 1 to 3, that holds a matrix. */
+record NpyHeader(Encoding encoding, long rows, long columns, long bytes) {
+  static final String MAGIC = "\u0093NUMPY";
+
+  private static final int LONGEST_BYTES = 1 << 16;
+  private static final Pattern TYPE =
+      Pattern.compile("['\"]descr['\"]\\s*:\\s*['\"]([^'\"]*)['\"]");
+  private static final Pattern ROW_MAJOR = Pattern.compile("['\"]fortran_order['\"]\\s*:\\s*False");
+  private static final Pattern MATRIX =
+      Pattern.compile(
+          "['\"]shape['\"]\\s*:\\s*\\(\\s*([0-9]{1,12})L?\\s*,\\s*([0-9]{1,12})L?\\s*,?\\s*\\)");
+
+  static NpyHeader read(FileStore.Reader reader, String location) throws IOException {
+    ByteBuffer head = ByteBuffer.allocate(LONGEST_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    int available = reader.read(0, head.array(), 0, LONGEST_BYTES);
+    int version = head.get(MAGIC.length());
+    int lengthAt = MAGIC.length() + 2;
+    int start = lengthAt + (version == 1 ? Short.BYTES : Integer.BYTES);
+    int length = version == 1 ? head.getChar(lengthAt) : head.getInt(lengthAt);
+    if (version < 1 || version > 3 || length < 0 || length > available - start) {
+      throw new BadInputException(location + ": damaged .npy file: its header cannot be read");
+    }
+    String fields = new String(head.array(), start, length, StandardCharsets.ISO_8859_1);
+    Matcher shape = MATRIX.matcher(fields);
+    if (!shape.find()) {
+      throw refusal(location, "two dimensions, with a vector in each row", "reshape(count, -1)");
+    }
+    if (!ROW_MAJOR.matcher(fields).find()) {
+      throw refusal(location, "C order, not Fortran's", "copy(order='C')");
+    }
+    Matcher type = TYPE.matcher(fields);
+    Encoding encoding =
+        switch (type.find() ? type.group(1) : "") {
+          case "<f2" -> Encoding.NPY_FLOAT16;
+          case "<f4" -> Encoding.NPY_FLOAT32;
+          case "<f8" -> Encoding.NPY_FLOAT64;
+          default ->
+              throw refusal(location, "little-endian float16, float32 or float64", "astype('<f4')");
+        };
+    return new NpyHeader(
+        encoding, Long.parseLong(shape.group(1)), Long.parseLong(shape.group(2)), start + length);
+  }
+
+  private static BadInputException refusal(String location, String expected, String remedy) {
+    return new BadInputException(
+        "%s: expected an array of %s; save array.%s instead".formatted(location, expected, remedy));
+  }
+}

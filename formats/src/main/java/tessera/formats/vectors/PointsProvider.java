@@ -1,0 +1,45 @@
+package tessera.formats.vectors;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import tessera.api.Input;
+import tessera.api.Points;
+import tessera.core.kernel.InputEstimate;
+import tessera.core.kernel.InputProvider;
+import tessera.core.kernel.KernelInput;
+import tessera.core.spi.Environment;
+import tessera.core.spi.FileStore;
+
+/** Implements {@link Points}. */
+public final class PointsProvider implements InputProvider {
+  @Override
+  public Optional<KernelInput> open(Input<?> handle, Environment environment) {
+    return handle instanceof Points points
+        ? Optional.of(new PointTable(points, environment.files()))
+        : Optional.empty();
+  }
+
+  @Override
+  public Optional<InputEstimate> estimate(Input<?> handle, FileStore files) throws IOException {
+    return handle instanceof Points points
+        ? Optional.of(new Estimate(PointFiles.list(files, points)))
+        : Optional.empty();
+  }
+
+  private record Estimate(PointFiles files) implements InputEstimate {
+    @Override
+    public Map<String, Long> counts() {
+      Map<String, Long> counts = new LinkedHashMap<>();
+      counts.put("vectors", files.count());
+      counts.put("dimensions", (long) files.dimensions());
+      return counts;
+    }
+
+    @Override
+    public long heldBytes(int workers) {
+      return files.count() * files.bytesEach();
+    }
+  }
+}

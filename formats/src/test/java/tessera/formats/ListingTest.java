@@ -1,0 +1,136 @@
+package tessera.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.api.BadInputException;
+import tessera.formats.edges.EdgeReader.Columns;
+
+/** Which files an input has. */
+class ListingTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({
+    "_delta_log/00000000000000000000.json, a Delta Lake table",
+    ".hoodie/hoodie.properties, a Hudi table",
+    "metadata/00001-5c1b.metadata.json, an Iceberg table",
+    "snapshot/snapshot-1, a Paimon table",
+    "_spark_metadata/0, a Spark streaming query"
+  })
+  void aTableIsRefusedHoweverItsFilesAreNamed(String marker, String format) throws IOException {
+    write("lake/table/data/day=1/part-0", "1 2\n");
+    write("lake/table/part-1", "3 4\n");
+    write("lake/table/part-2", "5 6\n");
+    assertThat(Read.links(directory.resolve("lake"), 100)).hasSize(3);
+    write("lake/table/" + marker, "{}");
+    Files.createSymbolicLink(directory.resolve("link"), directory.resolve("lake/table/data"));
+    Files.createDirectory(directory.resolve("links"));
+    Files.createSymbolicLink(
+        directory.resolve("links/one"), directory.resolve("lake/table/part-1"));
+    for (String input :
+        List.of(
+            "links",
+            "links/one",
+            "lake",
+            "lake/table",
+            "lake/table/data/day=1",
+            "lake/table/data/day=1/part-0",
+            "lake/table/part-*",
+            "lake/*/data/day=*",
+            "link",
+            "link/day=1/*")) {
+      assertThatThrownBy(() -> Read.links(directory.resolve(input), 100), "%s", input)
+          .isInstanceOf(BadInputException.class)
+          .hasMessageContainingAll("lake/table is ", format);
+    }
+  }
+
+  @Test
+  void aTransactionalHiveTableIsRefused() throws IOException {
+    write("table/base_0000005/000000_0", "1 2\n");
+    write("table/delta_0000001_0000001_0000/000000_0", "1 2\n");
+    assertThatThrownBy(() -> Read.links(directory.resolve("table"), 100))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("a transactional Hive table");
+  }
+
+  @Test
+  void aFileThatIsReachedTwiceThroughALinkIsRefused() throws IOException {
+    write("crawl/day1/a", "1 2\n");
+    Files.createSymbolicLink(directory.resolve("crawl/latest"), Path.of("day1"));
+    assertThatThrownBy(() -> Read.links(directory.resolve("crawl"), 100))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContainingAll("day1/a", "latest/a", "twice");
+    assertThat(Read.links(directory.resolve("crawl/latest"), 100)).containsExactly("1 2");
+  }
+
+  @Test
+  void anOrdinaryDirectoryCalledMetadataIsNotATable() throws IOException {
+    write("metadata/notes.json", "{}");
+    assertThat(Read.links(write("edges/part-0", "1 2\n"), 100)).containsExactly("1 2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "day=*/           | 1 2 3 4",
+        "day=?            | 1 2 3",
+        "*/a.tsv          | 1 3 4",
+        "day={1,10}/a.*   | 1 4",
+        "day=[2-9]        | 3",
+        "day=[!2]/*       | 1 2",
+        "_t*              | 5",
+        "odd[1]           | 6"
+      })
+  void globsMatchWithinOnePartOfAPath(String glob, String sources) throws IOException {
+    write("day=1/a.tsv", "1 0\n");
+    write("day=1/b.tsv", "2 0\n");
+    write("day=1/_SUCCESS", "junk");
+    write("day=2/a.tsv", "3 0\n");
+    write("day=10/a.tsv", "4 0\n");
+    write("_temporary/a.tsv", "5 0\n");
+    write("odd[1]", "6 0\n");
+    assertThat(Read.links(directory + "/" + glob, 100).stream().map(line -> line.charAt(0) + ""))
+        .containsExactlyInAnyOrder(sources.split(" ", -1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b*, no file or directory matches", "a[, not a valid glob", "b, no such file"})
+  void aLocationThatNamesNothingIsRefusedEvenBesideOthers(String name, String message)
+      throws IOException {
+    Path file = write("a", "1 2\n");
+    assertThatThrownBy(() -> read(file, "--input", directory + "/" + name))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining(message);
+  }
+
+  @Test
+  void severalInputsAreReadAsOneButNoFileTwice() throws IOException {
+    Path one = write("one/a", "1 2\n");
+    Path two = write("two", "3 4\n");
+    assertThat(read(two, "--input=" + one, "--input", "generated:web?links=1"))
+        .containsExactlyInAnyOrder("1 2", "3 4", "0 0");
+    assertThatThrownBy(() -> read(one, "--input", directory + "/on*"))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("twice");
+  }
+
+  private static List<String> read(Path first, String... options) throws IOException {
+    return Read.numbers(Storage.files(), Read.input(first, options), 100, Columns.LINKS).lines();
+  }
+
+  private Path write(String name, String text) throws IOException {
+    Files.createDirectories(directory.resolve(name).getParent());
+    return Files.writeString(directory.resolve(name), text);
+  }
+}

@@ -1,0 +1,90 @@
+package tessera.formats;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import tessera.api.FileInput;
+import tessera.core.job.Arguments;
+import tessera.core.spi.FileStore;
+import tessera.formats.edges.EdgeReader;
+import tessera.formats.edges.EdgeReader.Columns;
+import tessera.formats.edges.ReadSummary;
+import tessera.formats.records.Split;
+
+/** Reads a whole input, with each edge as a line of text that tests can compare. */
+final class Read {
+  record Result(List<String> lines, ReadSummary summary) {}
+
+  private Read() {}
+
+  /** An input as a command line would give it. */
+  static FileInput input(Object location, String... options) {
+    List<String> words = new ArrayList<>(List.of("--input", location.toString()));
+    words.addAll(List.of(options));
+    return FileInput.from(new Arguments(words, "/"));
+  }
+
+  static List<String> links(Object location, long splitBytes) throws IOException {
+    return lines(Storage.files(), location.toString(), splitBytes, Columns.LINKS);
+  }
+
+  static List<String> lines(FileStore files, String location, long splitBytes, Columns columns)
+      throws IOException {
+    return numbers(files, FileInput.of(location), splitBytes, columns).lines;
+  }
+
+  static Result numbers(FileStore files, FileInput input, long splitBytes, Columns columns)
+      throws IOException {
+    EdgeReader source = Storage.links(files);
+    List<String> lines = new ArrayList<>();
+    ReadSummary summary = ReadSummary.EMPTY;
+    for (Split split : source.split(input, splitBytes)) {
+      EdgeReader.Sink sink =
+          (sources, targets, weights, count) -> {
+            for (int i = 0; i < count; i++) {
+              lines.add(line(columns, sources[i], targets[i], weights[i]));
+            }
+            // A sink is allowed to.
+            Arrays.fill(weights, -7);
+          };
+      summary = summary.with(source.read(split, columns, sink));
+    }
+    return new Result(lines, summary);
+  }
+
+  /** Weighted edges as {@code source|target|weight}, a character for each byte. */
+  static Result texts(FileStore files, FileInput input, long splitBytes) throws IOException {
+    EdgeReader source = Storage.links(files);
+    List<String> lines = new ArrayList<>();
+    ReadSummary summary = ReadSummary.EMPTY;
+    for (Split split : source.split(input, splitBytes)) {
+      EdgeReader.TextSink sink =
+          edges -> {
+            for (int i = 0; i < edges.count(); i++) {
+              String from = text(edges.bytes(), edges.sourceStarts()[i], edges.sourceEnds()[i]);
+              String to = text(edges.bytes(), edges.targetStarts()[i], edges.targetEnds()[i]);
+              lines.add(from + "|" + to + "|" + edges.weights()[i]);
+            }
+          };
+      summary = summary.with(source.readText(split, Columns.WEIGHTED_LINKS, sink));
+    }
+    return new Result(lines, summary);
+  }
+
+  private static String text(byte[] bytes, int start, int end) {
+    return new String(bytes, start, end - start, ISO_8859_1);
+  }
+
+  static String line(Columns columns, long source, long target, double weight) {
+    String id = Long.toUnsignedString(source);
+    return switch (columns) {
+      case IDS -> id;
+      case VALUES -> id + " " + weight;
+      case LINKS -> id + " " + Long.toUnsignedString(target);
+      case WEIGHTED_LINKS -> id + " " + Long.toUnsignedString(target) + " " + weight;
+    };
+  }
+}

@@ -1,0 +1,70 @@
+package tessera.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.api.BadInputException;
+import tessera.api.Codec;
+import tessera.api.FileInput;
+import tessera.api.Records;
+import tessera.core.step.InputTable.Loaded;
+import tessera.formats.parsed.RecordTable;
+
+/** Loading a cached table of records again after a loss, on real files. */
+class RecordInputTest {
+  @TempDir Path input;
+
+  private final AtomicInteger parsed = new AtomicInteger();
+  private InlineWorkers<RecordTable<Integer>> workers;
+  private Loaded loaded;
+
+  @BeforeEach
+  void loadOneFileOnEachOfTwoWorkers() throws IOException {
+    Files.writeString(input.resolve("a"), "1\n2\n3\n");
+    Files.writeString(input.resolve("b"), "4\n5\n");
+    Records.Source<Integer> source =
+        Records.columns(
+            FileInput.of(input.toString()), List.of("n"), _ -> parsed.incrementAndGet());
+    Records<Integer> records = new Records<>(0, "numbers", source, Optional.of(Codec.INT));
+    workers = new InlineWorkers<>(() -> new RecordTable<>(records, Storage.files()), 2);
+    loaded = workers.load(Optional.empty(), 0, 1);
+  }
+
+  @Test
+  void survivorsKeepTheirPartitionsAndOnlyLostOnesAreRead() throws IOException {
+    assertThat(loaded.counts()).containsEntry("records", 5L).containsEntry("files", 2L);
+    workers.load(Optional.of(loaded), 0, 0);
+    assertThat(parsed).hasValue(5 + 2);
+    assertThat(List.of(workers.bytesOf(0), workers.bytesOf(1))).containsExactly(20L, 0L);
+  }
+
+  @Test
+  void addedFileIsRefused() throws IOException {
+    Files.writeString(input.resolve("c"), "6\n");
+    assertRefused();
+  }
+
+  @Test
+  void changeThatKeepsTheSizeAndTheTimeIsRefused() throws IOException {
+    FileTime time = Files.getLastModifiedTime(input.resolve("b"));
+    Files.writeString(input.resolve("b"), "4\n6\n");
+    Files.setLastModifiedTime(input.resolve("b"), time);
+    assertRefused();
+  }
+
+  private void assertRefused() {
+    assertThatThrownBy(() -> workers.load(Optional.of(loaded), 0, 0))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("the input changed");
+  }
+}

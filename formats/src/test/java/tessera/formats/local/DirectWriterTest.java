@@ -1,0 +1,35 @@
+package tessera.formats.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.core.spi.FileStore;
+
+class DirectWriterTest {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, (1 << 20) - 1, 1 << 20, (1 << 20) + 1, 5_000_001})
+  void fileOfAnyLengthReplacesALongerOne(int length, @TempDir Path directory) throws IOException {
+    Random random = new Random(length);
+    byte[] bytes = new byte[length];
+    random.nextBytes(bytes);
+    Path file = Files.write(directory.resolve("piece"), new byte[6_000_000]);
+
+    try (FileStore.Writer writer = new LocalFiles().createUncached(file.toString())) {
+      for (int done = 0; done < length; ) {
+        int part = Math.min(length - done, random.nextInt(1_500_000));
+        writer.write(bytes, done, part);
+        done += part;
+      }
+      writer.commit();
+    }
+
+    assertThat(Arrays.mismatch(Files.readAllBytes(file), bytes)).isEqualTo(-1);
+  }
+}

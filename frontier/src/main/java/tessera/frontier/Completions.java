@@ -1,0 +1,59 @@
+package tessera.frontier;
+
+import java.util.Arrays;
+import java.util.stream.LongStream;
+import tessera.frontier.protocol.Command.Completion;
+
+/**
+ * What a URL remembers of its completions, in bounded space. Every one that it ever had is either
+ * in {@code marks}, or said never, or has a date no later than {@code forgottenUpTo}.
+ *
+ * @param marks each a date in the upper half and a stamp in the lower; distinct, and newest last
+ */
+record Completions(long[] marks, long forgottenUpTo) {
+  static final Completions NONE = new Completions(new long[0], Completion.NEVER);
+
+  private static final int NEWEST_KEPT = 8;
+
+  /** Older ones stay until their date, or forgetting them would put honest dates in doubt. */
+  private static final int MOST_KEPT = 64;
+
+  boolean isEmpty() {
+    return marks.length == 0;
+  }
+
+  boolean includes(Completion completion) {
+    long sent = mark(completion.date(), completion.stamp());
+    long earlierTry = mark(completion.date(), completion.content());
+    return Arrays.stream(marks).anyMatch(mark -> mark == sent || mark == earlierTry);
+  }
+
+  boolean mayHaveForgotten(Completion completion) {
+    return completion.date() != Completion.NEVER
+        && ScheduledUrls.held(completion.date()) <= forgottenUpTo;
+  }
+
+  /** However often one completion arrives, it takes one place and so pushes no others out. */
+  Completions with(Completion completion, long today) {
+    long added = mark(completion.date(), completion.stamp());
+    long[] all =
+        LongStream.concat(Arrays.stream(marks).filter(mark -> mark != added), LongStream.of(added))
+            .toArray();
+    int kept = 0;
+    long forgotten = forgottenUpTo;
+    for (int at = 0; at < all.length; at++) {
+      long date = all[at] >>> 32;
+      int age = all.length - at;
+      if (age <= NEWEST_KEPT || (age <= MOST_KEPT && date > today)) {
+        all[kept++] = all[at];
+      } else {
+        forgotten = Math.max(forgotten, date);
+      }
+    }
+    return new Completions(Arrays.copyOf(all, kept), forgotten);
+  }
+
+  private static long mark(long date, int stamp) {
+    return FrontierTables.key((int) ScheduledUrls.held(date), stamp);
+  }
+}

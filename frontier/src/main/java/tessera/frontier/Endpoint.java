@@ -1,0 +1,39 @@
+package tessera.frontier;
+
+import java.util.Optional;
+import tessera.api.BadInputException;
+import tessera.api.Options;
+
+/** Where crawlers reach a frontier: on loopback, or with TLS on every interface. */
+public record Endpoint(int port, Optional<Tls> tls) {
+  /**
+   * PEM files, at the same paths on every controller.
+   *
+   * @param clients the authority that crawlers' certificates must come from, or empty to admit
+   *     anyone
+   */
+  public record Tls(String certificate, String key, Optional<String> clients) {}
+
+  public static Endpoint from(Options options) {
+    int port = (int) options.integer("--port", 1, 65_535);
+    Optional<String> certificate = options.optionalLocation("--tls-certificate");
+    Optional<String> key = options.optionalLocation("--tls-key");
+    Optional<String> clients = options.optionalLocation("--tls-clients");
+    boolean anyClient = options.flag("--allow-any-client");
+    if (certificate.isEmpty() && key.isEmpty() && clients.isEmpty() && !anyClient) {
+      return new Endpoint(port, Optional.empty());
+    }
+    if (certificate.isEmpty() || key.isEmpty()) {
+      throw new BadInputException("TLS needs both --tls-certificate and --tls-key");
+    }
+    if (clients.isEmpty() && !anyClient) {
+      throw new BadInputException(
+          "with TLS the frontier listens on every interface; give --tls-clients FILE to require client"
+              + " certificates, or --allow-any-client to let anyone read and change it");
+    }
+    if (clients.isPresent() && anyClient) {
+      throw new BadInputException("give either --tls-clients or --allow-any-client, not both");
+    }
+    return new Endpoint(port, Optional.of(new Tls(certificate.get(), key.get(), clients)));
+  }
+}

@@ -1,0 +1,125 @@
+package tessera.frontier;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * One partition's live leases. Only a lease's length is saved: monotonic time means nothing on
+ * another machine, so a recovery starts every term again.
+ */
+final class Leases {
+  /**
+   * A lease as its table holds it.
+   *
+   * @param date when its URL is due if the term runs out; 0 for at once
+   */
+  record Saved(long token, long millis, long date) {
+    Saved(long token, long millis) {
+      this(token, millis, 0);
+    }
+  }
+
+  /** A lease and the time at which it ends. */
+  record Held(Queue queue, int slot, long token, long endNanos) {
+    long key() {
+      return queue.key(slot);
+    }
+  }
+
+  private static final Comparator<Held> BY_END =
+      Comparator.comparingLong(Held::endNanos).thenComparingLong(Held::key);
+
+  private final Map<Long, Held> byKey = new HashMap<>();
+  private final Map<Long, NavigableSet<Held>> byToken = new HashMap<>();
+  private final NavigableSet<Held> byEnd = new TreeSet<>(BY_END);
+
+  Leases(RoundWrites round, Queues queues) {
+    round
+        .leases()
+        .forEachSaved((key, saved) -> hold(round, queues.owning(key), key.intValue(), saved));
+  }
+
+  void grant(RoundWrites round, Queue queue, int slot, Saved lease) {
+    round.leases().add(queue.key(slot), lease);
+    hold(round, queue, slot, lease);
+  }
+
+  /** Starts the terms of a token's leases again, never shortening one, and returns those leases. */
+  List<Held> renew(RoundWrites round, Saved lease) {
+    NavigableSet<Held> granted = byToken.get(lease.token);
+    List<Held> renewed = granted == null ? List.of() : List.copyOf(granted);
+    for (Held held : renewed) {
+      Saved before = saved(round, held.key());
+      end(round, held.queue, held.slot);
+      grant(
+          round,
+          held.queue,
+          held.slot,
+          new Saved(lease.token, Math.max(lease.millis, before.millis), before.date));
+    }
+    return renewed;
+  }
+
+  boolean holds(Queue queue, int slot) {
+    return byKey.containsKey(queue.key(slot));
+  }
+
+  /** Lets a lease run on, and keeps its URL away until a date after that. */
+  void postpone(RoundWrites round, Queue queue, int slot, long date) {
+    Saved before = saved(round, queue.key(slot));
+    round.leases().replace(queue.key(slot), new Saved(before.token, before.millis, date));
+  }
+
+  /** Ends a URL's lease, and says whether it had one. */
+  boolean end(RoundWrites round, Queue queue, int slot) {
+    Held held = queue.leased == 0 ? null : byKey.remove(queue.key(slot));
+    if (held == null) {
+      return false;
+    }
+    byEnd.remove(held);
+    byToken.computeIfPresent(
+        held.token, (_, granted) -> granted.remove(held) && granted.isEmpty() ? null : granted);
+    queue.leased--;
+    round.leases().remove(held.key());
+    return true;
+  }
+
+  void endAll(RoundWrites round, Queue queue) {
+    if (queue.leased > 0) {
+      for (Held held : byEnd.stream().filter(held -> held.queue == queue).toList()) {
+        end(round, queue, held.slot);
+      }
+    }
+  }
+
+  /** Ends the leases whose term is over, and gives the date on which each URL is due. */
+  void expire(RoundWrites round, ObjLongConsumer<Held> expired) {
+    while (!byEnd.isEmpty() && byEnd.first().endNanos <= round.nanos()) {
+      Held held = byEnd.first();
+      long date = saved(round, held.key()).date;
+      end(round, held.queue, held.slot);
+      expired.accept(held, date);
+    }
+  }
+
+  private static Saved saved(RoundWrites round, long key) {
+    return round.leases().get(key).orElseThrow();
+  }
+
+  private void hold(RoundWrites round, Queue queue, int slot, Saved lease) {
+    long endNanos = round.nanos() + TimeUnit.MILLISECONDS.toNanos(lease.millis);
+    Held held = new Held(queue, slot, lease.token, endNanos);
+    if (byKey.put(held.key(), held) != null) {
+      throw new IllegalStateException("a URL of " + queue.name + " was leased twice");
+    }
+    byEnd.add(held);
+    byToken.computeIfAbsent(lease.token, _ -> new TreeSet<>(BY_END)).add(held);
+    queue.leased++;
+  }
+}

@@ -1,0 +1,32 @@
+package tessera.frontier;
+
+import java.util.List;
+import tessera.api.Partition;
+
+/** One partition's drafts of the {@link FrontierTables} for one round, and the monotonic time. */
+record RoundWrites(
+    long nanos,
+    WriteOverlay<StoredUrl> urls,
+    WriteOverlay<int[]> pages,
+    WriteOverlay<Long> dates,
+    WriteOverlay<Leases.Saved> leases,
+    WriteOverlay<Queue.Saved> queues,
+    WriteOverlay<FrontierTables.Settings> settings,
+    WriteOverlay<DeduplicationLog.Saved> receipts) {
+
+  static RoundWrites of(FrontierTables tables, Partition partition) {
+    return new RoundWrites(
+        partition.nanoTime(),
+        new WriteOverlay<>(partition.of(tables.urls())),
+        new WriteOverlay<>(partition.of(tables.pages())),
+        new WriteOverlay<>(partition.of(tables.dates())),
+        new WriteOverlay<>(partition.of(tables.leases())),
+        new WriteOverlay<>(partition.of(tables.queues())),
+        new WriteOverlay<>(partition.of(tables.settings())),
+        new WriteOverlay<>(partition.of(tables.receipts())));
+  }
+
+  void flush() {
+    List.of(urls, pages, dates, leases, queues, settings, receipts).forEach(WriteOverlay::flush);
+  }
+}

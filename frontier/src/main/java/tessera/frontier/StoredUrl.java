@@ -1,0 +1,73 @@
+package tessera.frontier;
+
+import java.util.List;
+import tessera.frontier.protocol.Command.Completion;
+import tessera.frontier.protocol.QueueName;
+import tessera.frontier.protocol.Url;
+
+/**
+ * A URL as its table holds it.
+ *
+ * @param scheme which scheme, followed by the queue's key, was cut from the front; or {@link
+ *     #WHOLE}
+ * @param date that of its last completion
+ */
+record StoredUrl(int scheme, String rest, byte[] metadata, long date, Completions completions) {
+  private static final int WHOLE = -1;
+  private static final List<String> SCHEMES = List.of("https://", "http://");
+
+  static StoredUrl discovered(Url url) {
+    String text = url.text();
+    String key = url.queue().key();
+    for (int scheme = 0; scheme < SCHEMES.size(); scheme++) {
+      int host = SCHEMES.get(scheme).length();
+      if (text.startsWith(SCHEMES.get(scheme)) && text.startsWith(key, host)) {
+        String rest = text.substring(host + key.length());
+        return new StoredUrl(scheme, rest, url.metadata(), 0, Completions.NONE);
+      }
+    }
+    return new StoredUrl(WHOLE, text, url.metadata(), 0, Completions.NONE);
+  }
+
+  Url in(QueueName queue) {
+    return new Url(
+        queue, scheme == WHOLE ? rest : SCHEMES.get(scheme) + queue.key() + rest, metadata);
+  }
+
+  boolean sameUrl(StoredUrl other) {
+    return scheme == other.scheme && rest.equals(other.rest);
+  }
+
+  boolean neverCompleted() {
+    return completions.isEmpty();
+  }
+
+  boolean finished() {
+    return !neverCompleted() && date == Completion.NEVER;
+  }
+
+  /**
+   * Whether a completion may have been applied before, and applying it again could free the URL:
+   * from a later date, or from the lease of whoever has taken it since. One that is only in doubt
+   * may end a lease, or a crawler that always gives the same past date would never be heard.
+   */
+  boolean endangeredBy(Completion completion, long today) {
+    if (completion.date() == Completion.NEVER) {
+      return false;
+    }
+    boolean earlier = finished() || completion.date() < date;
+    return completions.includes(completion)
+        ? earlier || completion.date() <= today
+        : earlier && completions.mayHaveForgotten(completion);
+  }
+
+  /** Whether it has had this very completion, with a date, before. */
+  boolean isRepeat(Completion completion) {
+    return completion.date() != Completion.NEVER && completions.includes(completion);
+  }
+
+  StoredUrl completed(Completion completion, byte[] newMetadata, long today) {
+    return new StoredUrl(
+        scheme, rest, newMetadata, completion.date(), completions.with(completion, today));
+  }
+}

@@ -1,0 +1,103 @@
+package tessera.frontier.grpc;
+
+import io.grpc.netty.shaded.io.netty.buffer.ByteBufAllocatorMetric;
+import io.grpc.netty.shaded.io.netty.buffer.UnpooledByteBufAllocator;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.net.ConnectionLimiter;
+
+/**
+ * One TCP connection to the gateway, and the memory that it holds. gRPC does not say how much it
+ * has buffered, so each connection has an allocator of its own. That counts half-received messages,
+ * messages not yet asked for, and unread answers alike. Each {@link OpenCall} adds its objects.
+ */
+final class CrawlerConnection extends ChannelInboundHandlerAdapter
+    implements ConnectionLimiter.Connection {
+  private static final int MAX_CLUSTER_REQUESTS = 32;
+
+  private final UnpooledByteBufAllocator buffers =
+      new UnpooledByteBufAllocator(
+          /* preferDirect= */ false, /* disableLeakDetector= */ true, /* tryNoCleaner= */ false);
+  private final AtomicLong objectBytes = new AtomicLong();
+  private final Semaphore clusterRequests = new Semaphore(MAX_CLUSTER_REQUESTS, true);
+  private final String host;
+  private final Consumer<CrawlerConnection> whenClosed;
+  private volatile long lastUsedNanos = System.nanoTime();
+  private volatile @Nullable ChannelHandlerContext context;
+  private volatile boolean disconnected;
+
+  CrawlerConnection(InetSocketAddress remote, Consumer<CrawlerConnection> whenClosed) {
+    this.whenClosed = whenClosed;
+    host = remote.getAddress().getHostAddress();
+  }
+
+  @Override
+  public void channelRegistered(ChannelHandlerContext registered) {
+    // Not earlier: gRPC sets its shared allocator just before the channel is registered.
+    registered.channel().config().setAllocator(buffers);
+    context = registered;
+    registered.fireChannelRegistered();
+    if (disconnected) {
+      disconnect();
+    }
+  }
+
+  @Override
+  public void channelUnregistered(ChannelHandlerContext closed) {
+    whenClosed.accept(this);
+    closed.fireChannelUnregistered();
+  }
+
+  @Override
+  public String client() {
+    return host;
+  }
+
+  @Override
+  public long heldBytes() {
+    ByteBufAllocatorMetric used = buffers.metric();
+    return used.usedHeapMemory() + used.usedDirectMemory() + objectBytes.get();
+  }
+
+  @Override
+  public long lastUsedNanos() {
+    return lastUsedNanos;
+  }
+
+  /** Closes the socket from below HTTP/2, which would first wait for the client to read. */
+  @Override
+  public void disconnect() {
+    disconnected = true;
+    ChannelHandlerContext first = context;
+    if (first != null) {
+      first
+          .executor()
+          .execute(
+              () -> {
+                if (first.channel().isOpen()) {
+                  first.channel().config().setOption(ChannelOption.SO_LINGER, 0);
+                  var _ = first.close();
+                }
+              });
+    }
+  }
+
+  void used() {
+    lastUsedNanos = System.nanoTime();
+  }
+
+  void addHeld(long bytes) {
+    objectBytes.addAndGet(bytes);
+  }
+
+  /** Limits how many of this connection's requests can be ahead of another connection's. */
+  Semaphore clusterRequests() {
+    return clusterRequests;
+  }
+}

@@ -1,0 +1,34 @@
+package tessera.frontier.grpc;
+
+import io.grpc.Status;
+import java.util.List;
+import tessera.client.Client;
+import tessera.client.RequestException;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+import tessera.frontier.Frontier;
+import tessera.frontier.protocol.Answer;
+import tessera.frontier.protocol.Envelope;
+
+/** A running frontier, as its gateway reaches it. */
+@FunctionalInterface
+interface FrontierJob {
+  /**
+   * Has the envelopes handled in one round, and returns their answers in the same order once those
+   * are saved. Throws gRPC's UNAVAILABLE if they may not have been.
+   */
+  List<Answer> call(List<Envelope> envelopes);
+
+  /** The job of this name in the client's cluster. */
+  static FrontierJob named(String name, Client client) {
+    return envelopes -> {
+      List<byte[]> requests = envelopes.stream().map(Envelope.CODEC::encode).toList();
+      try {
+        Reply reply = Client.await(client.send(new Request.Call(name, Frontier.SERVICE, requests)));
+        return ((Reply.Served) reply).replies().stream().map(Answer.CODEC::decode).toList();
+      } catch (RequestException e) {
+        throw Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();
+      }
+    };
+  }
+}

@@ -1,0 +1,266 @@
+package tessera.frontier.grpc;
+
+import static crawlercommons.urlfrontier.CrawlID.normaliseCrawlID;
+
+import com.google.protobuf.Message;
+import crawlercommons.urlfrontier.URLFrontierGrpc;
+import crawlercommons.urlfrontier.Urlfrontier;
+import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
+import crawlercommons.urlfrontier.Urlfrontier.Active;
+import crawlercommons.urlfrontier.Urlfrontier.BlockQueueParams;
+import crawlercommons.urlfrontier.Urlfrontier.CountUrlParams;
+import crawlercommons.urlfrontier.Urlfrontier.Empty;
+import crawlercommons.urlfrontier.Urlfrontier.GetParams;
+import crawlercommons.urlfrontier.Urlfrontier.Local;
+import crawlercommons.urlfrontier.Urlfrontier.Pagination;
+import crawlercommons.urlfrontier.Urlfrontier.QueueDelayParams;
+import crawlercommons.urlfrontier.Urlfrontier.QueueList;
+import crawlercommons.urlfrontier.Urlfrontier.QueueWithinCrawlParams;
+import crawlercommons.urlfrontier.Urlfrontier.Stats;
+import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
+import crawlercommons.urlfrontier.Urlfrontier.URLItem;
+import io.grpc.Context;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.security.SecureRandom;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import tessera.frontier.protocol.Answer;
+import tessera.frontier.protocol.Change;
+import tessera.frontier.protocol.Command;
+import tessera.frontier.protocol.QueueName;
+
+/**
+ * The calls of the URLFrontier API; those not here answer UNIMPLEMENTED. Every gateway speaks for
+ * the whole frontier, so the API's {@code local} flags change nothing.
+ */
+final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
+  private static final int USUAL_TERM_SECONDS = 30;
+  private static final int USUAL_PAGE = 100;
+  private static final int LARGEST_PAGE = 20_000;
+
+  /** A question is copied for each partition, and needs its room before their number is known. */
+  private static final long ASSUMED_PARTITIONS = 4096;
+
+  private final SecureRandom tokens = new SecureRandom();
+  private final AtomicLong unacknowledgedBytes = new AtomicLong();
+  private final Partitions partitions;
+  private final Leasing leasing;
+  private final ScatterGather scatterGather;
+
+  FrontierService(Partitions partitions) {
+    this.partitions = partitions;
+    leasing = new Leasing(partitions, System::nanoTime);
+    scatterGather = new ScatterGather(partitions);
+  }
+
+  @Override
+  public StreamObserver<URLItem> putURLs(StreamObserver<AckMessage> acks) {
+    return new PutStream(
+        partitions,
+        OpenCall.current(),
+        (ServerCallStreamObserver<AckMessage>) acks,
+        unacknowledgedBytes);
+  }
+
+  @Override
+  public void getURLs(GetParams asked, StreamObserver<URLInfo> out) {
+    int queues = unsigned(asked.getMaxQueues(), Integer.MAX_VALUE);
+    Context call = Context.current();
+    respond(
+        asked,
+        out,
+        () ->
+            leasing.lease(
+                wanted(asked), queues, call::isCancelled, url -> out.onNext(Items.info(url))));
+  }
+
+  private static Command.Wanted wanted(GetParams asked) {
+    boolean oneCrawl = asked.hasCrawlID() || !asked.getKey().isEmpty();
+    return new Command.Wanted(
+        oneCrawl ? Optional.of(crawl(asked.getCrawlID())) : Optional.empty(),
+        optionalKey(asked.getKey()),
+        unsigned(asked.getMaxUrlsPerQueue(), Integer.MAX_VALUE),
+        unsigned(asked.getDelayRequestable(), USUAL_TERM_SECONDS) * 1000L);
+  }
+
+  @Override
+  public void listQueues(Pagination asked, StreamObserver<QueueList> out) {
+    answer(asked, out, () -> page(asked));
+  }
+
+  private QueueList page(Pagination asked) {
+    String crawl = crawl(asked.getCrawlID());
+    int size = Math.min(unsigned(asked.getSize(), USUAL_PAGE), LARGEST_PAGE);
+    Answer.Keys page =
+        scatterGather.page(crawl, asked.getIncludeInactive(), unsigned(asked.getStart(), 0), size);
+    return QueueList.newBuilder()
+        .addAllValues(page.keys())
+        .setTotal(page.total())
+        .setStart(asked.getStart())
+        .setSize(page.keys().size())
+        .setCrawlID(crawl)
+        .build();
+  }
+
+  @Override
+  public void getStats(QueueWithinCrawlParams asked, StreamObserver<Stats> out) {
+    answer(asked, out, () -> stats(asked));
+  }
+
+  private Stats stats(QueueWithinCrawlParams asked) {
+    String crawl = crawl(asked.getCrawlID());
+    Answer.Totals totals = scatterGather.totals(crawl, optionalKey(asked.getKey()));
+    return Stats.newBuilder()
+        .setSize(totals.open())
+        .setInProcess((int) totals.leased())
+        .setNumberOfQueues(totals.queues())
+        .putCounts("completed", totals.completed())
+        .putCounts("active_queues", totals.activeQueues())
+        .setCrawlID(crawl)
+        .build();
+  }
+
+  @Override
+  public void countURLs(CountUrlParams asked, StreamObserver<Urlfrontier.Long> out) {
+    answer(asked, out, () -> number(count(asked)));
+  }
+
+  private long count(CountUrlParams asked) {
+    String crawl = crawl(asked.getCrawlID());
+    Optional<String> key = optionalKey(asked.getKey());
+    if (asked.getFilter().isEmpty()) {
+      Answer.Totals totals = scatterGather.totals(crawl, key);
+      return totals.open() + totals.completed();
+    }
+    return scatterGather.matches(
+        new Command.Search(
+            crawl, key, bounded("filter", asked.getFilter()), asked.getIgnoreCase(), 0),
+        Context.current()::isCancelled);
+  }
+
+  @Override
+  public void deleteQueue(QueueWithinCrawlParams asked, StreamObserver<Urlfrontier.Long> out) {
+    answer(
+        asked,
+        out,
+        () -> {
+          QueueName queue = queue(asked.getCrawlID(), asked.getKey());
+          return number(change(queue, new Change.Delete(queue)));
+        });
+  }
+
+  @Override
+  public void blockQueueUntil(BlockQueueParams asked, StreamObserver<Empty> out) {
+    confirm(
+        asked,
+        out,
+        () -> {
+          QueueName queue = queue(asked.getCrawlID(), asked.getKey());
+          change(queue, new Change.Block(queue, Dates.fromApi(asked.getTime())));
+        });
+  }
+
+  @Override
+  public void setDelay(QueueDelayParams asked, StreamObserver<Empty> out) {
+    int seconds = unsigned(asked.getDelayRequestable(), 0);
+    confirm(
+        asked,
+        out,
+        () -> {
+          if (asked.getKey().isEmpty()) {
+            changeAll(new Change.DefaultDelay(seconds));
+          } else {
+            QueueName queue = queue(asked.getCrawlID(), asked.getKey());
+            change(queue, new Change.Delay(queue, seconds));
+          }
+        });
+  }
+
+  @Override
+  public void setActive(Active asked, StreamObserver<Empty> out) {
+    confirm(asked, out, () -> changeAll(new Change.Activate(asked.getState())));
+  }
+
+  @Override
+  public void getActive(Local asked, StreamObserver<Urlfrontier.Boolean> out) {
+    answer(
+        asked,
+        out,
+        () ->
+            Urlfrontier.Boolean.newBuilder()
+                .setState(partitions.ask(0, new Command.IsActive(), Answer.Activity.class).active())
+                .build());
+  }
+
+  private long change(QueueName queue, Change change) {
+    Command once = new Command.Once(tokens.nextLong(), change);
+    return partitions.ask(partitions.of(queue), once, Answer.Done.class).count();
+  }
+
+  private void changeAll(Change change) {
+    partitions.askAll(new Command.Once(tokens.nextLong(), change), Answer.Done.class);
+  }
+
+  private static QueueName queue(String crawl, String key) {
+    if (key.isEmpty() || Math.max(key.length(), crawl.length()) > Items.MOST_KEY_CHARACTERS) {
+      throw Status.INVALID_ARGUMENT
+          .withDescription("expected a queue's key, and at most 255 characters of key or crawl id")
+          .asRuntimeException();
+    }
+    return new QueueName(normaliseCrawlID(crawl), key);
+  }
+
+  private static String crawl(String id) {
+    return normaliseCrawlID(bounded("crawl id", id));
+  }
+
+  private static Optional<String> optionalKey(String key) {
+    return key.isEmpty() ? Optional.empty() : Optional.of(bounded("key", key));
+  }
+
+  /** A question may be copied for every partition, so it must not be as long as a message may. */
+  private static String bounded(String what, String text) {
+    if (text.length() > Items.MOST_URL_CHARACTERS) {
+      throw Status.INVALID_ARGUMENT
+          .withDescription("the " + what + " is longer than any URL, so nothing can match it")
+          .asRuntimeException();
+    }
+    return text;
+  }
+
+  /** One of the API's unsigned numbers, in which zero means that none was given. */
+  private static int unsigned(int bits, int inPlaceOfZero) {
+    return bits == 0 ? inPlaceOfZero : bits < 0 ? Integer.MAX_VALUE : bits;
+  }
+
+  private static Urlfrontier.Long number(long value) {
+    return Urlfrontier.Long.newBuilder().setValue(value).build();
+  }
+
+  private static void confirm(Message asked, StreamObserver<Empty> out, Runnable work) {
+    respond(
+        asked,
+        out,
+        () -> {
+          work.run();
+          out.onNext(Empty.getDefaultInstance());
+        });
+  }
+
+  private static <T> void answer(Message asked, StreamObserver<T> out, Supplier<T> work) {
+    respond(asked, out, () -> out.onNext(work.get()));
+  }
+
+  private static void respond(Message asked, StreamObserver<?> out, Runnable work) {
+    try {
+      OpenCall.current().askCluster(ASSUMED_PARTITIONS * asked.getSerializedSize(), work);
+      out.onCompleted();
+    } catch (StatusRuntimeException e) {
+      out.onError(e);
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package tessera.frontier.grpc;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import crawlercommons.urlfrontier.CrawlID;
+import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
+import crawlercommons.urlfrontier.Urlfrontier.URLItem;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import tessera.api.Partitioner;
+import tessera.frontier.protocol.Command.Completion;
+import tessera.frontier.protocol.Command.Item;
+import tessera.frontier.protocol.QueueName;
+import tessera.frontier.protocol.Url;
+
+/** Translates between the API's URLs and the job's, and decides which are bad. */
+final class Items {
+  static final int MOST_KEY_CHARACTERS = 255;
+  static final int MOST_URL_CHARACTERS = 16 << 10;
+  private static final int MOST_METADATA_BYTES = 256 << 10;
+  private static final byte[] NO_METADATA = {};
+
+  /** At three bytes each, within the 4 MiB that a gRPC client takes unless told otherwise. */
+  private static final int MOST_ID_CHARACTERS = 1 << 20;
+
+  private Items() {}
+
+  /** What an item's acknowledgement names it by; cut short if that could end the stream. */
+  static String id(URLItem item) {
+    String id = item.getID().isEmpty() ? info(item).getUrl() : item.getID();
+    return id.substring(0, Math.min(id.length(), MOST_ID_CHARACTERS));
+  }
+
+  /** Empty if the item is bad, and so should not be sent again. */
+  static Optional<Item> parse(URLItem item) {
+    URLInfo info = info(item);
+    String text = info.getUrl();
+    int colon = schemeLength(text);
+    if (colon == 0 || text.length() > MOST_URL_CHARACTERS || hasControlCharacter(text)) {
+      return Optional.empty();
+    }
+    String key = info.getKey().isEmpty() ? host(text, colon) : info.getKey();
+    String crawl = CrawlID.normaliseCrawlID(info.getCrawlID());
+    byte[] metadata =
+        info.getMetadataCount() == 0
+            ? NO_METADATA
+            : URLInfo.newBuilder().putAllMetadata(info.getMetadataMap()).build().toByteArray();
+    if (key.isEmpty()
+        || Math.max(key.length(), crawl.length()) > MOST_KEY_CHARACTERS
+        || metadata.length > MOST_METADATA_BYTES) {
+      return Optional.empty();
+    }
+    Url url = new Url(new QueueName(crawl, key), text, metadata);
+    return Optional.of(
+        new Item(url, item.hasKnown() ? Optional.of(completion(item, url)) : Optional.empty()));
+  }
+
+  static URLInfo info(Url url) {
+    try {
+      return URLInfo.newBuilder()
+          .mergeFrom(url.metadata())
+          .setUrl(url.text())
+          .setKey(url.queue().key())
+          .setCrawlID(url.queue().crawl())
+          .build();
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static URLInfo info(URLItem item) {
+    return item.hasKnown() ? item.getKnown().getInfo() : item.getDiscovered().getInfo();
+  }
+
+  /**
+   * A completion is stamped by its content, so that the crawler's own retries are recognised too.
+   * The exception is "due at once" with no id, which a crawler may well mean twice in the same
+   * words.
+   */
+  private static Completion completion(URLItem item, Url url) {
+    long date = Dates.fromApi(item.getKnown().getRefetchableFromDate());
+    long words = (long) id(item).hashCode() << 32 ^ Arrays.hashCode(url.metadata());
+    int content = (int) Partitioner.mix(Partitioner.mix(date) + words);
+    boolean distinct =
+        date == Completion.NEVER || date > Dates.today() || !id(item).equals(url.text());
+    return new Completion(
+        date, distinct ? content : ThreadLocalRandom.current().nextInt(), content);
+  }
+
+  /** Where the colon after the scheme is, or 0 if there is no scheme or nothing follows it. */
+  private static int schemeLength(String url) {
+    int colon = url.indexOf(':');
+    for (int at = 0; at < colon; at++) {
+      char c = url.charAt(at);
+      boolean letter = c < 0x80 && Character.isLetter(c);
+      if (!letter && (at == 0 || "0123456789+-.".indexOf(c) < 0)) {
+        return 0;
+      }
+    }
+    return colon == url.length() - 1 ? 0 : Math.max(colon, 0);
+  }
+
+  private static boolean hasControlCharacter(String url) {
+    for (int at = 0; at < url.length(); at++) {
+      if (url.charAt(at) < ' ' || url.charAt(at) == 0x7f) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The host in lower case, or empty. {@code java.net.URI} refuses much that crawlers do meet. */
+  private static String host(String url, int colon) {
+    if (!url.startsWith("://", colon)) {
+      return "";
+    }
+    int start = colon + 3;
+    int end = start;
+    for (; end < url.length() && "/?#".indexOf(url.charAt(end)) < 0; end++) {
+      start = url.charAt(end) == '@' ? end + 1 : start;
+    }
+    String authority = url.substring(start, end);
+    int stop = authority.startsWith("[") ? authority.indexOf(']') + 1 : authority.indexOf(':');
+    String host = stop < 0 ? authority : authority.substring(0, stop);
+    return host.contains(" ") ? "" : host.toLowerCase(Locale.ROOT);
+  }
+}

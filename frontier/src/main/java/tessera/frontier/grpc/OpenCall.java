@@ -1,0 +1,168 @@
+package tessera.frontier.grpc;
+
+import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.Status;
+import java.util.concurrent.Semaphore;
+
+/**
+ * One gRPC call, from its headers until its last answer is on the socket or it is cancelled. It
+ * counts the objects that the call holds towards its connection's memory, and makes the call's
+ * requests to the cluster wait their turn.
+ */
+final class OpenCall {
+  private static final Context.Key<OpenCall> CURRENT = Context.key("call");
+
+  /** Headers, gRPC's own state, and the stack of a waiting thread. */
+  private static final int CALL_BYTES = 16 << 10;
+
+  /** The objects with which Netty queues one message. */
+  private static final int QUEUED_MESSAGE_BYTES = 256;
+
+  /** The least that a request to the cluster counts for, which bounds their number too. */
+  static final int MIN_REQUEST_BYTES = 128 << 10;
+
+  private static final int MAX_REQUEST_BYTES = 4 << 20;
+
+  private final CrawlerConnection connection;
+  private final Semaphore clusterBytes;
+  private final Context context = Context.current();
+  private long heldBytes;
+  private long queuedBytes;
+  private boolean ended;
+
+  private OpenCall(CrawlerConnection connection, Semaphore clusterBytes) {
+    this.connection = connection;
+    this.clusterBytes = clusterBytes;
+    hold(CALL_BYTES);
+  }
+
+  /** The call that this thread is handling. */
+  static OpenCall current() {
+    return CURRENT.get();
+  }
+
+  /** Counts bytes towards the current call until it ends, if this thread is handling one. */
+  static void holdInCurrent(long bytes) {
+    OpenCall call = CURRENT.get();
+    if (call != null) {
+      call.hold(bytes);
+    }
+  }
+
+  /**
+   * Starts a call.
+   *
+   * @param clusterBytes the gateway's room for requests that the cluster has yet to answer
+   */
+  static <Q, A> ServerCall.Listener<Q> start(
+      CrawlerConnection connection,
+      Semaphore clusterBytes,
+      ServerCall<Q, A> call,
+      Metadata headers,
+      ServerCallHandler<Q, A> handler) {
+    OpenCall open = new OpenCall(connection, clusterBytes);
+    Context.current().addListener(_ -> open.end(), Runnable::run);
+    ServerCall<Q, A> counted =
+        new SimpleForwardingServerCall<>(call) {
+          @Override
+          public void sendMessage(A message) {
+            open.sending(isReady());
+            super.sendMessage(message);
+          }
+        };
+    Context context = Context.current().withValue(CURRENT, open);
+    return new SimpleForwardingServerCallListener<>(
+        Contexts.interceptCall(context, counted, headers, handler)) {
+      @Override
+      public void onMessage(Q message) {
+        connection.used();
+        if (call.getMethodDescriptor().getType().clientSendsOneMessage()) {
+          open.hold(2L * Requests.size(message));
+        }
+        super.onMessage(message);
+      }
+
+      @Override
+      public void onReady() {
+        open.sending(true);
+        super.onReady();
+      }
+    };
+  }
+
+  /** Counts more bytes, or fewer if the number is negative. */
+  synchronized void hold(long bytes) {
+    if (!ended) {
+      heldBytes += bytes;
+      connection.addHeld(bytes);
+    }
+  }
+
+  private synchronized void sending(boolean queueIsShort) {
+    long change = queueIsShort ? -queuedBytes : QUEUED_MESSAGE_BYTES;
+    queuedBytes += change;
+    hold(change);
+  }
+
+  private synchronized void end() {
+    hold(-heldBytes);
+    ended = true;
+  }
+
+  /**
+   * Asks the cluster, once the connection and the gateway have room for a request of this size.
+   * Throws gRPC's CANCELLED if the call ends first. A request that has begun keeps its room until
+   * it is answered, so that cancelling calls gains a client nothing.
+   */
+  void askCluster(long bytes, Runnable request) {
+    int permits = Math.clamp(bytes, MIN_REQUEST_BYTES, MAX_REQUEST_BYTES);
+    acquire(connection.clusterRequests(), 1);
+    try {
+      acquire(clusterBytes, permits);
+      try {
+        request.run();
+      } finally {
+        clusterBytes.release(permits);
+      }
+    } finally {
+      connection.clusterRequests().release();
+    }
+  }
+
+  private void acquire(Semaphore room, int permits) {
+    Waiter waiter = new Waiter();
+    context.addListener(waiter, Runnable::run);
+    try {
+      room.acquire(permits);
+    } catch (InterruptedException _) {
+      throw Status.CANCELLED.asRuntimeException();
+    } finally {
+      waiter.finish();
+      context.removeListener(waiter);
+    }
+  }
+
+  /** Interrupts the thread that made it when the call ends, but only while that thread waits. */
+  private static final class Waiter implements Context.CancellationListener {
+    private final Thread thread = Thread.currentThread();
+    private boolean finished;
+
+    @Override
+    public synchronized void cancelled(Context ended) {
+      if (!finished) {
+        thread.interrupt();
+      }
+    }
+
+    synchronized void finish() {
+      finished = true;
+      var _ = Thread.interrupted();
+    }
+  }
+}

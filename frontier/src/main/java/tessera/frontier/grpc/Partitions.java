@@ -1,0 +1,117 @@
+package tessera.frontier.grpc;
+
+import io.grpc.Context;
+import io.grpc.Status;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import tessera.core.wire.Request;
+import tessera.frontier.protocol.Answer;
+import tessera.frontier.protocol.Command;
+import tessera.frontier.protocol.Envelope;
+import tessera.frontier.protocol.QueueName;
+
+/** A frontier's partitions. Every method waits for saved answers, or throws gRPC's UNAVAILABLE. */
+final class Partitions {
+  /** A call takes commands until it holds this much, so that the last cannot make it too large. */
+  private static final long CALL_BYTES = 3 << 20;
+
+  private static final long OBJECT_BYTES = 128;
+
+  private final FrontierJob job;
+  private volatile int count;
+
+  Partitions(FrontierJob job) {
+    this.job = job;
+  }
+
+  /** Learnt from the job's answer to a count that cannot be right. It never changes. */
+  int count() {
+    if (count == 0) {
+      Answer answer = job.call(List.of(Envelope.of(0, 0, new Command.IsActive()))).getFirst();
+      count = ((Answer.Resized) answer).partitions();
+    }
+    return count;
+  }
+
+  int of(QueueName queue) {
+    return queue.partition(count());
+  }
+
+  /** Gives each partition its command, and returns the answers in the order of the partitions. */
+  <A extends Answer> Map<Integer, A> ask(Map<Integer, ? extends Command> commands, Class<A> kind) {
+    Deque<Integer> unanswered = new ArrayDeque<>(commands.keySet());
+    Map<Integer, A> answers = new TreeMap<>();
+    while (!unanswered.isEmpty()) {
+      List<Envelope> call = takeCall(unanswered, commands);
+      Iterator<Envelope> asked = call.iterator();
+      for (Answer answer : job.call(call)) {
+        int partition = asked.next().partition();
+        if (kind.isInstance(answer)) {
+          answers.put(partition, kind.cast(answer));
+          OpenCall.holdInCurrent(heapBytes(answer));
+        } else if (answer instanceof Answer.Later) {
+          if (Context.current().isCancelled()) {
+            throw Status.CANCELLED.asRuntimeException();
+          }
+          unanswered.add(partition);
+        } else if (answer instanceof Answer.Full) {
+          throw Status.RESOURCE_EXHAUSTED
+              .withDescription("partition " + partition + " can hold no more queues; delete some")
+              .asRuntimeException();
+        } else {
+          throw Status.UNAVAILABLE
+              .withDescription("another job has taken this frontier's name: " + answer)
+              .asRuntimeException();
+        }
+      }
+    }
+    return answers;
+  }
+
+  /** Roughly what an answer takes in memory, if it is of a kind that can be large. */
+  private static long heapBytes(Answer answer) {
+    return switch (answer) {
+      case Answer.Leased leased ->
+          leased.urls().stream()
+              .mapToLong(url -> OBJECT_BYTES + url.text().length() + url.metadata().length)
+              .sum();
+      case Answer.Keys keys ->
+          keys.keys().stream().mapToLong(key -> OBJECT_BYTES + key.length()).sum();
+      default -> 0;
+    };
+  }
+
+  private List<Envelope> takeCall(
+      Deque<Integer> unanswered, Map<Integer, ? extends Command> commands) {
+    List<Envelope> call = new ArrayList<>();
+    for (long bytes = 0; bytes < CALL_BYTES && !unanswered.isEmpty(); ) {
+      int partition = unanswered.remove();
+      call.add(Envelope.of(partition, count(), Objects.requireNonNull(commands.get(partition))));
+      bytes += Request.Call.bytesOf(call.getLast().command());
+    }
+    return call;
+  }
+
+  <A extends Answer> A ask(int partition, Command command, Class<A> kind) {
+    return ask(Map.of(partition, command), kind).values().iterator().next();
+  }
+
+  <A extends Answer> Map<Integer, A> askAll(Command command, Class<A> kind) {
+    return ask(toAll(command), kind);
+  }
+
+  <C extends Command> Map<Integer, C> toAll(C command) {
+    Map<Integer, C> commands = new LinkedHashMap<>();
+    for (int partition = 0; partition < count(); partition++) {
+      commands.put(partition, command);
+    }
+    return commands;
+  }
+}

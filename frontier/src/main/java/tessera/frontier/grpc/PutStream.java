@@ -1,0 +1,219 @@
+package tessera.frontier.grpc;
+
+import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
+import crawlercommons.urlfrontier.Urlfrontier.URLItem;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.LoggerFactory;
+import tessera.frontier.protocol.Answer;
+import tessera.frontier.protocol.Command;
+import tessera.frontier.protocol.QueueName;
+
+/**
+ * One crawler's stream of URLs. Items are sent on in batches, several at a time, and acknowledged
+ * once saved. The stream is read only while there is room and the crawler reads its
+ * acknowledgements, so HTTP/2 holds back a crawler that is faster than the cluster.
+ */
+final class PutStream implements StreamObserver<URLItem> {
+  /** How many messages are asked of gRPC at a time. */
+  private static final int CREDIT = 256;
+
+  private static final int OVERHEAD_BYTES = 256;
+  private static final long MOST_BATCH_BYTES = 2 << 20;
+  private static final long MOST_STREAM_BYTES = 16 << 20;
+  private static final long MOST_GATEWAY_BYTES = 96 << 20;
+
+  private record Pending(String id, Command.Item item, int bytes) {
+    Optional<Completing> completing() {
+      return item.completion().map(_ -> new Completing(item.url().queue(), item.url().text()));
+    }
+  }
+
+  private record Completing(QueueName queue, String url) {}
+
+  private final Partitions partitions;
+  private final OpenCall call;
+  private final ServerCallStreamObserver<AckMessage> acks;
+  private final AtomicLong gatewayBytes;
+  private final Deque<Pending> unsent = new ArrayDeque<>();
+
+  /** Batches can overtake one another, so a URL's next completion waits for its last. */
+  private final Set<Completing> completing = new HashSet<>();
+
+  private long bytes;
+  private int credit;
+
+  /** Threads that each gather one batch and then wait for it. At most one is still gathering. */
+  private int senders;
+
+  private boolean gathering;
+  private boolean allRead;
+  private boolean closed;
+
+  PutStream(
+      Partitions partitions,
+      OpenCall call,
+      ServerCallStreamObserver<AckMessage> acks,
+      AtomicLong gatewayBytes) {
+    this.partitions = partitions;
+    this.call = call;
+    this.acks = acks;
+    this.gatewayBytes = gatewayBytes;
+    acks.disableAutoRequest();
+    acks.setOnReadyHandler(this::proceed);
+    acks.setOnCancelHandler(this::abandon);
+    proceed();
+  }
+
+  @Override
+  public void onNext(URLItem message) {
+    String id = Items.id(message);
+    Optional<Command.Item> item = Items.parse(message);
+    int size = message.getSerializedSize() + OVERHEAD_BYTES;
+    synchronized (this) {
+      credit--;
+      if (item.isEmpty()) {
+        acknowledge(id, AckMessage.Status.SKIPPED);
+      } else if (!closed) {
+        unsent.add(new Pending(id, item.get(), size));
+        call.hold(size);
+        account(size);
+      }
+      proceed();
+    }
+  }
+
+  @Override
+  public synchronized void onCompleted() {
+    allRead = true;
+    proceed();
+  }
+
+  @Override
+  public void onError(Throwable cause) {
+    abandon();
+  }
+
+  private synchronized void abandon() {
+    closed = true;
+    unsent.forEach(pending -> account(-pending.bytes));
+    unsent.clear();
+  }
+
+  private synchronized void proceed() {
+    if (closed) {
+      return;
+    }
+    if (!gathering && !unsent.isEmpty() && !heldBack(unsent.element())) {
+      gathering = true;
+      // The more batches are on their way, the less a short wait adds, and the more it gathers.
+      long gatherNanos = TimeUnit.MILLISECONDS.toNanos(Math.min(++senders, 20));
+      Thread.startVirtualThread(() -> send(gatherNanos));
+    }
+    if (allRead && bytes == 0) {
+      closed = true;
+      acks.onCompleted();
+    } else if (credit <= CREDIT && hasRoom() && acks.isReady()) {
+      credit += CREDIT;
+      acks.request(CREDIT);
+    }
+  }
+
+  /** A stream that holds nothing may always read, since nothing else would wake it. */
+  private boolean hasRoom() {
+    return bytes == 0 || (bytes < MOST_STREAM_BYTES && gatewayBytes.get() < MOST_GATEWAY_BYTES);
+  }
+
+  private boolean heldBack(Pending pending) {
+    return pending.completing().filter(completing::contains).isPresent();
+  }
+
+  private void send(long gatherNanos) {
+    LockSupport.parkNanos(gatherNanos);
+    long batchBytes = unsentBytes();
+    try {
+      call.askCluster(batchBytes, () -> save(takeBatch(batchBytes)));
+    } catch (StatusRuntimeException _) {
+      // The call ended while it waited for room, and what it had not sent was dropped.
+    }
+  }
+
+  /** How much the next batch can take of what has come so far. */
+  private synchronized long unsentBytes() {
+    long total = 0;
+    for (Iterator<Pending> next = unsent.iterator(); next.hasNext() && total < MOST_BATCH_BYTES; ) {
+      total += next.next().bytes;
+    }
+    return total;
+  }
+
+  private void save(List<Pending> batch) {
+    AckMessage.Status status = AckMessage.Status.FAIL;
+    try {
+      long today = Dates.today();
+      Map<Integer, Command.Put> puts = new LinkedHashMap<>();
+      for (Pending pending : batch) {
+        int partition = partitions.of(pending.item.url().queue());
+        puts.computeIfAbsent(partition, _ -> new Command.Put(new ArrayList<>(), today))
+            .items()
+            .add(pending.item);
+      }
+      partitions.ask(puts, Answer.Done.class);
+      status = AckMessage.Status.OK;
+    } catch (RuntimeException e) {
+      LoggerFactory.getLogger(PutStream.class)
+          .warn("{} URLs may not have been saved: {}", batch.size(), e.toString());
+    } finally {
+      settle(batch, status);
+    }
+  }
+
+  private synchronized List<Pending> takeBatch(long batchBytes) {
+    List<Pending> batch = new ArrayList<>();
+    long room = Math.max(batchBytes, OpenCall.MIN_REQUEST_BYTES);
+    while (room > 0 && !unsent.isEmpty() && !heldBack(unsent.element())) {
+      room -= unsent.element().bytes;
+      call.hold(-unsent.element().bytes);
+      batch.add(unsent.remove());
+    }
+    batch.forEach(pending -> pending.completing().ifPresent(completing::add));
+    gathering = false;
+    proceed();
+    return batch;
+  }
+
+  private synchronized void settle(List<Pending> batch, AckMessage.Status status) {
+    senders--;
+    for (Pending pending : batch) {
+      pending.completing().ifPresent(completing::remove);
+      account(-pending.bytes);
+      acknowledge(pending.id, status);
+    }
+    proceed();
+  }
+
+  private void acknowledge(String id, AckMessage.Status status) {
+    if (!closed) {
+      acks.onNext(AckMessage.newBuilder().setID(id).setStatus(status).build());
+    }
+  }
+
+  private void account(long change) {
+    bytes += change;
+    gatewayBytes.addAndGet(change);
+  }
+}

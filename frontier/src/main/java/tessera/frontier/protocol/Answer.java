@@ -1,0 +1,59 @@
+package tessera.frontier.protocol;
+
+import java.util.List;
+import tessera.api.Codec;
+
+/** What a partition says to a {@link Command}. */
+public sealed interface Answer {
+  Codec<Answer> CODEC = Codec.ofRecord(Answer.class);
+
+  record Done(long count) implements Answer {}
+
+  /**
+   * The URLs, how many queues they came from, and whether more queues could have given some.
+   *
+   * @param neededBytes if there are none only because the next is too large, the {@link
+   *     Command.Lease#roomBytes} that it takes; otherwise 0
+   */
+  record Leased(List<Url> urls, int queues, boolean more, int neededBytes) implements Answer {}
+
+  /**
+   * Counts of URLs and queues.
+   *
+   * @param open URLs that are still to be fetched, leased ones included
+   * @param activeQueues those with open URLs
+   */
+  record Totals(long open, long leased, long completed, long queues, long activeQueues)
+      implements Answer {
+    public static final Totals NONE = new Totals(0, 0, 0, 0, 0);
+
+    public Totals plus(Totals other) {
+      return new Totals(
+          open + other.open,
+          leased + other.leased,
+          completed + other.completed,
+          queues + other.queues,
+          activeQueues + other.activeQueues);
+    }
+  }
+
+  /** The keys that were asked for, and how many there are in all. */
+  record Keys(List<String> keys, long total) implements Answer {}
+
+  /** How many matched, and where to go on from unless the search is finished. */
+  record Matches(long count, boolean finished, long next) implements Answer {}
+
+  record Activity(boolean active) implements Answer {}
+
+  /** The command was not run, because its envelope had the wrong number of partitions. */
+  record Resized(int partitions) implements Answer {}
+
+  /** The command was not run, because this round's answers are large enough. Send it again. */
+  record Later() implements Answer {}
+
+  /** The command was not run, because the partition has no numbers left for its new queues. */
+  record Full() implements Answer {}
+
+  /** The command was not run, because it could not be decoded. */
+  record Unreadable() implements Answer {}
+}

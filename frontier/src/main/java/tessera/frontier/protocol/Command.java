@@ -1,0 +1,79 @@
+package tessera.frontier.protocol;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What one partition of a frontier can be asked. Every command may arrive more than once, even
+ * after it was answered. Dates are in seconds since 1970, and {@code today} is the sender's: the
+ * job itself never reads a wall clock.
+ */
+public sealed interface Command {
+  /** Stores URLs. Answered by {@link Answer.Done}. */
+  record Put(List<Item> items, long today) implements Command {}
+
+  /**
+   * A URL that was discovered, which changes nothing if it is known, or else one that was fetched.
+   */
+  record Item(Url url, Optional<Completion> completion) {}
+
+  /**
+   * The end of a fetch.
+   *
+   * @param date when to fetch the URL again, or {@link #NEVER}
+   * @param stamp what the URL remembers this completion by
+   * @param content the stamp under which an earlier try by the crawler would be remembered
+   */
+  record Completion(long date, int stamp, int content) {
+    public static final long NEVER = 0;
+  }
+
+  /**
+   * Leases URLs that are due. Answered by {@link Answer.Leased}.
+   *
+   * @param token random; if leases granted to it are still held, they are given again instead, and
+   *     their term starts again
+   * @param graceMillis how long the answer may take to reach the crawler, which is added to the
+   *     term and to politeness delays
+   * @param roomBytes how much the URLs may take, if that is more than the partition's usual share
+   */
+  record Lease(long token, Wanted wanted, int queues, long graceMillis, long today, int roomBytes)
+      implements Command {
+    public Lease(long token, Wanted wanted, int queues, long graceMillis, long today) {
+      this(token, wanted, queues, graceMillis, today, 0);
+    }
+  }
+
+  /**
+   * Which URLs a crawler wants.
+   *
+   * @param crawl or any, if empty
+   * @param key or any, if empty
+   * @param perQueue the most from one queue; a queue with this many under lease gives none
+   */
+  record Wanted(Optional<String> crawl, Optional<String> key, int perQueue, long termMillis) {}
+
+  /**
+   * Makes a change once, however often its random token arrives. Answered by {@link Answer.Done}.
+   */
+  record Once(long token, Change change) implements Command {}
+
+  /** Counts one queue or a whole crawl. Answered by {@link Answer.Totals}. */
+  record Total(String crawl, Optional<String> key) implements Command {}
+
+  /** Names queues, in an order that holds while none is added. Answered by {@link Answer.Keys}. */
+  record ListQueues(String crawl, boolean inactiveToo, long skip, int take, long today)
+      implements Command {}
+
+  /**
+   * Counts URLs that contain a text, a bounded stretch at a time. Answered by {@link
+   * Answer.Matches}.
+   *
+   * @param from 0, or where the last answer stopped
+   */
+  record Search(String crawl, Optional<String> key, String text, boolean ignoreCase, long from)
+      implements Command {}
+
+  /** Answered by {@link Answer.Activity}. */
+  record IsActive() implements Command {}
+}

@@ -1,0 +1,19 @@
+package tessera.frontier.protocol;
+
+import tessera.api.Partitioner;
+
+/** A queue's key, usually a host, within its crawl. */
+public record QueueName(String crawl, String key) {
+  public int partition(int partitions) {
+    return Partitioner.hash().partitionOf(hash(hash(0, crawl), key), partitions);
+  }
+
+  /** FNV-1a over the characters, from a seed. Saved keys depend on it, so it must never change. */
+  public static long hash(long seed, String text) {
+    long hash = Partitioner.mix(seed) ^ 0xcbf29ce484222325L;
+    for (int i = 0; i < text.length(); i++) {
+      hash = (hash ^ text.charAt(i)) * 0x100000001b3L;
+    }
+    return Partitioner.mix(hash);
+  }
+}

@@ -1,0 +1,213 @@
+package tessera.frontier.grpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static tessera.frontier.grpc.Stubs.discovered;
+
+import crawlercommons.urlfrontier.URLFrontierGrpc;
+import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
+import crawlercommons.urlfrontier.Urlfrontier.GetParams;
+import crawlercommons.urlfrontier.Urlfrontier.Local;
+import crawlercommons.urlfrontier.Urlfrontier.StringList;
+import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
+import crawlercommons.urlfrontier.Urlfrontier.URLItem;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tessera.frontier.protocol.Answer;
+import tessera.frontier.protocol.Envelope;
+
+/** One client misuses the gateway, and another, on the same host, must not notice. */
+@Timeout(120)
+class HostileCrawlerTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final FrontierServer.Limits LIMITS = new FrontierServer.Limits(20, 32 << 20);
+
+  private final FakeFrontier frontier = new FakeFrontier(4);
+  private final AtomicInteger requests = new AtomicInteger();
+  private final AtomicInteger unanswered = new AtomicInteger();
+  private volatile CompletableFuture<Void> clusterUp = CompletableFuture.completedFuture(null);
+  private final Stubs stubs = new Stubs(this::callCluster, LIMITS);
+  private final List<ManagedChannel> channels = new ArrayList<>();
+  private int pages;
+
+  HostileCrawlerTest() throws IOException {}
+
+  @AfterEach
+  void close() {
+    channels.forEach(ManagedChannel::shutdownNow);
+    stubs.close();
+  }
+
+  @Test
+  void unreadAnswersAreDroppedWithTheirConnections() throws Exception {
+    StringList padding = StringList.newBuilder().addValues("x".repeat(100_000)).build();
+    URLInfo.Builder large = URLInfo.newBuilder().setCrawlID("large").putMetadata("x", padding);
+    stubs.put(
+        IntStream.range(0, 100)
+            .mapToObj(host -> discovered(large.setUrl("http://host" + host + "/").build()))
+            .toArray(URLItem[]::new));
+    for (int call = 0; call < 15; call++) {
+      frontier.advance(Duration.ofMinutes(1));
+      int before = requests.get();
+      var unread = start(connect(), URLFrontierGrpc.getGetURLsMethod());
+      unread.sendMessage(GetParams.newBuilder().setCrawlID("large").build());
+      unread.halfClose();
+      await().atMost(PATIENCE).until(() -> requests.get() > before && unanswered.get() == 0);
+      crawlOnePage();
+    }
+    awaitWithinLimit();
+  }
+
+  @Test
+  void unreadAcknowledgementsAreDroppedWithTheirConnection() throws Exception {
+    ManagedChannel hostile = connect();
+    AtomicBoolean disconnected = watchForDisconnection(hostile);
+    URLItem bad = URLItem.newBuilder().setID("x".repeat(400_000)).build();
+    var stream = start(hostile, URLFrontierGrpc.getPutURLsMethod());
+    for (int item = 0; item < 250; item++) {
+      stream.sendMessage(bad);
+    }
+    awaitDisconnected(disconnected);
+    crawlOnePage();
+  }
+
+  @Test
+  void messagesThatAreNotAskedForAreBoundedWhileTheClusterIsDown() throws Exception {
+    clusterUp = new CompletableFuture<>();
+    ManagedChannel hostile = connect();
+    AtomicBoolean disconnected = watchForDisconnection(hostile);
+    URLItem item = discovered("http://a.example/" + "x".repeat(15_000));
+    for (int streams = 0; streams < 100; streams++) {
+      var stream = start(hostile, URLFrontierGrpc.getPutURLsMethod());
+      Collections.nCopies(100, item).forEach(stream::sendMessage);
+    }
+    awaitDisconnected(disconnected);
+    clusterUp.complete(null);
+    crawlOnePage();
+  }
+
+  @Test
+  void cancellingCallsDoesNotPutMoreRequestsInFlight() throws Exception {
+    crawlOnePage();
+    clusterUp = new CompletableFuture<>();
+    ManagedChannel hostile = connect();
+    for (int batch = 0; batch < 10; batch++) {
+      List<ClientCall<?, ?>> calls = new ArrayList<>();
+      for (int i = 0; i < 100; i++) {
+        var call = start(hostile, URLFrontierGrpc.getGetActiveMethod());
+        call.sendMessage(Local.getDefaultInstance());
+        call.halfClose();
+        calls.add(call);
+      }
+      await().atMost(PATIENCE).until(() -> stubs.server.heldBytes() >= 100 * (16 << 10));
+      calls.forEach(call -> call.cancel("to make room for more", null));
+      await().atMost(PATIENCE).until(() -> stubs.server.heldBytes() < 1 << 20);
+    }
+    assertThat(unanswered.get()).isBetween(1, 32);
+    clusterUp.complete(null);
+    crawlOnePage();
+  }
+
+  @Test
+  void idleConnectionsMakeWayForNewOnes() throws Exception {
+    List<Socket> idle = new ArrayList<>();
+    for (int i = 0; i < 3 * LIMITS.connections(); i++) {
+      idle.add(new Socket(InetAddress.getLoopbackAddress(), stubs.server.port()));
+    }
+    crawlOnePage();
+    for (Socket closed : idle.subList(0, 2 * LIMITS.connections())) {
+      try (closed) {
+        closed.getInputStream().readAllBytes();
+      } catch (IOException _) {
+        // Reset by the gateway.
+      }
+    }
+    for (Socket socket : idle) {
+      socket.close();
+    }
+  }
+
+  @Test
+  void itemTooLargeToStoreIsAcknowledgedByItsName() throws Exception {
+    StringList fields =
+        StringList.newBuilder().addAllValues(Collections.nCopies(400_000, "x")).build();
+    URLItem item =
+        discovered(URLInfo.newBuilder().setUrl("http://a/").putMetadata("x", fields).build());
+    AckMessage.Builder skipped = AckMessage.newBuilder().setStatus(AckMessage.Status.SKIPPED);
+    assertThat(stubs.put(item, item.toBuilder().setID("named").build()))
+        .containsExactly(skipped.setID("http://a/").build(), skipped.setID("named").build());
+  }
+
+  private List<Answer> callCluster(List<Envelope> envelopes) {
+    unanswered.incrementAndGet();
+    requests.incrementAndGet();
+    try {
+      clusterUp.join();
+      return frontier.call(envelopes);
+    } finally {
+      unanswered.decrementAndGet();
+    }
+  }
+
+  private void crawlOnePage() throws Exception {
+    String host = "good" + pages++;
+    assertThat(stubs.put(discovered("http://" + host + "/")))
+        .extracting(AckMessage::getStatus)
+        .containsExactly(AckMessage.Status.OK);
+    assertThat(stubs.get(GetParams.newBuilder().setKey(host))).hasSize(1);
+  }
+
+  private void awaitWithinLimit() {
+    await().atMost(PATIENCE).until(() -> stubs.server.heldBytes() <= LIMITS.heldBytes());
+  }
+
+  /** Polling the channel's state could miss it, because a later call connects again. */
+  private static AtomicBoolean watchForDisconnection(ManagedChannel channel) {
+    AtomicBoolean disconnected = new AtomicBoolean();
+    channel.notifyWhenStateChanged(ConnectivityState.READY, () -> disconnected.set(true));
+    return disconnected;
+  }
+
+  private void awaitDisconnected(AtomicBoolean disconnected) {
+    await().atMost(PATIENCE).untilTrue(disconnected);
+    awaitWithinLimit();
+  }
+
+  private ManagedChannel connect() {
+    ManagedChannel channel =
+        Grpc.newChannelBuilder(stubs.address, InsecureChannelCredentials.create())
+            .disableRetry()
+            .build();
+    channels.add(channel);
+    await().atMost(PATIENCE).until(() -> channel.getState(true) == ConnectivityState.READY);
+    return channel;
+  }
+
+  /** A call whose answers are never asked for. */
+  private static <Q, A> ClientCall<Q, A> start(
+      ManagedChannel channel, MethodDescriptor<Q, A> method) {
+    ClientCall<Q, A> call = channel.newCall(method, CallOptions.DEFAULT);
+    call.start(new ClientCall.Listener<>() {}, new Metadata());
+    return call;
+  }
+}

@@ -1,0 +1,81 @@
+package tessera.frontier.grpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.frontier.grpc.Stubs.discovered;
+
+import crawlercommons.urlfrontier.Urlfrontier.CountUrlParams;
+import crawlercommons.urlfrontier.Urlfrontier.GetParams;
+import crawlercommons.urlfrontier.Urlfrontier.StringList;
+import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
+import crawlercommons.urlfrontier.Urlfrontier.URLItem;
+import io.grpc.Status;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import tessera.core.wire.Reply;
+import tessera.core.wire.Request;
+import tessera.frontier.protocol.Answer;
+import tessera.frontier.protocol.Envelope;
+
+/** So many partitions that each one's share of a round's answers is smaller than a URL may be. */
+class ManyPartitionsTest {
+  private static final int PARTITIONS = 4000;
+
+  private final FakeFrontier frontier = new FakeFrontier(PARTITIONS);
+  private final Stubs stubs = new Stubs(this::callWithinLimits);
+
+  ManyPartitionsTest() throws IOException {}
+
+  @AfterEach
+  void close() {
+    stubs.close();
+  }
+
+  @Test
+  void theLargestUrlsAreAllHandedOutAFewAtATime() throws Exception {
+    List<String> urls = IntStream.range(0, 220).mapToObj(i -> "http://host" + i + "/").toList();
+    stubs.put(urls.stream().map(url -> large(url)).toArray(URLItem[]::new));
+    List<String> leased = new ArrayList<>();
+    for (List<String> some = stubs.get(); !some.isEmpty(); some = stubs.get()) {
+      leased.addAll(some);
+    }
+    assertThat(leased).containsExactlyInAnyOrderElementsOf(urls);
+  }
+
+  @Test
+  void aLargeUrlIsGivenToWhoeverAsksForOneQueue() throws Exception {
+    stubs.put(large("http://a/"), large("http://b/"));
+    assertThat(stubs.get(GetParams.newBuilder().setKey("a"))).containsExactly("http://a/");
+    assertThat(stubs.get(GetParams.newBuilder().setMaxQueues(1))).containsExactly("http://b/");
+  }
+
+  @Test
+  void theLongestQuestionReachesEveryPartition() throws Exception {
+    String path = "x".repeat(16_000);
+    stubs.put(discovered("http://a/" + path), discovered("http://b/"));
+    CountUrlParams question = CountUrlParams.newBuilder().setFilter(path).build();
+    assertThat(stubs.api.countURLs(question).getValue()).isEqualTo(1);
+  }
+
+  /** Fails a call that is too large, or whose answers are, as a cluster does. */
+  private List<Answer> callWithinLimits(List<Envelope> envelopes) {
+    List<byte[]> requests = envelopes.stream().map(Envelope.CODEC::encode).toList();
+    if (new Request.Call("", "", requests).bytes() > Request.Call.MOST_BYTES) {
+      throw Status.UNAVAILABLE.withDescription("the call is too large").asRuntimeException();
+    }
+    List<Answer> answers = frontier.call(envelopes);
+    if (answers.stream().map(Answer.CODEC::encode).mapToLong(Reply.Served::bytesOf).sum()
+        > Reply.Served.MOST_BYTES) {
+      throw Status.UNAVAILABLE.withDescription("the answers are too large").asRuntimeException();
+    }
+    return answers;
+  }
+
+  private static URLItem large(String url) {
+    StringList value = StringList.newBuilder().addValues("x".repeat(250_000)).build();
+    return discovered(URLInfo.newBuilder().setUrl(url).putMetadata("page", value).build());
+  }
+}

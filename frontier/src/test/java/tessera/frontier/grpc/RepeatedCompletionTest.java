@@ -1,0 +1,140 @@
+package tessera.frontier.grpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.frontier.protocol.Answer;
+import tessera.frontier.protocol.Change;
+import tessera.frontier.protocol.Command;
+import tessera.frontier.protocol.Command.Completion;
+import tessera.frontier.protocol.Envelope;
+import tessera.frontier.protocol.QueueName;
+import tessera.frontier.protocol.Url;
+
+/** One URL, whose completions arrive any number of times and however late. */
+class RepeatedCompletionTest {
+  private static final Url URL = new Url(new QueueName("crawl", "a"), "http://a/", new byte[0]);
+  private static final long YEAR = 365 * 24 * 3600;
+
+  private final FakeFrontier frontier = new FakeFrontier(1);
+  private long today = 1_800_000_000;
+  private int tokens;
+
+  @BeforeEach
+  void noPoliteness() {
+    run(new Command.Once(++tokens, new Change.DefaultDelay(0)));
+  }
+
+  @Test
+  void copiesOfOneCompletionDoNotPushOutAnEarlierOne() {
+    Completion first = complete(today + 5);
+    today += 6;
+    assertThat(leased()).isTrue();
+    Completion last = complete(Completion.NEVER);
+    for (int copies = 0; copies < 100; copies++) {
+      send(last);
+    }
+    send(first);
+    assertThat(leased()).isFalse();
+    complete(first.date());
+    assertThat(leased()).as("a new request is not even in doubt").isTrue();
+  }
+
+  @Test
+  void noRepeatFromALongHistoryFreesTheUrl() {
+    List<Completion> history = new ArrayList<>();
+    for (int fetch = 0; fetch < 200; fetch++) {
+      history.add(complete(today + 5));
+      history.forEach(this::send);
+      assertThat(leased()).isFalse();
+      today += 5;
+      assertThat(leased()).isTrue();
+      history.forEach(this::send);
+      assertThat(leased()).as("its lease holds").isFalse();
+    }
+    complete(Completion.NEVER);
+    frontier.recover();
+    history.forEach(this::send);
+    assertThat(leased()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void whateverTheDatesNoRepeatBringsTheUrlBackEarly(int seed) {
+    Random random = new Random(seed);
+    List<Completion> history = new ArrayList<>();
+    for (int step = 0; step < 300; step++) {
+      long[] dates = {1, Completion.NEVER, today + random.nextInt(40) - 20, today + YEAR - step};
+      history.add(complete(dates[random.nextInt(dates.length)]));
+      complete(random.nextBoolean() ? Completion.NEVER : today + 2 * YEAR);
+      today += random.nextInt(9) - 3;
+      send(history.get(random.nextInt(history.size())));
+      today += YEAR;
+      assertThat(leased()).isFalse();
+      today -= YEAR;
+    }
+  }
+
+  @Test
+  void afterALongHistoryAFetchCanStillBeBroughtForward() {
+    for (int fetch = 0; fetch < 20; fetch++) {
+      complete(today + YEAR);
+      complete(++today);
+      assertThat(leased()).isTrue();
+    }
+  }
+
+  @Test
+  void aCrawlerMayAlwaysGiveTheSamePastDate() {
+    for (int fetch = 0; fetch < 100; fetch++) {
+      Completion atOnce = complete(1);
+      assertThat(leased()).isTrue();
+      send(atOnce);
+      assertThat(leased()).isFalse();
+    }
+  }
+
+  @Test
+  void aRepeatThroughAControllerWithAnEarlierClockEndsNoLease() {
+    Completion completion = complete(today + 4);
+    today += 3600;
+    assertThat(leased()).isTrue();
+    today -= 3600;
+    send(completion);
+    today += 3600;
+    assertThat(leased()).as("its lease holds").isFalse();
+    frontier.advance(Duration.ofMinutes(2));
+    today -= 3600;
+    assertThat(leased()).as("its date holds too").isFalse();
+    today += 4;
+    assertThat(leased()).isTrue();
+  }
+
+  private Completion complete(long date) {
+    Completion completion = new Completion(date, ++tokens, tokens);
+    send(completion);
+    return completion;
+  }
+
+  private void send(Completion completion) {
+    run(new Command.Put(List.of(new Command.Item(URL, Optional.of(completion))), today));
+  }
+
+  private boolean leased() {
+    frontier.advance(Duration.ofMillis(1));
+    Command.Wanted any = new Command.Wanted(Optional.empty(), Optional.empty(), 9, 60_000);
+    return !((Answer.Leased) run(new Command.Lease(++tokens, any, 9, 0, today))).urls().isEmpty();
+  }
+
+  private Answer run(Command command) {
+    return frontier.call(List.of(Envelope.of(0, 1, command))).getFirst();
+  }
+}

@@ -1,0 +1,156 @@
+package tessera.frontier.grpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.frontier.grpc.Stubs.discovered;
+
+import crawlercommons.urlfrontier.URLFrontierGrpc;
+import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
+import crawlercommons.urlfrontier.Urlfrontier.URLItem;
+import io.grpc.Status;
+import io.grpc.stub.BlockingClientCall;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tessera.core.wire.Frames;
+import tessera.frontier.protocol.Answer;
+import tessera.frontier.protocol.Change;
+import tessera.frontier.protocol.Command;
+import tessera.frontier.protocol.Envelope;
+import tessera.frontier.protocol.QueueName;
+import tessera.frontier.protocol.Url;
+
+class SlowClusterTest {
+  private final FakeFrontier frontier = new FakeFrontier(1);
+
+  @Test
+  void aLeaseTakesThreeCallsHoweverSlowEachIs() throws Exception {
+    try (Stubs stubs = new Stubs(frontier)) {
+      stubs.put(discovered("http://a.example/"));
+      List<List<Envelope>> calls = new ArrayList<>();
+      Partitions partitions =
+          new Partitions(
+              envelopes -> {
+                calls.add(envelopes);
+                List<Answer> answers = frontier.call(envelopes);
+                frontier.advance(Duration.ofSeconds(5));
+                return answers;
+              });
+      partitions.count();
+      calls.clear();
+      List<Url> leased = new ArrayList<>();
+      Command.Wanted wanted = new Command.Wanted(Optional.empty(), Optional.empty(), 9, 10_000);
+      new Leasing(partitions, frontier::nanoTime).lease(wanted, 1, () -> false, leased::add);
+
+      assertThat(leased).hasSize(1);
+      assertThat(calls).hasSize(3);
+    }
+  }
+
+  @Test
+  void aLeaseThatWasSavedLateStillHasItsWholeTerm() throws Exception {
+    try (Stubs stubs = new Stubs(frontier)) {
+      stubs.put(discovered("http://a.example/"));
+      Deque<Duration> delays = new ArrayDeque<>();
+      Partitions partitions =
+          new Partitions(
+              envelopes -> {
+                List<Answer> answers = frontier.call(envelopes);
+                frontier.advance(delays.isEmpty() ? Duration.ZERO : delays.remove());
+                return answers;
+              });
+      partitions.count();
+      delays.add(Duration.ofSeconds(8));
+      List<Url> leased = new ArrayList<>();
+      Command.Wanted wanted = new Command.Wanted(Optional.empty(), Optional.empty(), 9, 10_000);
+      new Leasing(partitions, frontier::nanoTime).lease(wanted, 1, () -> false, leased::add);
+
+      assertThat(leased).hasSize(1);
+      frontier.advance(Duration.ofSeconds(10));
+      assertThat(stubs.get()).isEmpty();
+      frontier.advance(Duration.ofSeconds(2));
+      assertThat(stubs.get()).hasSize(1);
+    }
+  }
+
+  @Test
+  void crawlersThatAllAskForEverythingInOneRoundAreAnsweredOverSeveral() {
+    QueueName queue = new QueueName("crawl", "host");
+    List<Command.Item> items =
+        IntStream.range(0, 300)
+            .mapToObj(
+                i ->
+                    new Command.Item(new Url(queue, "x:" + i, new byte[200_000]), Optional.empty()))
+            .toList();
+    Command noDelay = new Command.Once(0, new Change.DefaultDelay(0));
+    frontier.call(
+        List.of(Envelope.of(0, 1, new Command.Put(items, 0)), Envelope.of(0, 1, noDelay)));
+    Command.Wanted all = new Command.Wanted(Optional.empty(), Optional.empty(), 999, 10_000);
+    List<Envelope> crowd =
+        IntStream.range(0, 9)
+            .mapToObj(token -> Envelope.of(0, 1, new Command.Lease(token, all, 1, 0, 0)))
+            .toList();
+    List<Answer> answers = frontier.call(crowd);
+    assertThat(answers.stream().mapToLong(answer -> Answer.CODEC.encode(answer).length).sum())
+        .isBetween(1L << 20, Frames.MAX_VALUE_BYTES / 2L);
+    assertThat(answers.getLast()).isEqualTo(new Answer.Later());
+
+    // Another crawler gets in first, so this one's lease is put off and asked for again.
+    Deque<Envelope> ahead = new ArrayDeque<>();
+    Partitions partitions =
+        new Partitions(
+            asked ->
+                ahead.isEmpty()
+                    ? frontier.call(asked)
+                    : frontier.call(List.of(ahead.remove(), asked.getFirst())).subList(1, 2));
+    partitions.count();
+    ahead.add(crowd.getLast());
+    assertThat(partitions.ask(0, new Command.Lease(9, all, 1, 0, 0), Answer.Leased.class).urls())
+        .isNotEmpty();
+  }
+
+  @Test
+  void whatMayNotHaveBeenSavedIsAcknowledgedAsFailed() throws Exception {
+    try (Stubs stubs =
+        new Stubs(
+            _ -> {
+              throw Status.UNAVAILABLE.asRuntimeException();
+            })) {
+      assertThat(stubs.put(discovered("http://a.example/")).getFirst().getStatus())
+          .isEqualTo(AckMessage.Status.FAIL);
+    }
+  }
+
+  @Test
+  void aStalledClusterHoldsTheCrawlerBackAndThenAcknowledgesEverything() throws Exception {
+    CompletableFuture<Void> recovered = new CompletableFuture<>();
+    try (Stubs stubs = new Stubs(all -> recovered.thenApply(_ -> frontier.call(all)).join())) {
+      BlockingClientCall<URLItem, AckMessage> call =
+          URLFrontierGrpc.newBlockingV2Stub(stubs.channel).putURLs();
+      String site = "http://a.example/" + "x".repeat(10_000);
+      int written = 0;
+      try {
+        for (; written < 10_000; written++) {
+          call.write(
+              discovered(site + written).toBuilder().setID("id").build(), 1, TimeUnit.SECONDS);
+        }
+      } catch (TimeoutException _) {
+        recovered.complete(null);
+      }
+      assertThat(recovered).as("100 MB were refused").isDone();
+      call.halfClose();
+      int acknowledged = 0;
+      while (call.hasNext()) {
+        acknowledged += call.read().getStatus() == AckMessage.Status.OK ? 1 : 0;
+      }
+      assertThat(frontier.entries("urls")).isEqualTo(written).isEqualTo(acknowledged);
+    }
+  }
+}

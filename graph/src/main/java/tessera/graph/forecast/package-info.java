@@ -1,2 +1,0 @@
-/** How much memory a job will need, from a sample of its input. */
-package tessera.graph.forecast;

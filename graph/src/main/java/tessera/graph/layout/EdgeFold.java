@@ -1,0 +1,61 @@
+package tessera.graph.layout;
+
+import tessera.core.table.primitive.Fold;
+
+/**
+ * How the values of sources become totals for one table. Wrapping sums, which exact sums are, have
+ * loops of their own; all other merges share the general ones.
+ *
+ * @param weighted whether values are doubles that are yet to be multiplied by their edges' weights,
+ *     and not the merge's own bits
+ */
+public record EdgeFold(Fold fold, boolean weighted) {
+  /**
+   * In place of a double, for a source that sends nothing: a NaN that no kernel's value becomes.
+   */
+  private static final long UNSENT = -1;
+
+  /** The value that changes no total. */
+  public long neutral() {
+    return weighted && !fold.isExact() ? UNSENT : fold.identity();
+  }
+
+  /** The same for values that have already been weighed. */
+  public EdgeFold unweighted() {
+    return new EdgeFold(fold, false);
+  }
+
+  /** Merges {@code values[from + i]} into {@code totals[indexes[first + i]]}. */
+  public void mergeAll(
+      long[] values, int from, int count, int[] indexes, int first, long[] totals) {
+    if (isSum()) {
+      for (int i = 0; i < count; i++) {
+        totals[indexes[first + i]] += values[from + i];
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        int at = indexes[first + i];
+        totals[at] = fold.apply(totals[at], values[from + i]);
+      }
+    }
+  }
+
+  boolean isSum() {
+    return fold.kind() == Fold.Kind.ADD;
+  }
+
+  /** The units of an exact sum in 1. */
+  double scale() {
+    return 1 / fold.toDouble(1);
+  }
+
+  /** What an edge adds to an exact sum. Its source has checked the bound. */
+  static long weigh(long value, double weight, double scale) {
+    return (long) Math.rint(Double.longBitsToDouble(value) * weight * scale);
+  }
+
+  /** What an edge contributes to any merge. */
+  long weigh(long value, double weight) {
+    return value == UNSENT ? fold.identity() : fold.toBits(Double.longBitsToDouble(value) * weight);
+  }
+}

@@ -1,0 +1,392 @@
+package tessera.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.spi.Network;
+import tessera.core.wire.Identity;
+import tessera.core.wire.Request;
+import tessera.core.wire.Role;
+
+/**
+ * One end of a connection: opening, then open once the peer's certificate is accepted, then closed.
+ * Its state belongs to the connection's event loop; the methods of its two interfaces may be called
+ * from anywhere.
+ *
+ * <p>A node's frames go straight to the receiver. A client's wait in the {@link ClientInbox}, and
+ * what they and the unread answers take is reported to a {@link ConnectionLimiter}.
+ */
+final class FramedConnection extends ChannelInboundHandlerAdapter
+    implements Network.Connection, ConnectionLimiter.Connection, FrameAssembler.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(FramedConnection.class);
+
+  /** Lets a sender that keeps the queue full share the loop with reads and timers. */
+  private static final int DRAIN_BYTES = 1 << 20;
+
+  /** A client's connection is not read while this much from it waits for the loop. */
+  private static final int MAX_WAITING_BYTES = 256 << 10;
+
+  /** For a client that cannot submit jars. Above the largest call, which is refused in words. */
+  private static final int MAX_CLIENT_FRAME_BYTES = 2 * Request.Call.MOST_BYTES;
+
+  private final EventLoop loop;
+  private final String address;
+  private final boolean dialled;
+  private final Network.Receiver receiver;
+  private final OpenConnections all;
+  private final OutgoingFrames outgoing = new OutgoingFrames();
+  private final FrameAssembler assembler = new FrameAssembler(this);
+  private final Runnable drain = this::drain;
+  private volatile @Nullable Channel channel;
+  private volatile @Nullable Identity peer;
+  private volatile ClientInbox.@Nullable Queue waiting;
+  private volatile String client = "";
+  private volatile long lastUsedNanos = System.nanoTime();
+  private volatile boolean paused;
+  private volatile boolean evicted;
+  private boolean open;
+  private boolean closed;
+
+  /** The receiver hears of an accepted connection only if the peer is admitted. */
+  private boolean known;
+
+  FramedConnection(
+      EventLoop loop,
+      String address,
+      boolean dialled,
+      Network.Receiver receiver,
+      OpenConnections all) {
+    this.loop = loop;
+    this.address = address;
+    this.dialled = dialled;
+    this.known = dialled;
+    this.receiver = receiver;
+    this.all = all;
+  }
+
+  @Override
+  public Optional<Identity> peer() {
+    return Optional.ofNullable(peer)
+        .filter(identity -> !all.credentials.revoked().contains(identity.serial()));
+  }
+
+  @Override
+  public void send(ByteBuffer head, ByteBuffer body) {
+    if ((long) head.remaining() + body.remaining() > Network.MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException("a frame for " + address + " is too long");
+    }
+    enqueue(0, head, body);
+    if (waiting != null) {
+      all.clients.allocated(head.remaining() + body.remaining());
+    }
+  }
+
+  /** Tells the peer of revoked certificates, if this is a node and there are any. */
+  void announceRevoked(List<Long> serials) {
+    if (!serials.isEmpty() && all.credentials.identity().isNode()) {
+      ByteBuffer frame = ByteBuffer.allocate(serials.size() * Long.BYTES);
+      serials.forEach(frame::putLong);
+      enqueue(FrameAssembler.REVOCATIONS, frame.flip(), ByteBuffer.allocate(0));
+    }
+  }
+
+  private void enqueue(int flag, ByteBuffer head, ByteBuffer body) {
+    try {
+      if (outgoing.add(flag, head, body)) {
+        onLoop(drain);
+      }
+    } catch (OutOfMemoryError e) {
+      // Half a frame may be queued. The engine recovers from a broken connection by resending.
+      outgoing.close();
+      close();
+      LOG.warn("no memory for a frame to {}", address);
+    }
+  }
+
+  @Override
+  public void close() {
+    onLoop(this::drainAndEnd);
+  }
+
+  void closeIfLapsed() {
+    Identity identity = peer;
+    if (identity != null && all.credentials.hasLapsed(identity)) {
+      all.refused(address + ": its credentials have expired or were revoked");
+      close();
+    }
+  }
+
+  @Override
+  public String client() {
+    return client;
+  }
+
+  @Override
+  public long heldBytes() {
+    Channel socket = channel;
+    ClientInbox.Queue frames = waiting;
+    if (socket == null || frames == null) {
+      return 0;
+    }
+    // Netty's count of what the socket has not taken is the largest long once that is closed.
+    long unwritten = socket.bytesBeforeWritable();
+    return assembler.heldBytes()
+        + frames.bytes()
+        + outgoing.bytes()
+        + (unwritten == Long.MAX_VALUE ? 0 : unwritten);
+  }
+
+  @Override
+  public long lastUsedNanos() {
+    return lastUsedNanos;
+  }
+
+  /** Closes the socket from below TLS, which would first wait for the peer to read. */
+  @Override
+  public void disconnect() {
+    // At once, because the event loop may be far behind the thread that fills the queue.
+    evicted = true;
+    outgoing.close();
+    onLoop(
+        () -> {
+          Channel socket = channel;
+          if (socket != null && socket.isOpen()) {
+            var _ = socket.pipeline().firstContext().close();
+          }
+          end();
+        });
+  }
+
+  /** Runs an action on this connection's event loop, unless the network has been closed. */
+  void onLoop(Runnable action) {
+    try {
+      loop.execute(action);
+    } catch (RejectedExecutionException e) {
+      outgoing.close();
+    }
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    channel = context.channel();
+    if (closed) {
+      var _ = context.close();
+    } else if (!dialled) {
+      client = ((InetSocketAddress) context.channel().remoteAddress()).getHostString();
+      all.handshakes.add(this);
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event)
+      throws IOException, CertificateException {
+    if (event instanceof SslHandshakeCompletionEvent handshake && !closed) {
+      if (handshake.isSuccess()) {
+        admit(context);
+      } else {
+        fail(handshake.cause());
+      }
+    }
+  }
+
+  /**
+   * Expiry and revocation are looked at again here, because a resumed session skips TLS's check.
+   */
+  private void admit(ChannelHandlerContext context) throws IOException, CertificateException {
+    if (open || closed) {
+      return;
+    }
+    var session = context.pipeline().get(SslHandler.class).engine().getSession();
+    Identity identity = all.credentials.verify((X509Certificate) session.getPeerCertificates()[0]);
+    all.handshakes.remove(this);
+    peer = identity;
+    open = true;
+    // Before the list is read, so that a revocation which comes meanwhile is not missed.
+    all.add(this);
+    if (all.credentials.hasLapsed(identity)) {
+      all.refused(address + ": its credentials have expired or were revoked");
+      outgoing.clear();
+      if (all.credentials.revoked().contains(identity.serial())) {
+        announceRevoked(List.of(identity.serial()));
+      }
+      drainAndEnd();
+      return;
+    }
+    known = true;
+    if (!identity.isNode()) {
+      client = "the credentials " + identity.serialText();
+      waiting = all.inbox.newQueue(identity.serial(), this::deliverFromClient);
+      assembler.limit(
+          identity.role().includes(Role.SUBMIT) ? Network.MAX_FRAME_BYTES : MAX_CLIENT_FRAME_BYTES);
+      all.clients.add(this);
+    }
+    announceRevoked(all.credentials.revoked().all());
+    drain();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message)
+      throws IOException, CertificateException {
+    ByteBuf input = (ByteBuf) message;
+    try {
+      // Netty does not promise to report the end of the handshake before the first bytes.
+      admit(context);
+      if (!closed) {
+        assembler.accept(input);
+      }
+    } finally {
+      input.release();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    end();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    fail(cause);
+  }
+
+  void fail(Throwable failure) {
+    if (closed) {
+      return;
+    }
+    try {
+      Throwable cause =
+          failure instanceof DecoderException && failure.getCause() != null
+              ? failure.getCause()
+              : failure;
+      if (Tls.isRefusal(cause) || cause instanceof ProtocolException) {
+        all.refused(address + ": " + Tls.reason(cause));
+      } else if (cause instanceof IOException) {
+        LOG.debug("lost the connection with {}: {}", address, cause.toString());
+      } else {
+        LOG.error("closing the connection with {}", address, cause);
+      }
+    } finally {
+      end();
+    }
+  }
+
+  @Override
+  public void frame(ByteBuffer frame) {
+    if (closed || peer().isEmpty()) {
+      return;
+    }
+    ClientInbox.Queue frames = waiting;
+    if (frames == null) {
+      receiver.received(this, frame);
+    } else {
+      byte[] copy = new byte[frame.remaining()];
+      frame.get(copy);
+      lastUsedNanos = System.nanoTime();
+      frames.add(copy);
+      pauseOrResume();
+    }
+  }
+
+  @Override
+  public void revocations(ByteBuffer frame) throws ProtocolException {
+    if (waiting != null || frame.remaining() % Long.BYTES != 0) {
+      throw new ProtocolException("sent a list of revoked certificates that it may not");
+    }
+    if (!closed && peer().isPresent()) {
+      List<Long> serials = new ArrayList<>();
+      while (frame.hasRemaining()) {
+        serials.add(frame.getLong());
+      }
+      all.credentials.revoked().addAll(serials);
+    }
+  }
+
+  private void deliverFromClient(byte[] frame) {
+    if (evicted) {
+      return;
+    }
+    receiver.received(this, ByteBuffer.wrap(frame));
+    if (paused) {
+      onLoop(this::pauseOrResume);
+    }
+  }
+
+  private void pauseOrResume() {
+    Channel socket = channel;
+    ClientInbox.Queue frames = waiting;
+    if (socket != null && frames != null && !closed) {
+      // Set before the queue is looked at, so that a delivery which empties it meanwhile sees it.
+      paused = true;
+      paused = frames.bytes() > MAX_WAITING_BYTES;
+      socket.config().setAutoRead(!paused);
+    }
+  }
+
+  private void drain() {
+    if (write(DRAIN_BYTES)) {
+      onLoop(drain);
+    }
+  }
+
+  private void drainAndEnd() {
+    write(Long.MAX_VALUE);
+    end();
+  }
+
+  /** Returns whether it stopped at the limit. */
+  private boolean write(long limitBytes) {
+    Channel socket = channel;
+    if (!open || closed || socket == null) {
+      return false;
+    }
+    long bytes = 0;
+    for (ByteBuf segment; bytes < limitBytes && (segment = outgoing.poll()) != null; ) {
+      bytes += segment.readableBytes();
+      var _ = socket.write(segment, socket.voidPromise());
+    }
+    socket.flush();
+    return bytes >= limitBytes;
+  }
+
+  private void end() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    outgoing.close();
+    all.remove(this);
+    Channel socket = channel;
+    if (socket != null) {
+      var _ = socket.close();
+    }
+    // Later, because a failed write can bring us here from within the receiver's own call.
+    onLoop(
+        () -> {
+          assembler.release();
+          ClientInbox.Queue frames = waiting;
+          if (frames != null) {
+            frames.close(() -> receiver.closed(this));
+          } else if (known) {
+            receiver.closed(this);
+          }
+        });
+  }
+}

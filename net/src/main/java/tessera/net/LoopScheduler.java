@@ -1,0 +1,214 @@
+package tessera.net;
+
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.spi.MachineCounters;
+import tessera.core.spi.Scheduler;
+
+/**
+ * Real time and threads. The loop is a Netty event loop, so on a machine with one core a frame is
+ * read, handled and answered without waking another thread. After {@link #close} nothing runs.
+ */
+public final class LoopScheduler implements Scheduler, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LoopScheduler.class);
+
+  private final EventLoop loop = Transport.threads("loop", 1).next();
+  private final ExecutorService tasks = Executors.newCachedThreadPool(TaskThread::new);
+
+  private final Consumer<Throwable> broken;
+  private final Set<Thread> taskThreads = ConcurrentHashMap.newKeySet();
+
+  // Made on the loop when first needed: most kinds of process never ask, and should start quickly.
+  private @Nullable ProcessorDemand processor;
+  private @Nullable DiskStatistics disks;
+
+  /**
+   * Starts the loop.
+   *
+   * @param broken is told of anything that escapes an action, after which the state of the loop
+   *     cannot be trusted
+   */
+  public LoopScheduler(Consumer<Throwable> broken) {
+    this.broken = broken;
+
+    watch(loop);
+  }
+
+  /** Whether a thread is a loop's, a network's or a task's. */
+  public static boolean isEngineThread(Thread thread) {
+    return thread instanceof TaskThread || thread instanceof FastThreadLocalThread;
+  }
+
+  /** Netty's own code can run out of memory too, and its thread then ends with only a warning. */
+  void watch(EventExecutor thread) {
+    var _ =
+        thread
+            .terminationFuture()
+            .addListener(
+                end -> {
+                  if (!end.isSuccess()) {
+                    broken.accept(end.cause());
+                  }
+                });
+  }
+
+  EventLoop loop() {
+    return loop;
+  }
+
+  @Override
+  public long nowNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void post(Runnable action) {
+    try {
+      loop.execute(() -> run(action));
+    } catch (RejectedExecutionException e) {
+      LOG.debug("dropped an action posted after closing");
+    }
+  }
+
+  @Override
+  public void schedule(Duration delay, Runnable action) {
+    try {
+      var _ = loop.schedule(() -> run(action), delay.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (RejectedExecutionException e) {
+      LOG.debug("dropped an action scheduled after closing");
+    }
+  }
+
+  private void run(Runnable action) {
+    try {
+
+      action.run();
+    } catch (Throwable e) {
+      broken.accept(e);
+    }
+  }
+
+  @Override
+  public Task start(String name, Runnable work) {
+    PooledTask task = new PooledTask(name, work);
+    try {
+      tasks.execute(task);
+    } catch (RejectedExecutionException e) {
+      LOG.debug("dropped the task {}, started after closing", name);
+    }
+    return task;
+  }
+
+  @Override
+  public <T> T await(CompletableFuture<T> future) {
+    if (loop.inEventLoop()) {
+      throw new IllegalStateException("the loop must never wait");
+    }
+    return future.join();
+  }
+
+  @Override
+  public void renameTask(String name) {
+    Thread.currentThread().setName(name);
+  }
+
+  @Override
+  public void releaseMemory() {
+    start("release", SpareHeap::release);
+  }
+
+  @Override
+  public MachineCounters counters(int mostTasks) {
+    if (processor == null || disks == null) {
+      processor = new ProcessorDemand(this, taskThreads);
+      disks = new DiskStatistics(Path.of("/"));
+    }
+    DiskStatistics.Totals disk = disks.read();
+    return new MachineCounters(
+        processor.runnableNanos(mostTasks),
+        processor.processorNanos(),
+        disk.waitNanos(),
+        disk.bytes());
+  }
+
+  @Override
+  public void close() {
+    tasks.shutdown();
+    var _ = loop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);
+  }
+
+  private static final class TaskThread extends Thread {
+    TaskThread(Runnable work) {
+      super(work, "idle");
+      setDaemon(true);
+    }
+  }
+
+  /** Holds its thread only while it runs, so that a late interrupt cannot hit the next task. */
+  private final class PooledTask implements Task, Runnable {
+    private final String name;
+    private @Nullable Runnable work;
+    private @Nullable Thread thread;
+    private boolean interrupted;
+
+    PooledTask(String name, Runnable work) {
+      this.name = name;
+      this.work = work;
+    }
+
+    @Override
+    public void run() {
+      try {
+        begin().run();
+      } catch (RuntimeException e) {
+        LOG.error("the task {} failed", name, e);
+      } catch (Error e) {
+        // Whoever waits for this task would wait for good.
+        broken.accept(e);
+      } finally {
+        end();
+      }
+    }
+
+    private synchronized Runnable begin() {
+      Thread current = Thread.currentThread();
+      current.setName(name);
+      thread = current;
+      taskThreads.add(current);
+      if (interrupted) {
+        current.interrupt();
+      }
+      return Objects.requireNonNull(work);
+    }
+
+    private synchronized void end() {
+      Thread.currentThread().setName("idle");
+      taskThreads.remove(Thread.currentThread());
+      thread = null;
+      work = null;
+    }
+
+    @Override
+    public synchronized void interrupt() {
+      interrupted = true;
+      if (thread != null) {
+        thread.interrupt();
+      }
+    }
+  }
+}

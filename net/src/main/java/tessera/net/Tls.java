@@ -1,0 +1,93 @@
+package tessera.net;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.SslClosedEngineException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.security.cert.CertificateException;
+import javax.net.ssl.SSLException;
+import tessera.net.cluster.Credentials;
+
+/** Mutually authenticated TLS 1.3: BoringSSL where it loads, and otherwise the JDK's. */
+public final class Tls {
+  public static final String PROTOCOL = "TLSv1.3";
+
+  /** A controller that has just started may have a thousand handshakes queued on one core. */
+  private static final long HANDSHAKE_TIMEOUT_MILLIS = 15_000;
+
+  static {
+    NettySettings.apply();
+  }
+
+  private final Credentials credentials;
+  private final SslContext client;
+
+  public Tls(Credentials credentials) throws IOException {
+    this.credentials = credentials;
+    client =
+        build(
+            SslContextBuilder.forClient().keyManager(new ClusterKey(credentials)),
+            ClusterTrust.ofNodes(credentials));
+  }
+
+  Credentials credentials() {
+    return credentials;
+  }
+
+  SslContext client() {
+    return client;
+  }
+
+  /** Each listener has its own, so that a session with one cannot be resumed with another. */
+  SslContext newServer(boolean admitsClients) throws IOException {
+    return build(
+        SslContextBuilder.forServer(new ClusterKey(credentials)).clientAuth(ClientAuth.REQUIRE),
+        admitsClients
+            ? ClusterTrust.ofNodesAndClients(credentials)
+            : ClusterTrust.ofNodes(credentials));
+  }
+
+  /** The first call unpacks and loads the native library. */
+  public static SslProvider provider() {
+    return OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
+  }
+
+  private static SslContext build(SslContextBuilder builder, ClusterTrust trust)
+      throws IOException {
+    return builder
+        .sslProvider(provider())
+        .protocols(PROTOCOL)
+        .trustManager(trust)
+        .endpointIdentificationAlgorithm(null)
+        .build();
+  }
+
+  /** Whether a connection failed because one end would not have the other, not by accident. */
+  static boolean isRefusal(Throwable cause) {
+    return cause instanceof SSLException
+        && !(cause instanceof SslHandshakeTimeoutException)
+        && !(cause instanceof SslClosedEngineException);
+  }
+
+  /** What was wrong with the peer's certificate, which BoringSSL's own message does not say. */
+  static String reason(Throwable refusal) {
+    return refusal.getCause() instanceof CertificateException cause
+        ? String.valueOf(cause.getMessage())
+        : String.valueOf(refusal.getMessage());
+  }
+
+  static SslHandler handler(SslContext context, ByteBufAllocator allocator) {
+    SslHandler handler = context.newHandler(allocator);
+    handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
+    // OutgoingFrames has gathered frames into segments; gathering them again would copy them.
+    handler.setWrapDataSize(0);
+    handler.setCloseNotifyFlushTimeoutMillis(1_000);
+    return handler;
+  }
+}

@@ -1,0 +1,115 @@
+package tessera.net.cluster;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import javax.security.auth.x500.X500Principal;
+import tessera.api.BadInputException;
+import tessera.core.wire.Identity;
+import tessera.core.wire.Role;
+import tessera.net.cluster.CertificateSigner.Content;
+import tessera.net.cluster.CertificateSigner.Usage;
+
+/**
+ * A cluster's certificate authority: a folder with its key, its certificate, and a copy of each
+ * certificate that it has issued. Only the commands that issue credentials read its key.
+ */
+public final class Authority {
+  /** Of credentials for which none is given. */
+  public static final Duration DEFAULT_VALIDITY = Duration.ofDays(365);
+
+  private static final Duration OWN_VALIDITY = Duration.ofDays(7305);
+  private static final String ISSUED = "issued";
+
+  /** Credentials that were issued, by the name that they were given. */
+  public record Grant(String name, Identity identity) {}
+
+  private final Path folder;
+  private final String clusterId;
+
+  Authority(Path folder, String clusterId) {
+    this.folder = folder;
+    this.clusterId = clusterId;
+  }
+
+  boolean exists() {
+    return Files.exists(folder.resolve(KeyMaterial.CERTIFICATE_FILE));
+  }
+
+  void create() throws IOException {
+    DurableFiles.createPrivateDirectory(folder);
+    KeyPair keys = KeyMaterial.newKeys();
+    X500Principal name = Certificates.subject("authority", "authority", clusterId);
+    Instant expiry = Instant.now().plus(OWN_VALIDITY);
+    Content content = new Content(name, keys.getPublic(), newSerial(), expiry, Usage.AUTHORITY);
+    byte[] certificate = SignerLoader.signer().sign(content, name, keys.getPrivate());
+    Pem.write(folder.resolve(KeyMaterial.KEY_FILE), Pem.KEY, keys.getPrivate().getEncoded());
+    Pem.write(folder.resolve(KeyMaterial.CERTIFICATE_FILE), Pem.CERTIFICATE, certificate);
+  }
+
+  /** Makes a new key and its certificate, and writes them over any in the folder given. */
+  Grant issue(String name, Role role, Duration validity, Path credentials) throws IOException {
+    if (!name.matches(Certificates.NAME)) {
+      throw new BadInputException(
+          "--name takes up to 64 letters, digits, dots, dashes and underscores, not \"%s\""
+              .formatted(name));
+    }
+    Path ownFile = folder.resolve(KeyMaterial.CERTIFICATE_FILE);
+    X509Certificate own = Pem.readCertificate(ownFile);
+    PrivateKey ownKey = Pem.readKey(folder.resolve(KeyMaterial.KEY_FILE));
+    Instant expiry = Instant.now().plus(validity);
+    if (expiry.isAfter(own.getNotAfter().toInstant())) {
+      throw new BadInputException(
+          "the cluster's authority expires at %s; give a shorter --valid-for"
+              .formatted(own.getNotAfter().toInstant()));
+    }
+    KeyPair keys = KeyMaterial.newKeys();
+    Content content =
+        new Content(
+            Certificates.subject(name, role.label(), clusterId),
+            keys.getPublic(),
+            newSerial(),
+            expiry,
+            role == Role.NODE ? Usage.CLIENT_AND_SERVER : Usage.CLIENT);
+    byte[] certificate = SignerLoader.signer().sign(content, own.getSubjectX500Principal(), ownKey);
+
+    // The copy comes first, so that there is no certificate that cannot be found and revoked.
+    DurableFiles.createPrivateDirectory(folder.resolve(ISSUED));
+    String copy = HexFormat.of().toHexDigits(content.serial()) + ".pem";
+    Pem.write(folder.resolve(ISSUED).resolve(copy), Pem.CERTIFICATE, certificate);
+    DurableFiles.createPrivateDirectory(credentials);
+    Pem.write(credentials.resolve(KeyMaterial.AUTHORITY_FILE), Pem.CERTIFICATE, Pem.read(ownFile));
+    Pem.write(credentials.resolve(KeyMaterial.KEY_FILE), Pem.KEY, keys.getPrivate().getEncoded());
+    Pem.write(credentials.resolve(KeyMaterial.CERTIFICATE_FILE), Pem.CERTIFICATE, certificate);
+    return new Grant(name, new Identity(role, content.serial(), expiry.getEpochSecond()));
+  }
+
+  /** Everything that was issued from this copy of the folder, in order of expiry. */
+  public List<Grant> issued() throws IOException {
+    List<Grant> grants = new ArrayList<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder.resolve(ISSUED), "*.pem")) {
+      for (Path file : files) {
+        X509Certificate certificate = Pem.readCertificate(file);
+        Identity identity = Certificates.identity(certificate).orElseThrow(() -> Pem.damaged(file));
+        grants.add(new Grant(Certificates.name(certificate), identity));
+      }
+    }
+    grants.sort(Comparator.comparing(grant -> grant.identity().expiry()));
+    return grants;
+  }
+
+  private static long newSerial() {
+    return new SecureRandom().nextLong(1L << 60, Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,344 @@
+package tessera.net.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.api.BadInputException;
+import tessera.core.wire.Role;
+
+/**
+ * All that a process needs to find and join a cluster. Every machine and client has one.
+ *
+ * <pre>
+ * cluster.properties   the cluster's id and its controllers' addresses
+ * credentials/         the holder's {@link Credentials}
+ * authority/           the {@link Authority}, only where credentials are issued
+ * </pre>
+ */
+public final class ClusterDirectory {
+  private static final String SETTINGS = "cluster.properties";
+  private static final String ZOOKEEPER_SETTINGS = "zookeeper.properties";
+  private static final String ZOOKEEPER_SECURE = "zookeeper.client.secure";
+  private static final String CREDENTIALS = "credentials";
+  private static final String AUTHORITY = "authority";
+  private static final String FORMAT = "1";
+  private static final String NODES = "nodes";
+  private static final int SECRET_BYTES = 32;
+
+  private final Path path;
+  private final String id;
+  private final List<ControllerPorts> ports;
+  private final String zooKeeper;
+  private @Nullable Credentials credentials;
+
+  private ClusterDirectory(Path path, String id, List<ControllerPorts> ports, String zooKeeper) {
+    this.path = path;
+    this.id = id;
+    this.ports = ports;
+    this.zooKeeper = zooKeeper;
+  }
+
+  /** Makes a cluster whose controllers are at the given {@code HOST:PORT}s. */
+  public static ClusterDirectory create(Path directory, List<String> controllers, String zooKeeper)
+      throws IOException {
+    return create(directory, controllers, zooKeeper, Authority.DEFAULT_VALIDITY);
+  }
+
+  /** The same, with the nodes' credentials valid for so long. */
+  public static ClusterDirectory create(
+      Path directory, List<String> controllers, String zooKeeper, Duration validity)
+      throws IOException {
+    List<Address> engines = controllers.stream().map(String::strip).map(Address::parse).toList();
+    return prepare(directory, ControllerPorts.derive(engines), zooKeeper).withAuthority(validity);
+  }
+
+  /** Makes a cluster on this machine's loopback interface, on ports that are free now. */
+  public static ClusterDirectory createLocal(Path directory, int controllers, String zooKeeper)
+      throws IOException {
+    checkCount(controllers, zooKeeper);
+    return prepare(directory, freePorts(controllers), zooKeeper)
+        .withAuthority(Authority.DEFAULT_VALIDITY);
+  }
+
+  /** Makes a local cluster for one job. It has no authority, and so is quicker to make. */
+  public static ClusterDirectory createThrowaway(Path directory) throws IOException {
+    ClusterDirectory cluster = prepare(directory, freePorts(1), "");
+    SelfSignedCertificate.write(directory.resolve(CREDENTIALS), "tessera-" + cluster.id);
+    cluster.writeSettings(directory);
+    return cluster;
+  }
+
+  private static List<ControllerPorts> freePorts(int controllers) throws IOException {
+    List<Address> free = new ArrayList<>();
+    for (int port : FreePorts.take(4 * controllers)) {
+      free.add(new Address(Address.LOOPBACK, port));
+    }
+    List<ControllerPorts> ports = new ArrayList<>();
+    for (int i = 0; i < free.size(); i += 4) {
+      ports.add(
+          new ControllerPorts(free.get(i), free.get(i + 1), free.get(i + 2), free.get(i + 3)));
+    }
+    return ports;
+  }
+
+  public static boolean exists(Path directory) {
+    return Files.exists(directory.resolve(SETTINGS));
+  }
+
+  public static ClusterDirectory open(Path directory) throws IOException {
+    Path file = directory.resolve(SETTINGS);
+    if (!exists(directory)) {
+      throw new BadInputException(
+          directory + " is not a cluster directory; make one with cluster up or cluster init");
+    }
+    if (!Files.isReadable(file)) {
+      throw new BadInputException(file + " is not readable; run as the cluster's owner");
+    }
+    Properties settings = DurableFiles.readProperties(file);
+    try {
+      return parse(directory.toAbsolutePath(), settings);
+    } catch (BadInputException e) {
+      throw new BadInputException(file + ": " + e.getMessage());
+    }
+  }
+
+  public Path path() {
+    return path;
+  }
+
+  /** Tells this cluster from any other, at the same addresses or not. */
+  public String id() {
+    return id;
+  }
+
+  public List<ControllerPorts> ports() {
+    return ports;
+  }
+
+  /** The connect string of an existing ensemble, or empty if it is embedded. */
+  public String zooKeeper() {
+    return zooKeeper;
+  }
+
+  /** Each controller's {@code host:port}, in the order of their ids. */
+  public List<String> controllers() {
+    return ports.stream().map(controller -> controller.engine().toString()).toList();
+  }
+
+  /** Where the controller with this id listens. An id that the cluster lacks is bad input. */
+  public ControllerPorts portsOf(int controller) {
+    if (controller < 0 || controller >= ports.size()) {
+      throw new BadInputException(
+          "this cluster's controllers have ids 0 to " + (ports.size() - 1) + ", not " + controller);
+    }
+    return ports.get(controller);
+  }
+
+  /** Whether every controller is reached on loopback, so that all processes share one machine. */
+  public boolean onLoopback() {
+    return ports.stream().allMatch(controller -> controller.engine().loopback());
+  }
+
+  /** Always the same object, so that all connections of a process learn of a revocation. */
+  public synchronized Credentials credentials() throws IOException {
+    if (credentials == null) {
+      credentials = new Credentials(path.resolve(CREDENTIALS));
+    }
+    return credentials;
+  }
+
+  /** Empty if this copy of the directory does not have it. */
+  public Optional<Authority> authority() {
+    return Optional.of(new Authority(path.resolve(AUTHORITY), id)).filter(Authority::exists);
+  }
+
+  /** Refuses a copy of the directory that does not have the authority. */
+  public Authority requireAuthority() throws IOException {
+    String advice =
+        credentials().current().authority().isPresent()
+            ? "use the directory that \"cluster init\" or \"cluster up\" made"
+            : "stop the cluster, and give it one with \"tessera cluster renew\"";
+    return authority()
+        .orElseThrow(
+            () -> new BadInputException(path + " has no certificate authority; " + advice));
+  }
+
+  /**
+   * Writes a directory for this cluster with new credentials, and without the authority. If it was
+   * written before, its credentials are replaced, and processes that use it take up the new ones.
+   */
+  public Authority.Grant grant(String name, Role role, Duration validity, Path output)
+      throws IOException {
+    Authority authority = requireAuthority();
+    checkGrantable(output, role);
+    Authority.Grant grant = authority.issue(name, role, validity, output.resolve(CREDENTIALS));
+    if (role == Role.NODE) {
+      writeSecret(output, credentials().secret());
+      Path zooKeeperSettings = path.resolve(ZOOKEEPER_SETTINGS);
+      if (Files.exists(zooKeeperSettings)) {
+        DurableFiles.write(output.resolve(ZOOKEEPER_SETTINGS), Files.readString(zooKeeperSettings));
+      }
+    }
+    writeSettings(output);
+    return grant;
+  }
+
+  /** Replaces this directory's own credentials. A cluster that has no authority gets one. */
+  public Authority.Grant renew(Duration validity) throws IOException {
+    if (credentials().current().authority().isEmpty() && authority().isEmpty()) {
+      // What was derived from the shared key stays as it is, so the record can still be read.
+      writeSecret(path, credentials().secret());
+      new Authority(path.resolve(AUTHORITY), id).create();
+    }
+    return requireAuthority().issue(NODES, Role.NODE, validity, path.resolve(CREDENTIALS));
+  }
+
+  private void checkGrantable(Path output, Role role) throws IOException {
+    if (!exists(output)) {
+      if (Files.exists(output) && !isEmptyDirectory(output)) {
+        throw new BadInputException(output + " is not empty; choose another --output");
+      }
+      return;
+    }
+    if (!open(output).id.equals(id)) {
+      throw new BadInputException(output + " is for another cluster; choose another --output");
+    }
+    boolean forNodes = Files.exists(output.resolve(CREDENTIALS).resolve(Credentials.SECRET_FILE));
+    if (forNodes && role != Role.NODE) {
+      throw new BadInputException(
+          output + " holds what only nodes may have; choose another --output for a client");
+    }
+  }
+
+  private static boolean isEmptyDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return false;
+    }
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.findAny().isEmpty();
+    }
+  }
+
+  /**
+   * ZooKeeper's own client properties for an existing ensemble. The record holds jars that nodes
+   * will run, so it leaves the machine without TLS only if these say so outright.
+   */
+  public Properties zooKeeperSettings() throws IOException {
+    Path file = path.resolve(ZOOKEEPER_SETTINGS);
+    Properties settings = Files.exists(file) ? DurableFiles.readProperties(file) : new Properties();
+    String secure = settings.getProperty(ZOOKEEPER_SECURE, "").strip();
+    boolean nearby = servers(zooKeeper).stream().allMatch(Address::loopback);
+    if (!secure.matches(nearby ? "true|false|" : "true|false")) {
+      throw new BadInputException(
+          "%s would be reached without TLS; in %s, set %s=true and its key stores, or =false to allow plain text"
+              .formatted(zooKeeper, file, ZOOKEEPER_SECURE));
+    }
+    settings.setProperty(ZOOKEEPER_SECURE, String.valueOf(secure.equals("true")));
+    return settings;
+  }
+
+  private static ClusterDirectory parse(Path directory, Properties settings) {
+    String format = take(settings, "format");
+    if (!format.equals(FORMAT)) {
+      throw new BadInputException(
+          "format " + format + " is not " + FORMAT + "; use the version of Tessera that made it");
+    }
+    String id = take(settings, "id");
+    // Earlier builds wrote this setting, which the addresses make needless.
+    settings.remove("local");
+    String zooKeeper = take(settings, "zookeeper");
+    List<ControllerPorts> ports = new ArrayList<>();
+    while (settings.containsKey("controller." + ports.size())) {
+      ports.add(ControllerPorts.parse(take(settings, "controller." + ports.size())));
+    }
+    if (!settings.isEmpty()) {
+      throw new BadInputException(
+          "unknown settings " + new TreeSet<>(settings.stringPropertyNames()));
+    }
+    checkCount(ports.size(), zooKeeper);
+    return new ClusterDirectory(directory, id, List.copyOf(ports), zooKeeper);
+  }
+
+  private static String take(Properties settings, String name) {
+    if (settings.remove(name) instanceof String value) {
+      return value.strip();
+    }
+    throw new BadInputException("the setting " + name + " is missing");
+  }
+
+  private static void checkCount(int controllers, String zooKeeper) {
+    if (zooKeeper.isEmpty() && controllers != 1 && controllers != 3 && controllers != 5) {
+      throw new BadInputException(
+          "controllers decide by majority, so give 1, 3 or 5 of them, not " + controllers);
+    }
+    if (controllers < 1) {
+      throw new BadInputException("a cluster needs at least one controller");
+    }
+  }
+
+  /** The servers of a connect string, which may end in a path that is their root. */
+  private static List<Address> servers(String zooKeeper) {
+    int root = zooKeeper.indexOf('/');
+    if (root >= 0 && !zooKeeper.substring(root).matches("/|(/[^/\\\\]+)+")) {
+      throw new BadInputException("expected HOST:PORT,...[/PATH], found \"" + zooKeeper + "\"");
+    }
+    String list = root < 0 ? zooKeeper : zooKeeper.substring(0, root);
+    return Stream.of(list.split(",", -1)).map(Address::parse).toList();
+  }
+
+  /** Checks the arguments, and makes the empty directory. */
+  private static ClusterDirectory prepare(
+      Path directory, List<ControllerPorts> ports, String zooKeeper) throws IOException {
+    checkCount(ports.size(), zooKeeper);
+    if (!zooKeeper.isEmpty()) {
+      var _ = servers(zooKeeper);
+    }
+    if (exists(directory)) {
+      throw new BadInputException(directory + " already holds a cluster; choose another directory");
+    }
+    if (Files.exists(directory) && !Files.isDirectory(directory)) {
+      throw new BadInputException(directory + " is not a directory");
+    }
+    String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+    Files.createDirectories(directory);
+    return new ClusterDirectory(directory.toAbsolutePath(), id, List.copyOf(ports), zooKeeper);
+  }
+
+  private ClusterDirectory withAuthority(Duration validity) throws IOException {
+    Authority authority = new Authority(path.resolve(AUTHORITY), id);
+    authority.create();
+    authority.issue(NODES, Role.NODE, validity, path.resolve(CREDENTIALS));
+    byte[] secret = new byte[SECRET_BYTES];
+    new SecureRandom().nextBytes(secret);
+    writeSecret(path, secret);
+    writeSettings(path);
+    return this;
+  }
+
+  private static void writeSecret(Path directory, byte[] secret) throws IOException {
+    Pem.write(
+        directory.resolve(CREDENTIALS).resolve(Credentials.SECRET_FILE), "TESSERA SECRET", secret);
+  }
+
+  /** Called last, so that a directory with settings always has its credentials. */
+  private void writeSettings(Path directory) throws IOException {
+    StringBuilder text = new StringBuilder("# Keep this file the same on every machine.\n");
+    text.append("format=").append(FORMAT).append("\nid=").append(id);
+    text.append("\nzookeeper=").append(zooKeeper);
+    text.append("\n# For workers and clients; then replication, election and witness.\n");
+    for (int i = 0; i < ports.size(); i++) {
+      text.append("controller.").append(i).append('=').append(ports.get(i)).append('\n');
+    }
+    DurableFiles.write(directory.resolve(SETTINGS), text.toString());
+  }
+}

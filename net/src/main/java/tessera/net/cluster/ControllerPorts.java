@@ -1,0 +1,78 @@
+package tessera.net.cluster;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import tessera.api.BadInputException;
+
+/**
+ * Where one controller listens. Only the other controllers use the last three, and only when
+ * ZooKeeper is embedded in more than one.
+ *
+ * @param engine for workers and clients
+ * @param quorum ZooKeeper's replication
+ * @param election ZooKeeper's votes
+ * @param witness answers a restarted member's questions
+ */
+public record ControllerPorts(Address engine, Address quorum, Address election, Address witness) {
+  /** Far from the round numbers that people pick for their other ports. */
+  private static final int FIRST_OFFSET = 611;
+
+  private static final int OFFSET_STEP = 11;
+
+  /** Some systems hand out ephemeral ports from here up. */
+  private static final int LOW_PORTS_END = 16_384;
+
+  /** Gives each controller three more ports near its own, all distinct on any one host. */
+  static List<ControllerPorts> derive(List<Address> engines) {
+    Set<Address> taken = new HashSet<>();
+    for (Address engine : engines) {
+      if (engine.port() == 0) {
+        throw new BadInputException("controller " + engine + " needs a fixed port");
+      }
+      if (!taken.add(engine)) {
+        throw new BadInputException("controller " + engine + " is listed twice");
+      }
+    }
+    List<ControllerPorts> derived = new ArrayList<>();
+    for (Address engine : engines) {
+      derived.add(
+          new ControllerPorts(
+              engine, near(engine, 0, taken), near(engine, 1, taken), near(engine, 2, taken)));
+    }
+    return derived;
+  }
+
+  private static Address near(Address engine, int index, Set<Address> taken) {
+    int end = engine.port() < LOW_PORTS_END ? LOW_PORTS_END : Address.HIGHEST_PORT + 1;
+    for (int offset = FIRST_OFFSET + index * OFFSET_STEP; ; offset++) {
+      int above = engine.port() + offset;
+      Address candidate = engine.withPort(above < end ? above : engine.port() - offset);
+      if (taken.add(candidate)) {
+        return candidate;
+      }
+    }
+  }
+
+  public List<Address> all() {
+    return List.of(engine, quorum, election, witness);
+  }
+
+  static ControllerPorts parse(String text) {
+    String[] parts = text.trim().split(" +", -1);
+    if (parts.length != 4) {
+      throw new BadInputException("expected four addresses, found \"" + text + "\"");
+    }
+    return new ControllerPorts(
+        Address.parse(parts[0]),
+        Address.parse(parts[1]),
+        Address.parse(parts[2]),
+        Address.parse(parts[3]));
+  }
+
+  @Override
+  public String toString() {
+    return engine + " " + quorum + " " + election + " " + witness;
+  }
+}

@@ -1,0 +1,165 @@
+package tessera.net.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.BadInputException;
+import tessera.core.wire.Identity;
+
+/**
+ * Who this process is, and whom it trusts: its key, its certificate, the cluster's authority, and
+ * the certificates that it knows to be revoked. The key and certificate can be replaced on disk
+ * while the process runs; see {@link #reload}. Safe for any thread.
+ */
+public final class Credentials {
+  static final String SECRET_FILE = "secret.pem";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
+
+  private final Path folder;
+  private final RevocationList revoked = new RevocationList();
+
+  /** A signature takes milliseconds to check. Only certificates that passed are kept. */
+  private final Map<X509Certificate, Identity> verified = new ConcurrentHashMap<>();
+
+  private volatile KeyMaterial current;
+  private String lastComplaint = "";
+
+  Credentials(Path folder) throws IOException {
+    this.folder = folder;
+    current = KeyMaterial.read(folder);
+    verified.put(current.certificate(), current.identity());
+  }
+
+  /** Has the JDK compute its tables for the curve, which is most of the cost of a first key. */
+  public static void warm() {
+    var _ = KeyMaterial.newKeys();
+  }
+
+  public KeyMaterial current() {
+    return current;
+  }
+
+  public Identity identity() {
+    return current.identity();
+  }
+
+  public RevocationList revoked() {
+    return revoked;
+  }
+
+  /** What a certificate says, if the cluster's authority signed it. It may since have lapsed. */
+  public Identity verify(X509Certificate certificate) throws CertificateException {
+    Identity known = verified.get(certificate);
+    if (known != null) {
+      return known;
+    }
+    try {
+      // With no authority there is only this process's own certificate, which is known.
+      certificate.verify(current.authority().orElseThrow(CertificateException::new).getPublicKey());
+    } catch (GeneralSecurityException e) {
+      throw new CertificateException("the peer has the credentials of another cluster", e);
+    }
+    Identity identity =
+        Certificates.identity(certificate)
+            .orElseThrow(() -> new CertificateException("the peer's certificate has no role"));
+    verified.put(certificate, identity);
+    return identity;
+  }
+
+  /** Whether a certificate that was once good has expired or been revoked. */
+  public boolean hasLapsed(Identity identity) {
+    return revoked.contains(identity.serial()) || identity.hasExpired(Instant.now());
+  }
+
+  /** Why the cluster no longer accepts this process's own certificate, if it does not. */
+  public Optional<String> refusal() {
+    Identity own = identity();
+    if (!hasLapsed(own)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "the credentials in %s %s; get new ones with \"tessera cluster %s\""
+            .formatted(
+                folder,
+                revoked.contains(own.serial()) ? "were revoked" : "expired at " + own.expiry(),
+                own.isNode() ? "renew" : "grant"));
+  }
+
+  /** Refuses credentials with which a node could not join. */
+  public void requireNode() {
+    requireNodeRole("run a node");
+    if (identity().hasExpired(Instant.now())) {
+      throw new BadInputException(refusal().orElseThrow());
+    }
+  }
+
+  /**
+   * Random bytes that all nodes share and no client has. They outlast a change of keys, so the
+   * dashboard's token and the password for an external ZooKeeper are derived from them.
+   */
+  public byte[] secret() throws IOException {
+    requireNodeRole("read the nodes' secret");
+    Path file = folder.resolve(SECRET_FILE);
+    return current.authority().isEmpty() && !Files.exists(file)
+        ? current.key().getEncoded()
+        : Pem.read(file);
+  }
+
+  private void requireNodeRole(String action) {
+    if (!identity().isNode()) {
+      throw new BadInputException(
+          "the credentials in %s have the role %s, and it takes the role node to %s"
+              .formatted(folder, identity().role().label(), action));
+    }
+  }
+
+  /**
+   * Uses the folder's key and certificate for new connections, if they have been replaced. Files
+   * that are half copied, or that are no replacement for the present ones, are ignored.
+   */
+  public synchronized void reload() {
+    try {
+      Path file = folder.resolve(KeyMaterial.CERTIFICATE_FILE);
+      if (!Files.exists(file)) {
+        return;
+      }
+      KeyMaterial found = KeyMaterial.read(folder);
+      if (found.certificate().equals(current.certificate()) && found.key().equals(current.key())) {
+        return;
+      }
+      Identity next = verify(found.certificate());
+      if (!found.keyMatches()) {
+        complain("the key is not the certificate's");
+      } else if (next.isNode() != identity().isNode()) {
+        complain("the new ones have the role " + next.role().label());
+      } else if (hasLapsed(next)) {
+        complain("the new ones have expired or were revoked");
+      } else {
+        current = new KeyMaterial(found.key(), found.certificate(), current.authority(), next);
+        lastComplaint = "";
+        LOG.info("now using the credentials {}, valid until {}", next.serialText(), next.expiry());
+      }
+    } catch (CertificateException _) {
+      complain("the new ones are not from this cluster's authority");
+    } catch (IOException | BadInputException e) {
+      complain(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void complain(String reason) {
+    if (!reason.equals(lastComplaint)) {
+      lastComplaint = reason;
+      LOG.warn("{} has changed, but the credentials in use are kept: {}", folder, reason);
+    }
+  }
+}

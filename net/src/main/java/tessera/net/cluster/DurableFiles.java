@@ -1,0 +1,79 @@
+package tessera.net.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.channels.FileChannel;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HexFormat;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.zip.CRC32C;
+import tessera.api.BadInputException;
+
+/** Small files that say who a cluster or a node is. Only their owner can read them. */
+public final class DurableFiles {
+  private DurableFiles() {}
+
+  /** After a loss of power the file is as it was before, or whole. */
+  public static void write(Path file, String text) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + ".draft");
+    Files.deleteIfExists(draft);
+    Files.createFile(
+        draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(draft, text);
+    sync(draft);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    sync(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+  }
+
+  /** Makes a directory, or takes one that is there, which only its owner can enter. */
+  static void createPrivateDirectory(Path directory) throws IOException {
+    Files.createDirectories(directory);
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+  }
+
+  /** Writes one line, and after it a line with its checksum. */
+  public static void writeSealed(Path file, String line) throws IOException {
+    write(file, sealed(line));
+  }
+
+  /** The line that {@link #writeSealed} wrote; empty if the file is missing or damaged. */
+  public static Optional<String> readSealed(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    String text = new String(Files.readAllBytes(file), UTF_8);
+    return text.lines().findFirst().filter(line -> sealed(line).equals(text));
+  }
+
+  private static String sealed(String line) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(line.getBytes(UTF_8));
+    return line + "\nchecksum=" + HexFormat.of().toHexDigits((int) checksum.getValue()) + "\n";
+  }
+
+  /** Forces a file's content, or a directory's names, to the disk. */
+  public static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  public static Properties readProperties(Path file) throws IOException {
+    Properties properties = new Properties();
+    try (Reader reader = Files.newBufferedReader(file, UTF_8)) {
+      properties.load(reader);
+    } catch (IllegalArgumentException | CharacterCodingException e) {
+      throw new BadInputException(file + " is damaged: " + e.getMessage());
+    }
+    return properties;
+  }
+}

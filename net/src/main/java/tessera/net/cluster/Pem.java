@@ -1,0 +1,71 @@
+package tessera.net.cluster;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import tessera.api.BadInputException;
+
+/** Files of one key, certificate or secret each, in the text form of RFC 7468. */
+final class Pem {
+  static final String KEY = "PRIVATE KEY";
+  static final String CERTIFICATE = "CERTIFICATE";
+
+  private Pem() {}
+
+  static void write(Path file, String label, byte[] encoded) throws IOException {
+    String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(encoded);
+    DurableFiles.write(
+        file, "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n");
+  }
+
+  static byte[] read(Path file) throws IOException {
+    try {
+      StringBuilder body = new StringBuilder();
+      for (String line : Files.readAllLines(file)) {
+        if (!line.startsWith("-----")) {
+          body.append(line.strip());
+        }
+      }
+      return Base64.getDecoder().decode(body.toString());
+    } catch (NoSuchFileException _) {
+      throw new BadInputException(file + " is missing; copy the whole cluster directory");
+    } catch (AccessDeniedException _) {
+      throw new BadInputException(file + " is not readable; run as its owner");
+    } catch (IllegalArgumentException | CharacterCodingException _) {
+      throw damaged(file);
+    }
+  }
+
+  static PrivateKey readKey(Path file) throws IOException {
+    try {
+      return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(read(file)));
+    } catch (GeneralSecurityException _) {
+      throw damaged(file);
+    }
+  }
+
+  static X509Certificate readCertificate(Path file) throws IOException {
+    try {
+      return (X509Certificate)
+          CertificateFactory.getInstance("X.509")
+              .generateCertificate(new ByteArrayInputStream(read(file)));
+    } catch (GeneralSecurityException _) {
+      throw damaged(file);
+    }
+  }
+
+  static BadInputException damaged(Path file) {
+    return new BadInputException(file + " is damaged; copy the cluster directory again");
+  }
+}

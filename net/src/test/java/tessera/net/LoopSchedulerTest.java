@@ -1,0 +1,42 @@
+package tessera.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class LoopSchedulerTest {
+  private final CompletableFuture<Throwable> broken = new CompletableFuture<>();
+  private final LoopScheduler scheduler = new LoopScheduler(broken::complete);
+
+  @AfterEach
+  void close() {
+    scheduler.close();
+  }
+
+  @Test
+  void whatEscapesAnActionIsReported() throws Exception {
+    scheduler.schedule(Duration.ofMillis(1), () -> scheduler.await(new CompletableFuture<>()));
+    assertThat(broken.get()).hasMessageContaining("must never wait");
+  }
+
+  @Test
+  void anInterruptBreaksATaskOutOfBlockingEvenBeforeItBegins() throws Exception {
+    CompletableFuture<Void> interrupted = new CompletableFuture<>();
+    Runnable blocking =
+        () -> {
+          try {
+            new CountDownLatch(1).await();
+          } catch (InterruptedException e) {
+            interrupted.complete(null);
+          }
+        };
+    scheduler.start("blocking", blocking).interrupt();
+    interrupted.get();
+  }
+}

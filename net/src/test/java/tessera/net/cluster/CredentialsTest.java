@@ -1,0 +1,148 @@
+package tessera.net.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.KeyPair;
+import java.security.cert.CertPathValidator;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXParameters;
+import java.security.cert.TrustAnchor;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.core.wire.Identity;
+import tessera.core.wire.Role;
+
+class CredentialsTest {
+  private static final Duration DAY = Duration.ofDays(1);
+
+  @TempDir Path work;
+  private ClusterDirectory cluster;
+
+  @BeforeEach
+  void create() throws IOException {
+    cluster = ClusterDirectory.createLocal(work.resolve("cluster"), 1, "");
+  }
+
+  @Test
+  void clientGetsAStandardCertificateAndNothingOfTheNodes() throws Exception {
+    Files.writeString(cluster.path().resolve("zookeeper.properties"), "password=secret");
+    Credentials client = grant("client", Role.UPDATE);
+    try (Stream<Path> files = Files.walk(work.resolve("client"))) {
+      assertThat(files.filter(Files::isRegularFile).map(file -> file.getFileName().toString()))
+          .containsExactlyInAnyOrder(
+              "cluster.properties", "authority.pem", "certificate.pem", "key.pem");
+    }
+    KeyMaterial own = client.current();
+    assertThat(own.key()).isNotEqualTo(cluster.credentials().current().key());
+    assertThat(cluster.credentials().verify(own.certificate()).role()).isEqualTo(Role.UPDATE);
+    PKIXParameters trust =
+        new PKIXParameters(Set.of(new TrustAnchor(own.authority().orElseThrow(), null)));
+    trust.setRevocationEnabled(false);
+    CertPathValidator.getInstance("PKIX")
+        .validate(
+            CertificateFactory.getInstance("X.509").generateCertPath(List.of(own.certificate())),
+            trust);
+    assertThatThrownBy(client::requireNode).hasMessageContaining("have the role update");
+    assertThatThrownBy(client::secret).hasMessageContaining("have the role update");
+    assertThatThrownBy(() -> ClusterDirectory.open(work.resolve("client")).renew(DAY))
+        .hasMessageContaining("has no certificate authority");
+  }
+
+  @Test
+  void onlyTheAuthoritysKeyMakesANode() throws Exception {
+    KeyMaterial client = grant("client", Role.SUBMIT).current();
+    KeyPair keys = KeyMaterial.newKeys();
+    var content =
+        new CertificateSigner.Content(
+            Certificates.subject("nodes", "node", cluster.id()),
+            keys.getPublic(),
+            7,
+            Instant.now().plus(DAY),
+            CertificateSigner.Usage.CLIENT_AND_SERVER);
+    Path file = work.resolve("forged.pem");
+    var issuer = client.certificate().getIssuerX500Principal();
+    Pem.write(file, Pem.CERTIFICATE, SignerLoader.signer().sign(content, issuer, client.key()));
+    for (var certificate : List.of(Pem.readCertificate(file), client.authority().orElseThrow())) {
+      assertThatThrownBy(() -> cluster.credentials().verify(certificate))
+          .isInstanceOf(CertificateException.class);
+    }
+  }
+
+  @Test
+  void grantNeverOverwritesWhatIsNotAnEarlierGrant() throws IOException {
+    Path other = ClusterDirectory.createLocal(work.resolve("other"), 1, "").path();
+    assertThatThrownBy(() -> cluster.grant("x", Role.READ, DAY, other))
+        .hasMessageContaining("another cluster");
+    assertThatThrownBy(() -> cluster.grant("x", Role.READ, DAY, cluster.path()))
+        .hasMessageContaining("only nodes may have");
+    assertThatThrownBy(() -> cluster.grant("x", Role.READ, DAY, work))
+        .hasMessageContaining("not empty");
+    assertThatThrownBy(() -> cluster.grant("x,OU=node", Role.READ, DAY, work.resolve("x")))
+        .hasMessageContaining("--name");
+    assertThat(cluster.requireAuthority().issued()).hasSize(1);
+  }
+
+  @Test
+  void halfCopiedOrUnsuitableFilesAreIgnoredUntilTheReplacementIsWhole() throws IOException {
+    Credentials running = grant("machine", Role.NODE);
+    Identity first = running.identity();
+    Identity next = grant("next", Role.NODE).identity();
+    grant("client", Role.SUBMIT);
+    ClusterDirectory.createLocal(work.resolve("other"), 1, "");
+    for (String source : List.of("client", "other", "next")) {
+      for (String file : List.of("certificate.pem", "key.pem")) {
+        assertThat(running.identity()).isEqualTo(first);
+        Files.copy(
+            work.resolve(source + "/credentials/" + file),
+            work.resolve("machine/credentials/" + file),
+            StandardCopyOption.REPLACE_EXISTING);
+        running.reload();
+      }
+    }
+    assertThat(running.identity()).isEqualTo(next);
+    assertThat(running.secret()).isEqualTo(cluster.credentials().secret());
+  }
+
+  @Test
+  void clusterWithOneSharedKeyGetsAnAuthorityAndKeepsItsSecret() throws Exception {
+    ClusterDirectory old = ClusterDirectory.createThrowaway(work.resolve("old"));
+    byte[] secret = old.credentials().secret();
+    assertThatThrownBy(() -> old.grant("x", Role.READ, DAY, work.resolve("x")))
+        .hasMessageContaining("tessera cluster renew");
+    old.renew(DAY);
+    Credentials restarted = ClusterDirectory.open(old.path()).credentials();
+    assertThat(restarted.secret()).isEqualTo(secret);
+    assertThatThrownBy(() -> restarted.verify(old.credentials().current().certificate()))
+        .isInstanceOf(CertificateException.class);
+  }
+
+  @Test
+  void nodeRemembersRevocationsThroughARestart() throws IOException {
+    Path file = work.resolve("revoked");
+    RevocationList before = new RevocationList();
+    before.keepIn(file);
+    before.addAll(List.of(7L, Long.MAX_VALUE));
+    await().until(() -> Files.exists(file));
+    RevocationList after = new RevocationList();
+    after.keepIn(file);
+    assertThat(after.all()).containsExactlyInAnyOrder(7L, Long.MAX_VALUE);
+  }
+
+  private Credentials grant(String name, Role role) throws IOException {
+    cluster.grant(name, role, DAY, work.resolve(name));
+    return ClusterDirectory.open(work.resolve(name)).credentials();
+  }
+}

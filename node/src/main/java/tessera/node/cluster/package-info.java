@@ -1,2 +1,0 @@
-/** The cluster directory: where the controllers are, and the credentials that admit a peer. */
-package tessera.node.cluster;

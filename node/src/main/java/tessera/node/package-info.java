@@ -1,2 +1,0 @@
-/** The real processes: each hands the engine its threads, network, files and record. */
-package tessera.node;

@@ -1,0 +1,140 @@
+package tessera.server;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.coordinator.ControllerNode;
+import tessera.core.coordinator.ControllerSettings;
+import tessera.core.shuffle.ShuffleSettings;
+import tessera.core.spi.Environment;
+import tessera.core.spi.Launcher;
+import tessera.core.spi.MetadataStore;
+import tessera.core.spi.Scheduler;
+import tessera.core.task.Ticks;
+import tessera.net.cluster.Address;
+import tessera.net.cluster.ClusterDirectory;
+import tessera.net.cluster.PortRange;
+import tessera.server.ensemble.EmbeddedEnsemble;
+import tessera.server.metadata.Ensemble;
+import tessera.server.metadata.ExistingEnsemble;
+import tessera.server.metadata.Leadership;
+
+/** A controller on real threads, sockets and disks, with its member of ZooKeeper. */
+public final class ControllerProcess extends NodeProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(ControllerProcess.class);
+
+  /**
+   * How to run a controller.
+   *
+   * @param id its place in the cluster directory's list, from 0
+   * @param listen the host to bind; if empty, every interface unless its address is loopback
+   * @param dashboard the URL that status reports, or empty
+   */
+  public record Options(
+      ClusterDirectory cluster, Path state, int id, String listen, String dashboard) {}
+
+  private ControllerProcess(StateDirectory state, ClusterDirectory cluster) throws IOException {
+    super(state, cluster.credentials(), networkThreads());
+  }
+
+  /** With few cores, the loop moves the bytes itself. */
+  private static int networkThreads() {
+    return Runtime.getRuntime().availableProcessors() > 2 ? 2 : 0;
+  }
+
+  private static String listenHost(Options options, Address own) {
+    if (!options.listen().isEmpty()) {
+      return options.listen();
+    }
+    return own.loopback() ? own.host() : Address.EVERY_INTERFACE;
+  }
+
+  /** Returns once the controller listens. It leads or stands by as ZooKeeper then decides. */
+  public static ControllerProcess start(Options options) throws IOException {
+    Warmup.begin();
+    ClusterDirectory cluster = options.cluster();
+    Address address = cluster.portsOf(options.id()).engine();
+    String host = listenHost(options, address);
+    String name = "controller-" + options.id();
+    cluster.credentials().requireNode();
+    StateDirectory state = StateDirectory.lock(options.state());
+    state.claim(cluster.id(), "controller", name, () -> name);
+    state.startLog();
+    state.keep(cluster.credentials().revoked());
+
+    // ZooKeeper and TLS each take a while to load, so they load side by side.
+    Ensemble ensemble =
+        cluster.zooKeeper().isEmpty()
+            ? EmbeddedEnsemble.start(cluster, options.id(), host, state.path(), NodeProcess::halt)
+            : ExistingEnsemble.start(cluster, NodeProcess::halt);
+    ControllerProcess process = new ControllerProcess(state, cluster);
+    process.admitClients();
+    Environment environment = process.listen(address.withHost(host), address.host());
+    Launcher launcher =
+        process.launcher(
+            new ChildProcess.Settings(
+                cluster.path(), state.path(), host, address.host(), PortRange.ANY, 1));
+    ControllerSettings settings =
+        new ControllerSettings(
+            name,
+            new SecureRandom().nextLong(),
+            ProcessHandle.current().pid(),
+            state.path().toString(),
+            options.dashboard(),
+            cluster.controllers());
+
+    Candidate candidate = new Candidate(ensemble);
+    process
+        .scheduler()
+        .post(
+            () ->
+                candidate.start(
+                    new ControllerNode(
+                        environment, launcher, settings, ShuffleSettings.DEFAULT, ensemble),
+                    process.scheduler()));
+    new Leadership(ensemble, process.scheduler(), candidate).start(NodeProcess::halt);
+    LOG.info("{} listens at {}", name, process.address());
+    return process;
+  }
+
+  /** The node, which is made on the loop before anything else runs there. */
+  private static final class Candidate implements Leadership.Candidate {
+    private static final int MOST_TICKS_ALONE = 5 * Ticks.PER_SECOND;
+
+    private final CompletableFuture<ControllerNode> node = new CompletableFuture<>();
+    private final Ensemble ensemble;
+    private int ticksAlone;
+
+    Candidate(Ensemble ensemble) {
+      this.ensemble = ensemble;
+    }
+
+    void start(ControllerNode made, Scheduler scheduler) {
+      node.complete(made);
+      made.start();
+      Ticks.every(scheduler, this::tick);
+    }
+
+    /** A leader that reaches only its ensemble would keep the seat, and stop all work. */
+    private void tick() {
+      ticksAlone = node.resultNow().leadsNobody() ? ticksAlone + 1 : 0;
+      if (ticksAlone == MOST_TICKS_ALONE) {
+        ticksAlone = 0;
+        ensemble.standAside();
+      }
+    }
+
+    @Override
+    public void lead(MetadataStore metadata) {
+      node.resultNow().lead(metadata);
+    }
+
+    @Override
+    public void standBy() {
+      node.resultNow().standBy();
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package tessera.server;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.logging.ConsoleHandler;
+import java.util.logging.FileHandler;
+import java.util.logging.Formatter;
+import java.util.logging.Handler;
+import java.util.logging.Level;
+import java.util.logging.LogRecord;
+import java.util.logging.Logger;
+import tessera.core.process.LogFile;
+import tessera.server.child.ChildLog;
+
+/** Where SLF4J's messages go. The property {@code tessera.log} is warn, info or debug. */
+final class Logs {
+  private static final long FILE_BYTES = 16 << 20;
+  private static final int FILES = 2;
+
+  /** The JDK holds loggers weakly, and would forget their levels. */
+  private static final List<Logger> CONFIGURED = new ArrayList<>();
+
+  private Logs() {}
+
+  /** For a command: only warnings, to standard error. */
+  static synchronized void toConsole() {
+    if (CONFIGURED.isEmpty()) {
+      removeHandlers();
+      add(new ConsoleHandler());
+      setLevels("warn");
+    }
+  }
+
+  /** For a driver, an executor or a sidecar: to its node, and nowhere else. */
+  static synchronized void toParent() {
+    removeHandlers();
+    add(ChildLog.handler());
+    setLevels("info");
+  }
+
+  private static void removeHandlers() {
+    Logger root = Logger.getLogger("");
+    for (Handler handler : root.getHandlers()) {
+      root.removeHandler(handler);
+    }
+  }
+
+  /** For a node: also to {@code tessera.log.0} in its state directory, and one older file. */
+  static synchronized void toConsoleAnd(Path directory) throws IOException {
+    toConsole();
+    setLevels("info");
+    String pattern = directory.resolve(LogFile.NAME).toString().replace("%", "%%");
+    Handler file = new FileHandler(pattern, FILE_BYTES, FILES, true);
+    file.setEncoding(StandardCharsets.UTF_8.name());
+    add(file);
+  }
+
+  private static void add(Handler handler) {
+    handler.setLevel(Level.ALL);
+    handler.setFormatter(new Line());
+    Logger.getLogger("").addHandler(handler);
+  }
+
+  private static void setLevels(String fallback) {
+    String choice = System.getProperty("tessera.log", fallback);
+    boolean debug = choice.equals("debug");
+    setLevel("", Level.WARNING);
+    setLevel(LogFile.PRINTED, Level.INFO);
+    setLevel("tessera", debug ? Level.FINE : choice.equals("info") ? Level.INFO : Level.WARNING);
+    // gRPC warns, with a stack trace, of every stream that a crawler breaks, which would let one
+    // fill the log.
+    setLevel("io.grpc.netty", debug ? Level.INFO : Level.SEVERE);
+    // ZooKeeper warns, with a stack trace, of every attempt to reach a member that is down.
+    setLevel("org.apache.zookeeper", debug ? Level.INFO : Level.SEVERE);
+    for (String link : List.of("Learner", "LearnerHandler")) {
+      setLevel("org.apache.zookeeper.server.quorum." + link, debug ? Level.INFO : Level.OFF);
+    }
+  }
+
+  private static void setLevel(String name, Level level) {
+    Logger logger = Logger.getLogger(name);
+    logger.setLevel(level);
+    CONFIGURED.add(logger);
+  }
+
+  private static final class Line extends Formatter {
+    @Override
+    public String format(LogRecord entry) {
+      String source = String.valueOf(entry.getLoggerName());
+      StringWriter line = new StringWriter();
+      line.append(entry.getInstant().truncatedTo(ChronoUnit.MILLIS).toString());
+      line.append(' ').append(entry.getLevel().getName());
+      line.append(' ').append(source.substring(source.lastIndexOf('.') + 1));
+      line.append(": ").append(formatMessage(entry)).append('\n');
+      if (entry.getThrown() != null) {
+        entry.getThrown().printStackTrace(new PrintWriter(line));
+      }
+      return line.toString();
+    }
+  }
+}

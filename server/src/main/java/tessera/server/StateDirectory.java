@@ -1,0 +1,145 @@
+package tessera.server;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+import tessera.api.BadInputException;
+import tessera.net.cluster.DurableFiles;
+import tessera.net.cluster.RevocationList;
+
+/**
+ * One node's disk: locked against a second process, and stamped with its cluster and its name.
+ *
+ * <p>Checkpoints are looked for under a worker's name, so that must outlast damage. The stamp has a
+ * checksum, and is also the name of an empty file, which has no content to damage. With neither,
+ * the directory is stamped as a new one; nothing else in it is trusted without its own checksum.
+ */
+final class StateDirectory implements Closeable {
+  private static final String FORMAT = "2";
+  private static final String OWNER = "owner=";
+
+  private final Path path;
+  private final FileChannel lock;
+  private boolean repaired;
+
+  private StateDirectory(Path path, FileChannel lock) {
+    this.path = path;
+    this.lock = lock;
+  }
+
+  static StateDirectory lock(Path directory) throws IOException {
+    Path path = directory.toAbsolutePath().normalize();
+    if (Files.exists(path) && !Files.isDirectory(path)) {
+      throw new BadInputException(path + " is not a directory");
+    }
+    Files.createDirectories(path);
+    FileChannel lock =
+        FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (!acquire(lock)) {
+      lock.close();
+      throw new BadInputException(
+          path + " is in use by another process; give each node its own state directory");
+    }
+    return new StateDirectory(path, lock);
+  }
+
+  private static boolean acquire(FileChannel lock) throws IOException {
+    try {
+      return lock.tryLock() != null;
+    } catch (OverlappingFileLockException e) {
+      return false;
+    }
+  }
+
+  Path path() {
+    return path;
+  }
+
+  /**
+   * Returns the node's name, after stamping a new directory or checking an old one's stamp.
+   *
+   * @param wantedName empty to take the directory's name, or a fresh one if it has none
+   */
+  String claim(String cluster, String role, String wantedName, Supplier<String> freshName)
+      throws IOException {
+    Path stamp = path.resolve("node.properties");
+    Optional<String> sealed = DurableFiles.readSealed(stamp);
+    Optional<String> known = sealed.isPresent() ? sealed : ownerByFileName();
+    String name;
+    if (known.isPresent()) {
+      name = nameOf(known.get(), cluster, role, wantedName);
+    } else {
+      name = wantedName.isEmpty() ? freshName.get() : wantedName;
+    }
+    if (sealed.isEmpty()) {
+      repaired = Files.exists(stamp);
+      String owner = OWNER + String.join(",", FORMAT, cluster, role, name);
+      Files.write(path.resolve(owner), new byte[0]);
+      DurableFiles.writeSealed(stamp, owner);
+      DurableFiles.sync(Objects.requireNonNullElse(path.getParent(), path));
+    }
+    return name;
+  }
+
+  /** Has this node remember revoked certificates through a restart. */
+  void keep(RevocationList revoked) throws IOException {
+    revoked.keepIn(revokedIn(path));
+  }
+
+  static Path revokedIn(Path state) {
+    return state.resolve("revoked");
+  }
+
+  /** Starts the log here, once the directory is known to be this node's. */
+  void startLog() throws IOException {
+    Logs.toConsoleAnd(path);
+    if (repaired) {
+      LoggerFactory.getLogger(StateDirectory.class)
+          .warn("{}/node.properties was damaged, and is written again; check this disk", path);
+    }
+  }
+
+  private Optional<String> ownerByFileName() throws IOException {
+    try (Stream<Path> files = Files.list(path)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.startsWith(OWNER))
+          .findFirst();
+    }
+  }
+
+  private String nameOf(String owner, String cluster, String role, String wantedName) {
+    String[] fields = owner.split(",", -1);
+    if (fields.length != 4 || !fields[0].equals(OWNER + FORMAT)) {
+      throw new BadInputException(
+          path
+              + " was written by another version of Tessera; use that, or another state directory");
+    }
+    if (!cluster.equals(fields[1])) {
+      throw refusal("belongs to another cluster");
+    }
+    String name = fields[3];
+    if (!role.equals(fields[2]) || !(wantedName.isEmpty() || wantedName.equals(name))) {
+      throw refusal("belongs to " + name);
+    }
+    return name;
+  }
+
+  private BadInputException refusal(String reason) {
+    return new BadInputException(path + " " + reason + "; choose another state directory");
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+}

@@ -1,0 +1,50 @@
+package tessera.server.child;
+
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/**
+ * Takes the stacks of the job's threads while the heap is filling. The thread that finds the heap
+ * full need not be the one that filled it, and the JVM reports the stack of that thread alone.
+ */
+final class HeapGrowthSampler implements Runnable {
+  private static final long PERIOD_NANOS = 10_000_000;
+
+  /** A sample is taken each time that the heap grows by this fraction, once it is half full. */
+  private static final int STEPS = 16;
+
+  private static final int MOST_THREADS = 4;
+
+  private final Consumer<String> samples;
+
+  HeapGrowthSampler(Consumer<String> samples) {
+    this.samples = samples;
+  }
+
+  @Override
+  public void run() {
+    Runtime runtime = Runtime.getRuntime();
+    long max = runtime.maxMemory();
+    for (long low = 0; ; LockSupport.parkNanos(PERIOD_NANOS)) {
+      long used = runtime.totalMemory() - runtime.freeMemory();
+      low = Math.min(low, used);
+      if (used > max / 2 && used - low > max / STEPS) {
+        low = used;
+        samples.accept(stacks());
+      }
+    }
+  }
+
+  private static String stacks() {
+    Thread[] threads = new Thread[Thread.activeCount()];
+    StringBuilder text = new StringBuilder();
+    for (int i = 0, count = Thread.enumerate(threads), taken = 0; i < count; i++) {
+      String name = threads[i].getName();
+      if (CrashReport.runsJobCode(name) && taken++ < MOST_THREADS) {
+        text.append("Shortly before, in ").append(name).append(":\n");
+        text.append(CrashReport.format(threads[i].getStackTrace()));
+      }
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,175 @@
+package tessera.server.ensemble;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.apache.zookeeper.util.ServiceUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.net.LoopScheduler;
+import tessera.net.NettyNetwork;
+import tessera.net.Tls;
+import tessera.net.cluster.Address;
+import tessera.net.cluster.ClusterDirectory;
+import tessera.server.metadata.Ensemble;
+import tessera.server.metadata.Session;
+
+/**
+ * Keeps this controller's ZooKeeper server running. Where ZooKeeper would end the process, as on a
+ * full disk, the server alone is started again until it works.
+ */
+public final class EmbeddedEnsemble implements Ensemble {
+  private static final Logger LOG = LoggerFactory.getLogger(EmbeddedEnsemble.class);
+  private static final Duration TEND_PERIOD = Duration.ofMillis(200);
+  private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
+  private static final int FAILURES_OF_A_DAMAGED_DISK = 3;
+
+  private final ClusterDirectory cluster;
+  private final int id;
+  private final String listenHost;
+  private final DataDirectory data;
+  private final VoteGuard guard;
+  private volatile @Nullable EnsembleMember member;
+  private volatile boolean exitRequested;
+
+  /** Whether the last life ended before it had read the disk. */
+  private boolean unreadable;
+
+  private EmbeddedEnsemble(ClusterDirectory cluster, int id, String listenHost, Path state) {
+    this.cluster = cluster;
+    this.id = id;
+    this.listenHost = listenHost;
+    data = new DataDirectory(state);
+    guard = new VoteGuard(id, cluster.ports().size());
+  }
+
+  /** Starts the server in the background. */
+  public static EmbeddedEnsemble start(
+      ClusterDirectory cluster, int id, String listenHost, Path state, Consumer<Throwable> broken)
+      throws IOException {
+    EmbeddedEnsemble ensemble = new EmbeddedEnsemble(cluster, id, listenHost, state);
+    QuorumTls tls = new QuorumTls(cluster.credentials());
+    ZooKeeperSettings.apply(tls);
+    ServiceUtils.setSystemExitProcedure(_ -> ensemble.exitRequested = true);
+    Thread.ofPlatform()
+        .daemon()
+        .name("zookeeper")
+        .uncaughtExceptionHandler((_, failure) -> broken.accept(failure))
+        .start(ensemble::supervise);
+    if (cluster.ports().size() > 1) {
+      ensemble.startWitness(tls, broken);
+    }
+    return ensemble;
+  }
+
+  /** On a loop of its own, because a leader's loop may be busy when the others need an answer. */
+  private void startWitness(QuorumTls tls, Consumer<Throwable> broken) throws IOException {
+    LoopScheduler scheduler = new LoopScheduler(broken);
+    NettyNetwork network = new NettyNetwork(scheduler, new Tls(cluster.credentials()), 0);
+    Address address = cluster.ports().get(id).witness();
+    network.listen(address.withHost(listenHost), address.host());
+    network.accept(new RecoveryResponder(guard));
+    scheduler.post(new RecoveryRequester(id, cluster.ports(), guard, scheduler, network)::tick);
+    tls.watch(scheduler);
+  }
+
+  @Override
+  public Seat seat() {
+    EnsembleMember current = member;
+    return current == null ? Seat.UNKNOWN : current.seat();
+  }
+
+  @Override
+  public String problem() {
+    return data.writeProblem();
+  }
+
+  @Override
+  public Session connect() throws IOException {
+    return Optional.ofNullable(member)
+        .flatMap(EnsembleMember::leadingServer)
+        .map(LocalSession::new)
+        .orElseThrow(() -> new IOException("this controller's ZooKeeper does not lead"));
+  }
+
+  @Override
+  public String root() {
+    return "/tessera";
+  }
+
+  private void supervise() {
+    int failedStarts = 0;
+    try {
+      while (true) {
+        try {
+          runOneLife();
+          failedStarts = 0;
+          LOG.warn("ZooKeeper stopped, and starts again; is its disk full?");
+        } catch (IOException | RuntimeException e) {
+          LOG.warn("ZooKeeper cannot start, and tries again: {}", rootCause(e).toString());
+          failedStarts++;
+        }
+        boolean writable = data.probe();
+        Thread.sleep(RESTART_DELAY);
+        if (writable && failedStarts >= FAILURES_OF_A_DAMAGED_DISK && replaceDamagedFiles()) {
+          failedStarts = 0;
+        }
+      }
+    } catch (InterruptedException e) {
+      throw new IllegalStateException("nothing interrupts ZooKeeper's supervisor", e);
+    }
+  }
+
+  private void runOneLife() throws IOException, InterruptedException {
+    exitRequested = false;
+    unreadable = false;
+    EnsembleMember life =
+        cluster.ports().size() == 1
+            ? new LoneMember()
+            : new QuorumMember(id, cluster.ports(), listenHost, guard);
+    try {
+      life.begin(data);
+      member = life;
+      while (!exitRequested && life.tend()) {
+        purge();
+        Thread.sleep(TEND_PERIOD);
+      }
+    } finally {
+      member = null;
+      unreadable = guard.memberState().isEmpty();
+      life.end();
+    }
+  }
+
+  private void purge() {
+    try {
+      data.purge();
+    } catch (IOException e) {
+      LOG.debug("cannot purge old snapshots yet: {}", e.toString());
+    }
+  }
+
+  /**
+   * A disk that cannot be read is as good as an empty one, if another member can read its own. The
+   * others need not serve: after a restart of all, they are waiting for this one.
+   */
+  private boolean replaceDamagedFiles() {
+    try {
+      boolean dispensable = guard.othersServe() || (unreadable && guard.heardAnyone());
+      if (dispensable && data.hasRoom()) {
+        LOG.warn("moved ZooKeeper's files to {}; catching up from the others", data.setAside());
+        return true;
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot move ZooKeeper's files aside: {}", e.toString());
+    }
+    return false;
+  }
+
+  private static Throwable rootCause(Throwable failure) {
+    return failure.getCause() == null ? failure : rootCause(failure.getCause());
+  }
+}

@@ -1,0 +1,22 @@
+package tessera.server.ensemble;
+
+import java.io.IOException;
+import java.util.Optional;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import tessera.server.metadata.Ensemble;
+
+/** One life of this controller's ZooKeeper server. */
+interface EnsembleMember {
+  /** Reads the disk and starts to serve, or to look for the other members. */
+  void begin(DataDirectory data) throws IOException, InterruptedException;
+
+  /** The server, while this member has the seat. */
+  Optional<ZooKeeperServer> leadingServer();
+
+  Ensemble.Seat seat();
+
+  /** Is called often. Returns false once the member has stopped, as it does on a failed write. */
+  boolean tend();
+
+  void end();
+}

@@ -1,0 +1,272 @@
+package tessera.server.ensemble;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.Vote;
+import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.apache.zookeeper.server.util.ZxidUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.net.cluster.Address;
+import tessera.net.cluster.ControllerPorts;
+import tessera.server.metadata.Ensemble;
+
+/**
+ * One of three or five ZooKeeper servers, which acts on an election only with its guard's consent.
+ * The controller of the server that leads has the seat: one election serves both, and the writer
+ * sits beside the server that orders its writes.
+ */
+final class QuorumMember extends QuorumPeer implements EnsembleMember {
+  private static final Logger LOG = LoggerFactory.getLogger(QuorumMember.class);
+  private static final int FAST_LEADER_ELECTION = 3;
+  private static final Duration CONSENT_PATIENCE = Duration.ofSeconds(1);
+  private static final Duration FIRST_REPORT = Duration.ofSeconds(3);
+  private static final Duration REPORT_PERIOD = Duration.ofSeconds(30);
+
+  /** A would-be leader gives up if the promises that it asked for take longer than this. */
+  private static final Duration LONGEST_CANDIDACY =
+      Duration.ofMillis(ZooKeeperSettings.TICK_MILLIS * ZooKeeperSettings.CATCH_UP_TICKS)
+          .plusSeconds(1);
+
+  /** After a long cut TCP retries only every minute or two, so a stuck election dials afresh. */
+  private static final Duration REDIAL_PERIOD = Duration.ofSeconds(3);
+
+  private final VoteGuard guard;
+  private volatile @Nullable EpochFile current;
+  private volatile @Nullable EpochFile accepted;
+  private volatile boolean writeFailed;
+  private volatile LogPosition settled = LogPosition.START;
+  private volatile Ensemble.Seat seat = Ensemble.Seat.UNKNOWN;
+  private volatile long lookingSinceNanos = System.nanoTime();
+
+  QuorumMember(int id, List<ControllerPorts> ports, String listenHost, VoteGuard guard)
+      throws IOException {
+    this.guard = guard;
+    Map<Long, QuorumServer> servers = new HashMap<>();
+    boolean everyInterface = listenHost.equals(Address.EVERY_INTERFACE);
+    for (int i = 0; i < ports.size(); i++) {
+      ControllerPorts member = ports.get(i);
+      String host = i == id && !everyInterface ? listenHost : member.engine().host();
+      servers.put(
+          (long) i,
+          new QuorumServer(
+              i,
+              new InetSocketAddress(host, member.quorum().port()),
+              new InetSocketAddress(host, member.election().port())));
+    }
+    setMyid(id);
+    setQuorumVerifier(new PledgedMajority(servers, guard), false);
+    setQuorumListenOnAllIPs(everyInterface);
+    setSslQuorum(true);
+    setElectionType(FAST_LEADER_ELECTION);
+    setTickTime(ZooKeeperSettings.TICK_MILLIS);
+    setSyncLimit(ZooKeeperSettings.SILENCE_TICKS);
+    setInitLimit(ZooKeeperSettings.CATCH_UP_TICKS);
+    setMultiAddressEnabled(false);
+    setMultiAddressReachabilityCheckEnabled(false);
+  }
+
+  @Override
+  public void begin(DataDirectory data) throws IOException, InterruptedException {
+    setTxnFactory(data.open());
+    ObservedDatabase database = new ObservedDatabase(getTxnFactory());
+    setZKDatabase(database);
+    long zxid = database.loadDataBase();
+    data.requireNewestSnapshot(getTxnFactory());
+    noteEpochs(ZxidUtils.getEpochFromZxid(zxid));
+    settle();
+    // It would win every election in which it has the best log or id, and then fail to lead. The
+    // others can hear its log position meanwhile, which they need if they restart.
+    data.awaitWritable();
+    if (getQuorumSize() > 3) {
+      // A member that does not answer may still be counting a promise from this one's last life.
+      guard.awaitEveryone(LONGEST_CANDIDACY);
+    }
+    for (Duration wait = FIRST_REPORT; !guard.awaitWitnesses(wait); wait = REPORT_PERIOD) {
+      LOG.warn(
+          "waiting for the other controllers, of ids {}, which may hold writes that this disk has lost; if one is gone for good, start it again at its address with an empty state directory",
+          guard.unheard());
+    }
+    // Starting reads the disk again, and must not replay it over what has been read.
+    setZKDatabase(new ObservedDatabase(getTxnFactory()));
+    initConfigInZKDatabase();
+    start();
+  }
+
+  /**
+   * A crash can fall between saving a leader's snapshot and noting its epoch, which ZooKeeper takes
+   * for damage. An empty disk has no epochs yet, and gets them here too.
+   */
+  private void noteEpochs(long epoch) throws IOException {
+    Path directory = getTxnFactory().getSnapDir().toPath();
+    EpochFile followed = new EpochFile(directory.resolve(CURRENT_EPOCH_FILENAME), epoch);
+    accepted = new EpochFile(directory.resolve(ACCEPTED_EPOCH_FILENAME), followed.get());
+    current = followed;
+  }
+
+  @Override
+  public long getCurrentEpoch() {
+    return Objects.requireNonNull(current).get();
+  }
+
+  @Override
+  public void setCurrentEpoch(long epoch) throws IOException {
+    write(current, epoch);
+  }
+
+  @Override
+  public long getAcceptedEpoch() {
+    return Objects.requireNonNull(accepted).get();
+  }
+
+  /** ZooKeeper answers a failure by holding another election, so the member must be stopped. */
+  private void write(@Nullable EpochFile file, long epoch) throws IOException {
+    try {
+      Objects.requireNonNull(file).set(epoch);
+    } catch (IOException e) {
+      writeFailed = true;
+      throw e;
+    }
+  }
+
+  private void settle() {
+    long zxid = getLastLoggedZxid();
+    settled = new LogPosition(getCurrentEpoch(), zxid);
+    guard.stand(MemberState.atRest(getAcceptedEpoch(), settled));
+  }
+
+  @Override
+  protected Election makeLEStrategy() {
+    Election election = super.makeLEStrategy();
+    return new Election() {
+      @Override
+      public Vote lookForLeader() throws InterruptedException {
+        try {
+          return elect(election);
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+
+      @Override
+      public void shutdown() {
+        election.shutdown();
+      }
+    };
+  }
+
+  /** ZooKeeper holds another election if this throws. */
+  private Vote elect(Election election) throws IOException, InterruptedException {
+    lookingSinceNanos = System.nanoTime();
+    settle();
+    Vote vote = election.lookForLeader();
+    if (vote == null) {
+      return vote;
+    }
+    setCurrentVote(vote);
+    if (!guard.awaitConsent((int) vote.getId(), CONSENT_PATIENCE)) {
+      LOG.info("controller-{} won an election, but may lack writes; voting again", vote.getId());
+      throw new IOException("the guard refused the leader");
+    }
+    long promise = guard.forgottenPromise();
+    if (promise > getAcceptedEpoch()) {
+      setAcceptedEpoch(promise);
+    }
+    return vote;
+  }
+
+  /** A would-be leader sets this before it asks for promises, which their givers may forget. */
+  @Override
+  public void setAcceptedEpoch(long epoch) throws IOException {
+    write(accepted, epoch);
+    guard.stand(MemberState.atRest(epoch, settled));
+  }
+
+  /** ZooKeeper's own thread calls this before the history starts to grow, and as it serves. */
+  @Override
+  public void setZabState(ZabState phase) {
+    super.setZabState(phase);
+    seat = Ensemble.Seat.UNKNOWN;
+    if (phase != ZabState.SYNCHRONIZATION && phase != ZabState.BROADCAST) {
+      return;
+    }
+    boolean leading = getPeerState() == ServerState.LEADING;
+    boolean serving = phase == ZabState.BROADCAST;
+    long epoch = getAcceptedEpoch();
+    guard.watchProposals(getActiveServer()::getZxid);
+    LogPosition all = LogPosition.allOf(epoch);
+    guard.stand(new MemberState(epoch, leading ? all : settled, all, serving));
+    if (serving) {
+      seat = leading ? Ensemble.Seat.MINE : Ensemble.Seat.ANOTHERS;
+      LOG.info("ZooKeeper is {} in epoch {}", leading ? "leading" : "following", epoch);
+    }
+  }
+
+  @Override
+  public Ensemble.Seat seat() {
+    return seat;
+  }
+
+  @Override
+  public Optional<ZooKeeperServer> leadingServer() {
+    return Optional.ofNullable(getActiveServer())
+        .filter(server -> server instanceof LeaderZooKeeperServer && server.isRunning());
+  }
+
+  @Override
+  public boolean tend() {
+    long now = System.nanoTime();
+    if (getPeerState() == ServerState.LOOKING
+        && now - lookingSinceNanos > REDIAL_PERIOD.toNanos()) {
+      lookingSinceNanos = now;
+      getQuorumCnxManager().softHalt();
+    }
+    return isAlive() && !writeFailed;
+  }
+
+  @Override
+  public void end() {
+    seat = Ensemble.Seat.UNKNOWN;
+    if (getState() != Thread.State.NEW) {
+      shutdown();
+    }
+    while (isAlive()) {
+      try {
+        join();
+      } catch (InterruptedException e) {
+        LOG.debug("still waiting for ZooKeeper to let go of its disk");
+      }
+    }
+    guard.restart();
+  }
+
+  /** A majority, which includes the partner while a pledge lasts. */
+  private static final class PledgedMajority extends QuorumMaj {
+    private final VoteGuard guard;
+
+    PledgedMajority(Map<Long, QuorumServer> servers, VoteGuard guard) {
+      super(servers);
+      this.guard = guard;
+    }
+
+    @Override
+    public boolean containsQuorum(Set<Long> members) {
+      return super.containsQuorum(members)
+          && guard.pledge().map(pledge -> members.contains((long) pledge.partner())).orElse(true);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package tessera.server.ensemble;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+
+/** What the members' witnesses send each other. */
+final class RecoveryMessage {
+  private static final int MOST_BYTES = 96;
+  private static final List<Wish> WISHES = List.of(Wish.NOTHING, Wish.HOLD, Wish.RELEASE);
+
+  private RecoveryMessage() {}
+
+  /** What the asker wants done with its pledge to the one that it asks. */
+  enum Wish {
+    NOTHING,
+    HOLD,
+    RELEASE
+  }
+
+  /**
+   * Asks how a member stands.
+   *
+   * @param token from that member's last answer, so that a delayed wish to hold is ignored
+   */
+  record Question(int asker, Wish wish, long token, LogPosition from) {
+    ByteBuffer encode() {
+      ByteBuffer frame =
+          ByteBuffer.allocate(MOST_BYTES).putInt(asker).put((byte) WISHES.indexOf(wish));
+      return put(frame.putLong(token), from).flip();
+    }
+
+    static Question decode(ByteBuffer frame) {
+      return new Question(
+          frame.getInt(), WISHES.get(frame.get()), frame.getLong(), position(frame));
+    }
+  }
+
+  /**
+   * Answers a question.
+   *
+   * @param memberState empty if the member cannot read its disk
+   * @param held where the asker's pledge starts, if the member holds one
+   */
+  record Answer(long token, Optional<MemberState> memberState, Optional<LogPosition> held) {
+    ByteBuffer encode() {
+      ByteBuffer frame =
+          put(ByteBuffer.allocate(MOST_BYTES).putLong(token), memberState.isPresent());
+      if (memberState.isPresent()) {
+        put(frame.putLong(memberState.get().promisedEpoch()), memberState.get().holds());
+        put(put(frame, memberState.get().mayHold()), memberState.get().serving());
+      }
+      put(frame, held.isPresent());
+      held.ifPresent(from -> put(frame, from));
+      return frame.flip();
+    }
+
+    static Answer decode(ByteBuffer frame) {
+      return new Answer(
+          frame.getLong(),
+          flag(frame)
+              ? Optional.of(
+                  new MemberState(frame.getLong(), position(frame), position(frame), flag(frame)))
+              : Optional.empty(),
+          flag(frame) ? Optional.of(position(frame)) : Optional.empty());
+    }
+  }
+
+  private static ByteBuffer put(ByteBuffer frame, LogPosition position) {
+    return frame.putLong(position.epoch()).putLong(position.zxid());
+  }
+
+  private static ByteBuffer put(ByteBuffer frame, boolean flag) {
+    return frame.put((byte) (flag ? 1 : 0));
+  }
+
+  private static LogPosition position(ByteBuffer frame) {
+    return new LogPosition(frame.getLong(), frame.getLong());
+  }
+
+  private static boolean flag(ByteBuffer frame) {
+    return frame.get() != 0;
+  }
+}

@@ -1,0 +1,144 @@
+package tessera.server.ensemble;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tessera.core.spi.Network;
+import tessera.core.spi.Scheduler;
+import tessera.net.cluster.ControllerPorts;
+
+/**
+ * Keeps asking the other members' witnesses, and tells the guard what they say. Of three members,
+ * it gives a pledge to the second while the third is gone. Time only decides when a pledge is
+ * given, never whether it is safe. Runs on the loop, which must also be the network's only thread.
+ */
+final class RecoveryRequester {
+  private static final Duration PERIOD = Duration.ofMillis(50);
+  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(3);
+
+  /** A connection that ends this soon was refused: the machine is up, and the process is not. */
+  private static final Duration REFUSAL = Duration.ofMillis(500);
+
+  /**
+   * A pledge would keep a member that was only paused from replacing the partner, so mere silence
+   * must last until the machine is probably dead.
+   */
+  private static final Duration LONG_SILENCE = Duration.ofMinutes(1);
+
+  private final int self;
+  private final VoteGuard guard;
+  private final Scheduler scheduler;
+  private final Network network;
+  private final List<Other> others = new ArrayList<>();
+
+  RecoveryRequester(
+      int self,
+      List<ControllerPorts> ports,
+      VoteGuard guard,
+      Scheduler scheduler,
+      Network network) {
+    this.self = self;
+    this.guard = guard;
+    this.scheduler = scheduler;
+    this.network = network;
+    for (int id = 0; id < ports.size(); id++) {
+      if (id != self) {
+        others.add(new Other(id, ports.get(id).witness().toString()));
+      }
+    }
+  }
+
+  void tick() {
+    others.forEach(Other::tick);
+    scheduler.schedule(PERIOD, this::tick);
+  }
+
+  private RecoveryMessage.Wish wishFor(Other partner) {
+    if (others.size() != 2) {
+      return RecoveryMessage.Wish.NOTHING;
+    }
+    Other third = others.get(1 - others.indexOf(partner));
+    if (third.gone()) {
+      guard.pledgeTo(partner.id);
+    }
+    if (guard.pledge().filter(pledge -> pledge.partner() == partner.id).isEmpty()) {
+      return RecoveryMessage.Wish.NOTHING;
+    }
+    return third.answering ? RecoveryMessage.Wish.RELEASE : RecoveryMessage.Wish.HOLD;
+  }
+
+  private boolean olderThan(Duration age, long nanos) {
+    return scheduler.nowNanos() - nanos > age.toNanos();
+  }
+
+  /** Another member, with at most one question under way. */
+  private final class Other implements Network.Receiver {
+    private final int id;
+    private final String address;
+    private Network.@Nullable Connection connection;
+    private RecoveryMessage.@Nullable Question asked;
+    private long askedNanos;
+    private long heardNanos = scheduler.nowNanos();
+    private long token;
+
+    /** Whether its last answer, on a connection that is still open, had a standing. */
+    private boolean answering;
+
+    /** Whether its last connection was refused. */
+    private boolean refusing;
+
+    Other(int id, String address) {
+      this.id = id;
+      this.address = address;
+    }
+
+    boolean gone() {
+      return !answering && (refusing || olderThan(LONG_SILENCE, heardNanos));
+    }
+
+    void tick() {
+      if (connection == null) {
+        connection = network.connect(address, this);
+      }
+      if (asked == null) {
+        RecoveryMessage.Wish wish = wishFor(this);
+        LogPosition from = guard.pledge().map(VoteGuard.Pledge::from).orElse(LogPosition.START);
+        asked = new RecoveryMessage.Question(self, wish, token, from);
+        askedNanos = scheduler.nowNanos();
+        connection.send(asked.encode(), ByteBuffer.allocate(0));
+      } else if (answering && olderThan(ANSWER_TIMEOUT, askedNanos)) {
+        connection.close();
+      }
+    }
+
+    @Override
+    public void received(Network.Connection from, ByteBuffer frame) {
+      RecoveryMessage.Answer answer = RecoveryMessage.Answer.decode(frame);
+      if (asked != null && asked.wish() == RecoveryMessage.Wish.RELEASE) {
+        guard.released();
+      }
+      asked = null;
+      token = answer.token();
+      refusing = false;
+      answering = answer.memberState().isPresent();
+      // Before the standing, which may be all that the guard still waits for.
+      answer.held().ifPresent(position -> guard.inherit(new VoteGuard.Pledge(id, position)));
+      Optional<MemberState> memberState = answer.memberState();
+      if (memberState.isPresent()) {
+        heardNanos = scheduler.nowNanos();
+        guard.hear(id, memberState.get());
+      }
+    }
+
+    @Override
+    public void closed(Network.Connection ended) {
+      refusing = !answering && !olderThan(REFUSAL, askedNanos);
+      answering = false;
+      connection = null;
+      asked = null;
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package tessera.server.ensemble;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.spi.Network;
+
+/** Tells the other members how this one stands, and holds their pledges. Runs on one thread. */
+final class RecoveryResponder implements Network.Receiver {
+  private static final Logger LOG = LoggerFactory.getLogger(RecoveryResponder.class);
+
+  private final VoteGuard guard;
+  private final Map<Integer, Long> tokens = new HashMap<>();
+  private final Map<Integer, LogPosition> pledges = new HashMap<>();
+
+  RecoveryResponder(VoteGuard guard) {
+    this.guard = guard;
+  }
+
+  @Override
+  public void received(Network.Connection connection, ByteBuffer frame) {
+    connection.send(
+        answer(RecoveryMessage.Question.decode(frame)).encode(), ByteBuffer.allocate(0));
+  }
+
+  @Override
+  public void closed(Network.Connection connection) {}
+
+  RecoveryMessage.Answer answer(RecoveryMessage.Question question) {
+    int asker = question.asker();
+    long token = ThreadLocalRandom.current().nextLong();
+    Long expected = tokens.put(asker, token);
+    // A member that may itself have lost writes can vouch for nobody.
+    boolean able = guard.caughtUp();
+    if (!able || question.wish() == RecoveryMessage.Wish.RELEASE) {
+      pledges.remove(asker);
+    } else if (question.wish() == RecoveryMessage.Wish.HOLD
+        && Long.valueOf(question.token()).equals(expected)) {
+      if (pledges.put(asker, question.from()) == null) {
+        LOG.info("the third controller is gone; vouching for controller-{} if it restarts", asker);
+      }
+    }
+    return new RecoveryMessage.Answer(
+        token, guard.memberState(), Optional.ofNullable(pledges.get(asker)));
+  }
+}

@@ -1,0 +1,202 @@
+package tessera.server.ensemble;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when this member may count towards a quorum.
+ *
+ * <p>A member that starts cannot know whether its disk still holds what it once acknowledged. So
+ * until it has served once, it leads or follows only if the leader's history reaches as far as that
+ * of any member with which it might have formed a quorum. It must have heard, since it started:
+ *
+ * <ul>
+ *   <li>from all the others; or
+ *   <li>from a majority that is serving without it; or
+ *   <li>of three members, from the one to which it gave a {@link Pledge} in its earlier life.
+ * </ul>
+ *
+ * {@code faults/model/} checks the rules for three members, and what goes wrong without each.
+ */
+final class VoteGuard {
+  private final int self;
+  private final int members;
+  private final Map<Integer, MemberState> heard = new TreeMap<>();
+  private @Nullable MemberState own;
+
+  /** Whether this member has served since it started, and so can trust its own history. */
+  private boolean caughtUp;
+
+  /** The winner of the latest election, whether or not this member then followed it. */
+  private int leader;
+
+  private LongSupplier lastProposed = () -> 0;
+  private volatile @Nullable Pledge pledge;
+
+  /**
+   * "Past this position I take part in no quorum without you." While the third member is away, this
+   * lets the partner vouch for all that the third could know. Both keep it in memory only, because
+   * either's disk might come back old.
+   */
+  record Pledge(int partner, LogPosition from) {}
+
+  VoteGuard(int self, int members) {
+    this.self = self;
+    this.members = members;
+  }
+
+  /** The member has stopped, and will trust neither its disk nor what it heard before. */
+  synchronized void restart() {
+    own = null;
+    caughtUp = false;
+    heard.clear();
+  }
+
+  synchronized void stand(MemberState memberState) {
+    own = memberState;
+    caughtUp |= memberState.serving();
+    notifyAll();
+  }
+
+  /** Empty until the disk has been read. */
+  synchronized Optional<MemberState> memberState() {
+    return Optional.ofNullable(own);
+  }
+
+  synchronized void hear(int member, MemberState memberState) {
+    heard.put(member, memberState);
+    notifyAll();
+  }
+
+  synchronized boolean caughtUp() {
+    return caughtUp;
+  }
+
+  /** Returns when all the others have answered, or the time is up. */
+  synchronized void awaitEveryone(Duration patience) throws InterruptedException {
+    await(patience, () -> heard.size() == members - 1);
+  }
+
+  synchronized boolean awaitWitnesses(Duration patience) throws InterruptedException {
+    return await(patience, this::heardEnough);
+  }
+
+  /** Waits a little for fresh answers, then says whether to act on the outcome of an election. */
+  synchronized boolean awaitConsent(int elected, Duration patience) throws InterruptedException {
+    leader = elected;
+    return await(patience, () -> keepsPledge() && (caughtUp || (heardEnough() && leaderHasAll())));
+  }
+
+  /** The highest epoch that this member may have promised to follow and then forgotten. */
+  synchronized long forgottenPromise() {
+    return caughtUp
+        ? 0
+        : heard.values().stream().mapToLong(MemberState::promisedEpoch).max().orElse(0);
+  }
+
+  synchronized List<Integer> unheard() {
+    return IntStream.range(0, members)
+        .filter(id -> id != self && !heard.containsKey(id))
+        .boxed()
+        .toList();
+  }
+
+  /** Whether another member has answered, which it does only if it can read its disk. */
+  synchronized boolean heardAnyone() {
+    return !heard.isEmpty();
+  }
+
+  /** Whether a majority of the others is serving in one epoch, and so holds every write. */
+  synchronized boolean othersServe() {
+    long latest = heard.values().stream().mapToLong(MemberState::promisedEpoch).max().orElse(0);
+    return heard.values().stream().filter(s -> s.serving() && s.promisedEpoch() == latest).count()
+        > members / 2;
+  }
+
+  private boolean heardEnough() {
+    Pledge given = pledge;
+    return heard.size() == members - 1
+        || othersServe()
+        || (given != null && heard.containsKey(given.partner()));
+  }
+
+  private boolean leaderHasAll() {
+    MemberState elected = leader == self ? own : heard.get(leader);
+    Pledge given = pledge;
+    return elected != null
+        && (given == null || elected.holds().reaches(given.from()))
+        && heard.entrySet().stream()
+            .allMatch(
+                other ->
+                    other.getKey() == leader
+                        || elected.holds().reaches(other.getValue().mayHold()));
+  }
+
+  /** A leader keeps its pledge by counting no quorum that lacks the partner. */
+  private boolean keepsPledge() {
+    Pledge given = pledge;
+    return given == null || leader == self || leader == given.partner();
+  }
+
+  /** Callable without the lock, from within ZooKeeper's own. */
+  Optional<Pledge> pledge() {
+    return Optional.ofNullable(pledge);
+  }
+
+  /** Tells a leader's guard how to find the last transaction that it has proposed. */
+  synchronized void watchProposals(LongSupplier zxid) {
+    lastProposed = zxid;
+  }
+
+  /** Gives a pledge, if this member and the partner are the ones serving together. */
+  synchronized void pledgeTo(int partner) {
+    MemberState theirs = heard.get(partner);
+    if (pledge != null
+        || own == null
+        || theirs == null
+        || !(own.serving() && theirs.serving() && own.promisedEpoch() == theirs.promisedEpoch())) {
+      return;
+    }
+    long epoch = own.promisedEpoch();
+    if (leader == partner) {
+      pledge = new Pledge(partner, new LogPosition(epoch, 0));
+    } else if (leader == self) {
+      // Bind first and look second, so that no proposal slips between the two.
+      pledge = new Pledge(partner, LogPosition.allOf(epoch));
+      pledge = new Pledge(partner, new LogPosition(epoch, lastProposed.getAsLong()));
+    }
+  }
+
+  /** Takes up a pledge that the partner still holds from this member's earlier life. */
+  synchronized void inherit(Pledge earlier) {
+    if (pledge == null) {
+      pledge = earlier;
+      notifyAll();
+    }
+  }
+
+  /** The partner has confirmed that it no longer relies on the pledge. */
+  synchronized void released() {
+    pledge = null;
+    notifyAll();
+  }
+
+  private boolean await(Duration patience, BooleanSupplier condition) throws InterruptedException {
+    long deadline = System.nanoTime() + patience.toNanos();
+    while (!condition.getAsBoolean()) {
+      long millis = Duration.ofNanos(deadline - System.nanoTime()).toMillis();
+      if (millis <= 0) {
+        return false;
+      }
+      wait(millis);
+    }
+    return true;
+  }
+}

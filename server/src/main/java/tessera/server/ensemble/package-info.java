@@ -1,0 +1,10 @@
+/**
+ * ZooKeeper inside the controllers, guarded against members that return with an old disk.
+ *
+ * <p>{@link tessera.server.ensemble.EmbeddedEnsemble} keeps one {@code EnsembleMember} running on
+ * its {@code DataDirectory}. A {@code QuorumMember} acts on an election only if its {@code
+ * VoteGuard} consents. The guard knows each member's {@code MemberState}, because an {@code
+ * RecoveryRequester} keeps asking the others' {@code RecoveryResponder}es. The reasons are in
+ * {@code journal/old-disks.md}.
+ */
+package tessera.server.ensemble;

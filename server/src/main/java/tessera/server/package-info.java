@@ -1,0 +1,2 @@
+/** The real processes: each hands the engine its threads, network, files and record. */
+package tessera.server;

@@ -1,0 +1,208 @@
+package tessera.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionTimeoutException;
+import tessera.net.cluster.ClusterDirectory;
+
+/** A cluster of {@link RecordKeeper} processes, and the faults that can befall them. */
+final class Keepers implements AutoCloseable {
+  final ClusterDirectory cluster;
+  final List<Keeper> all = new ArrayList<>();
+  private final List<String> transcript = new CopyOnWriteArrayList<>();
+
+  Keepers(Path directory, int count) throws IOException {
+    cluster = ClusterDirectory.createLocal(directory, count, "");
+    for (int id = 0; id < count; id++) {
+      all.add(new Keeper(id));
+    }
+    all.forEach(Keeper::start);
+  }
+
+  /** Waits until one keeper leads and every running one is part of its quorum. */
+  Keeper leader() {
+    List<Keeper> awake = all.stream().filter(keeper -> keeper.awake).toList();
+    await(
+        () ->
+            awake.stream().filter(Keeper::leads).count() == 1
+                && awake.stream()
+                    .allMatch(
+                        keeper -> keeper.seat().equals(keeper.leads() ? "MINE" : "ANOTHERS")));
+    return awake.stream().filter(Keeper::leads).findFirst().orElseThrow();
+  }
+
+  List<Keeper> except(Keeper one) {
+    return all.stream().filter(keeper -> keeper != one).toList();
+  }
+
+  void await(Callable<Boolean> condition) {
+    try {
+      Awaitility.await()
+          .atMost(Duration.ofSeconds(90))
+          .pollInSameThread()
+          .pollInterval(Duration.ofMillis(20))
+          .until(condition);
+    } catch (ConditionTimeoutException e) {
+      throw new AssertionError("waited in vain:\n" + String.join("\n", transcript), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    all.forEach(Keeper::kill);
+    assertThat(transcript).noneMatch(line -> line.contains("digest mismatch"));
+  }
+
+  /** One keeper. What it has said is forgotten when it starts again. */
+  final class Keeper {
+    final int id;
+    final Path disk;
+    private Process process;
+    private volatile List<String> said;
+    private boolean awake;
+
+    Keeper(int id) {
+      this.id = id;
+      disk = cluster.path().resolve("state-" + id).resolve("zookeeper");
+    }
+
+    void start() {
+      List<String> options = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx384m");
+      process =
+          launch(Jvm.command(options, RecordKeeper.class, cluster.path(), disk.getParent(), id));
+      List<String> lines = new CopyOnWriteArrayList<>();
+      Stream<String> output = process.inputReader().lines();
+      said = lines;
+      awake = true;
+      transcript.add(id + " starts");
+      Thread.ofPlatform().daemon().start(() -> collect(output, lines));
+    }
+
+    private void collect(Stream<String> output, List<String> lines) {
+      try {
+        output.forEach(
+            line -> {
+              lines.add(line);
+              if (!line.startsWith("seat ")) {
+                transcript.add(id + ": " + line);
+              }
+            });
+      } catch (UncheckedIOException killed) {
+        // Nothing more to collect.
+      }
+    }
+
+    void kill() {
+      process.destroyForcibly().onExit().join();
+      awake = false;
+      transcript.add(id + " is killed");
+    }
+
+    void pause() {
+      run("kill", "-STOP", String.valueOf(process.pid()));
+      awake = false;
+    }
+
+    void resume() {
+      run("kill", "-CONT", String.valueOf(process.pid()));
+      awake = true;
+    }
+
+    /** With a limit of 1, every write to a file fails, as on a full disk. */
+    void limitFileSize(String bytes) {
+      run("prlimit", "--pid", String.valueOf(process.pid()), "--fsize=" + bytes + ":");
+    }
+
+    Path backUp() {
+      Path copy = disk.resolveSibling("backup-" + System.nanoTime());
+      run("cp", "-R", disk.toString(), copy.toString());
+      return copy;
+    }
+
+    void wipe() {
+      run("rm", "-r", disk.toString());
+    }
+
+    void restore(Path backup) {
+      wipe();
+      run("cp", "-R", backup.toString(), disk.toString());
+    }
+
+    void corrupt() throws IOException {
+      try (Stream<Path> files = Files.list(disk.resolve("version-2"))) {
+        for (Path file : files.toList()) {
+          Files.writeString(file, "what a failing disk returns");
+        }
+      }
+    }
+
+    void tell(String command) {
+      try {
+        process.getOutputStream().write((command + "\n").getBytes(UTF_8));
+        process.getOutputStream().flush();
+      } catch (IOException e) {
+        throw new AssertionError(String.join("\n", transcript), e);
+      }
+    }
+
+    private String seat() {
+      String prefix = "seat " + System.nanoTime() + " ";
+      tell(prefix);
+      await(() -> !last(prefix).isEmpty());
+      return last(prefix).substring(prefix.length());
+    }
+
+    void write(String key, int bytes) {
+      tell("write " + key + " " + bytes);
+      await(() -> said.contains("written " + key));
+    }
+
+    boolean said(String text) {
+      return said.stream().anyMatch(line -> line.contains(text));
+    }
+
+    boolean leads() {
+      return last("lead ", "standby").startsWith("lead ");
+    }
+
+    long term() {
+      return Long.parseLong(last("lead ").split(" ")[1]);
+    }
+
+    /** The keys that it found when its latest term began. */
+    List<String> keys() {
+      return Arrays.stream(last("lead ").split(" ")).skip(2).toList();
+    }
+
+    private String last(String... prefixes) {
+      return said.stream()
+          .filter(line -> Arrays.stream(prefixes).anyMatch(line::startsWith))
+          .reduce("", (_, later) -> later);
+    }
+  }
+
+  private static Process launch(String... command) {
+    try {
+      return new ProcessBuilder(command).redirectErrorStream(true).start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void run(String... command) {
+    assertThat(launch(command).onExit().join().exitValue()).as(command[0]).isZero();
+  }
+}

@@ -1,0 +1,68 @@
+package tessera.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import tessera.core.spi.MetadataStore;
+import tessera.net.LoopScheduler;
+import tessera.net.cluster.ClusterDirectory;
+import tessera.server.ensemble.EmbeddedEnsemble;
+import tessera.server.metadata.Leadership;
+
+/**
+ * A controller without the engine: it writes each key that it reads from standard input, in its
+ * latest term even if that is over, and says on standard output what happens.
+ */
+final class RecordKeeper implements Leadership.Candidate {
+  private MetadataStore metadata;
+
+  public static void main(String[] arguments) throws IOException {
+    Warmup.begin();
+    ClusterDirectory cluster = ClusterDirectory.open(Path.of(arguments[0]));
+    StateDirectory state = StateDirectory.lock(Path.of(arguments[1]));
+    Logs.toConsoleAnd(state.path());
+    int id = Integer.parseInt(arguments[2]);
+    EmbeddedEnsemble ensemble =
+        EmbeddedEnsemble.start(
+            cluster, id, cluster.ports().get(id).engine().host(), state.path(), NodeProcess::halt);
+    LoopScheduler scheduler = new LoopScheduler(NodeProcess::halt);
+    RecordKeeper keeper = new RecordKeeper();
+    new Leadership(ensemble, scheduler, keeper).start(NodeProcess::halt);
+    BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    for (String line = input.readLine(); line != null; line = input.readLine()) {
+      String[] words = line.split(" ");
+      switch (words[0]) {
+        case "write" -> scheduler.post(() -> keeper.write(words[1], Integer.parseInt(words[2])));
+        case "seat" -> System.out.println("seat " + words[1] + " " + ensemble.seat());
+        default -> throw new IllegalArgumentException(line);
+      }
+    }
+    Runtime.getRuntime().halt(0);
+  }
+
+  private void write(String key, int bytes) {
+    metadata.write(
+        Map.of(key, new byte[bytes]), Set.of(), () -> System.out.println("written " + key));
+  }
+
+  @Override
+  public void lead(MetadataStore granted) {
+    metadata = granted;
+    System.out.println(
+        "lead "
+            + granted.term()
+            + " "
+            + String.join(" ", new TreeSet<>(granted.initial().keySet())));
+  }
+
+  @Override
+  public void standBy() {
+    System.out.println("standby");
+  }
+}

@@ -1,0 +1,237 @@
+package tessera.server.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.stream.IntStream;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.server.NIOServerCnxnFactory;
+import org.apache.zookeeper.server.ServerCnxn;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.core.spi.MetadataStore;
+import tessera.net.LoopScheduler;
+import tessera.net.cluster.ClusterDirectory;
+
+/** Terms on a ZooKeeper that stands in for the user's own. */
+@Timeout(120)
+class LeadershipTest {
+  private static final Logger ZOOKEEPER_LOG = Logger.getLogger("org.apache.zookeeper");
+
+  @TempDir Path directory;
+  private final List<Throwable> broken = new CopyOnWriteArrayList<>();
+  private final LoopScheduler scheduler = new LoopScheduler(broken::add);
+  private final List<Thread> running = new ArrayList<>();
+  private final NIOServerCnxnFactory clients = new NIOServerCnxnFactory();
+  private ZooKeeperServer server;
+  private String servers;
+  private Ensemble ensemble;
+  private ZnodeLayout layout;
+
+  @BeforeEach
+  void startZooKeeper() throws Exception {
+    ZOOKEEPER_LOG.setLevel(Level.OFF);
+    server = new ZooKeeperServer(directory.toFile(), directory.toFile(), 500);
+    clients.configure(new InetSocketAddress("127.0.0.1", 0), 0);
+    clients.startup(server);
+    servers = "127.0.0.1:" + clients.getLocalPort();
+    ensemble = ensembleOf(ClusterDirectory.createLocal(directory.resolve("one"), 1, servers));
+    layout = new ZnodeLayout(ensemble.root());
+  }
+
+  @AfterEach
+  void stop() throws InterruptedException {
+    stopControllers();
+    clients.shutdown();
+    scheduler.close();
+    assertThat(broken).isEmpty();
+  }
+
+  @Test
+  void theNextTermReadsExactlyWhatWasWritten() throws Exception {
+    MetadataStore first = lead(ensemble).take();
+    byte[] large = random(3_000_001);
+    write(first, Map.of("large", random(900_000), "gone", random(500_000)), Set.of());
+    write(first, Map.of("large", large, "empty", new byte[0]), Set.of("gone", "never"));
+    stopControllers();
+
+    MetadataStore second = lead(ensemble).take();
+    assertThat(List.of(first.term(), second.term())).containsExactly(1L, 2L);
+    assertThat(second.initial()).containsOnlyKeys("large", "empty");
+    assertThat(second.initial().get("large")).isEqualTo(large);
+    write(second, Map.of(), Set.of("large"));
+    awaitChunks(0);
+  }
+
+  @Test
+  void manyValuesThatAreEachSmallStillFitOneWrite() throws Exception {
+    Map<String, byte[]> values = new TreeMap<>();
+    IntStream.range(0, 30).forEach(i -> values.put("key-" + i, random(100_000 + i)));
+    write(lead(ensemble).take(), values, Set.of());
+    stopControllers();
+    assertThat(lead(ensemble).take().initial()).containsExactlyInAnyOrderEntriesOf(values);
+  }
+
+  @Test
+  void aLaterClaimStopsEveryWriteOfTheEarlierTerm() throws Exception {
+    try (Session session = ensemble.connect()) {
+      Fence earlier = Fence.claim(session, layout);
+      Fence.claim(session, layout);
+      List<Op> write = List.of(Session.create(layout.value("stale"), new byte[1]));
+      assertThatThrownBy(() -> earlier.apply(session, write)).isInstanceOf(Fence.Superseded.class);
+      assertThat(session.children(layout.values())).isEmpty();
+    }
+  }
+
+  @Test
+  void aHalfWrittenValueIsNeverSeenAndItsChunksAreCollected() throws Exception {
+    try (Session session = ensemble.connect()) {
+      Fence fence = Fence.claim(session, layout);
+      List<List<Op>> requests =
+          new KeyIndex(layout, fence.term()).plan(Map.of("torn", Optional.of(random(400_000))));
+      for (List<Op> request : requests.subList(0, requests.size() - 1)) {
+        fence.apply(session, request);
+      }
+    }
+    awaitChunks(4);
+    assertThat(lead(ensemble).take().initial()).isEmpty();
+    awaitChunks(0);
+  }
+
+  @Test
+  void writesAreAppliedOnceAndInOrderAlthoughTheirAnswersAreLost() throws Exception {
+    MetadataStore metadata = lead(ensemble).take();
+    List<Integer> done = new CopyOnWriteArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      int index = i;
+      long before = server.getZxid();
+      // Creating and deleting fail if they are repeated, which would end the term.
+      metadata.write(
+          Map.of("key-" + i, new byte[1]), Set.of("key-" + (i - 1)), () -> done.add(index));
+      while (server.getZxid() == before) {
+        Thread.onSpinWait();
+      }
+      clients.closeAll(ServerCnxn.DisconnectReason.CONNECTION_CLOSE_FORCED);
+      await()
+          .atMost(Duration.ofSeconds(60))
+          .pollInterval(Duration.ofMillis(5))
+          .until(() -> done.contains(index));
+    }
+    assertThat(done).isSorted().hasSize(30);
+    stopControllers();
+    assertThat(lead(ensemble).take().initial()).containsOnlyKeys("key-29");
+  }
+
+  @Test
+  void anotherControllerTakesTheSeatWhenItsHoldersSessionEnds() throws Exception {
+    ClusterDirectory cluster = ClusterDirectory.createLocal(directory.resolve("two"), 2, servers);
+    Ensemble holder = ensembleOf(cluster);
+    write(lead(holder).take(), Map.of("kept", new byte[1]), Set.of());
+    Ensemble other = ensembleOf(cluster);
+    BlockingQueue<MetadataStore> terms = lead(other);
+    await().until(() -> other.seat() == Ensemble.Seat.ANOTHERS);
+    assertThat(terms).isEmpty();
+
+    server.expire(server.getZKDatabase().getNode(holder.root() + "-seat").stat.getEphemeralOwner());
+    assertThat(terms.take().initial()).containsOnlyKeys("kept");
+  }
+
+  @Test
+  void aLeaderThatStandsAsideLeadsAgainOnlyIfNobodyElseWantsTo() throws Exception {
+    ClusterDirectory cluster = ClusterDirectory.createLocal(directory.resolve("two"), 2, servers);
+    Ensemble holder = ensembleOf(cluster);
+    BlockingQueue<MetadataStore> holdersTerms = lead(holder);
+    write(holdersTerms.take(), Map.of("kept", new byte[1]), Set.of());
+    holder.standAside();
+    assertThat(holdersTerms.take().initial()).containsOnlyKeys("kept");
+
+    Ensemble other = ensembleOf(cluster);
+    BlockingQueue<MetadataStore> othersTerms = lead(other);
+    await().until(() -> other.seat() == Ensemble.Seat.ANOTHERS);
+    holder.standAside();
+    assertThat(othersTerms.take().initial()).containsOnlyKeys("kept");
+    await().until(() -> holder.seat() == Ensemble.Seat.ANOTHERS);
+  }
+
+  @Test
+  void othersWhoShareTheEnsembleCannotTouchTheRecord() throws Exception {
+    write(lead(ensemble).take(), Map.of("jar", new byte[1]), Set.of());
+    ZooKeeper outsider = new ZooKeeper(servers, 10_000, _ -> {});
+    try {
+      assertThatThrownBy(() -> outsider.setData(layout.value("jar"), new byte[2], -1))
+          .isInstanceOf(KeeperException.NoAuthException.class);
+    } finally {
+      outsider.close();
+    }
+  }
+
+  private Ensemble ensembleOf(ClusterDirectory cluster) throws IOException {
+    return ExistingEnsemble.start(cluster, broken::add);
+  }
+
+  private BlockingQueue<MetadataStore> lead(Ensemble where) {
+    BlockingQueue<MetadataStore> terms = new LinkedBlockingQueue<>();
+    Leadership.Candidate candidate =
+        new Leadership.Candidate() {
+          @Override
+          public void lead(MetadataStore metadata) {
+            terms.add(metadata);
+          }
+
+          @Override
+          public void standBy() {}
+        };
+    running.add(new Leadership(where, scheduler, candidate).start(broken::add));
+    return terms;
+  }
+
+  private void stopControllers() throws InterruptedException {
+    for (Thread thread : running) {
+      thread.interrupt();
+      thread.join();
+    }
+  }
+
+  private void awaitChunks(int count) throws IOException {
+    try (Session session = ensemble.connect()) {
+      await().until(() -> session.children(layout.chunks()).size() == count);
+    }
+  }
+
+  private static void write(MetadataStore metadata, Map<String, byte[]> puts, Set<String> deletes)
+      throws Exception {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    metadata.write(puts, deletes, () -> done.complete(null));
+    done.get();
+  }
+
+  private static byte[] random(int bytes) {
+    byte[] value = new byte[bytes];
+    new Random(bytes).nextBytes(value);
+    return value;
+  }
+}

@@ -1,0 +1,114 @@
+package tessera.simulation.invariant;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.wire.JobSpec;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.fault.Damage;
+import tessera.simulation.world.Disk;
+import tessera.simulation.world.Machine;
+import tessera.simulation.world.Observer;
+
+/** Every file that a node has made durable and not removed, whatever faults did to it since. */
+final class DurableCopies implements Observer {
+  /** The holder of what is in shared storage. */
+  private static final String STORE = "";
+
+  private final Cluster cluster;
+  private final Damage damage;
+  private final Map<Place, Copy> committed = new HashMap<>();
+
+  /** Where a manifest says that a copy is. */
+  record Place(String holder, String location) {}
+
+  private record Copy(Machine machine, Disk disk, byte[] content, long committedNanos) {}
+
+  DurableCopies(Cluster cluster, Damage damage) {
+    this.cluster = cluster;
+    this.damage = damage;
+  }
+
+  static List<Place> placesOf(long job, JobSpec spec, Manifest.CheckpointFile checkpointFile) {
+    String file = "/" + checkpointFile.name().fileName();
+    if (spec.checkpoints().isEmpty()) {
+      String location = Cluster.STATE + "/checkpoint-files/" + Long.toHexString(job) + file;
+      return checkpointFile.holders().stream().map(holder -> new Place(holder, location)).toList();
+    }
+    String directory = spec.name() + "-" + Long.toHexString(spec.submission());
+    return List.of(new Place(STORE, spec.checkpoints() + "/" + directory + file));
+  }
+
+  String holderOf(Machine machine, Disk disk) {
+    return disk.equals(machine.disk()) && cluster.isWorker(machine)
+        ? cluster.nameOf(machine)
+        : STORE;
+  }
+
+  boolean wasCommitted(Place place) {
+    return committed.containsKey(place);
+  }
+
+  /** When it became durable, or 0. */
+  long committedNanos(Place place) {
+    return Optional.ofNullable(committed.get(place)).map(Copy::committedNanos).orElse(0L);
+  }
+
+  /** Whether the copy is still there, on a disk that will be seen again. */
+  boolean exists(Place place) {
+    return reachable(place).filter(copy -> copy.disk.durable(place.location)).isPresent();
+  }
+
+  /** What was made durable there, whatever has become of it. */
+  Optional<byte[]> contentOf(Place place) {
+    return Optional.ofNullable(committed.get(place)).map(Copy::content);
+  }
+
+  boolean isIntact(Place place) {
+    return reachable(place)
+        .filter(copy -> !copy.disk.wasCorrupted(place.location))
+        .filter(copy -> Arrays.equals(copy.content, copy.disk.read(place.location).orElse(null)))
+        .isPresent();
+  }
+
+  boolean mayHaveBeenSilent(Place place) {
+    return !place.holder.equals(STORE)
+        && reachable(place).filter(copy -> damage.mayHaveBeenSilent(copy.machine)).isPresent();
+  }
+
+  private Optional<Copy> reachable(Place place) {
+    return Optional.ofNullable(committed.get(place))
+        .filter(copy -> place.holder.equals(STORE) || !damage.isGoneForGood(copy.machine));
+  }
+
+  @Override
+  public void created(Machine machine, Disk disk, String location) {
+    committed.remove(new Place(holderOf(machine, disk), location));
+  }
+
+  @Override
+  public void committed(Machine machine, Disk disk, String location) {
+    disk.readUnspoiled(location)
+        .ifPresent(
+            content ->
+                committed.put(
+                    new Place(holderOf(machine, disk), location),
+                    new Copy(machine, disk, content, cluster.world().eventQueue().now())));
+  }
+
+  @Override
+  public void deleting(Machine machine, Disk disk, String location) {
+    String holder = holderOf(machine, disk);
+    committed.keySet().removeIf(place -> covers(holder, location, place));
+  }
+
+  static boolean covers(String holder, String location, Place place) {
+    return place.holder.equals(holder)
+        && place.location.startsWith(location)
+        && (place.location.length() == location.length()
+            || place.location.charAt(location.length()) == '/');
+  }
+}

@@ -1,0 +1,45 @@
+package tessera.simulation.invariant;
+
+import java.util.ArrayList;
+import java.util.List;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.world.EventQueue;
+import tessera.simulation.world.Machine;
+import tessera.simulation.world.World;
+
+/**
+ * Once every job is done or cancelled, no checkpoint file and no staged output is left anywhere.
+ */
+public final class OldCheckpointFilesAreRemoved extends Invariant {
+  private static final long PATIENCE = 120 * EventQueue.SECOND;
+
+  private final Cluster cluster;
+
+  public OldCheckpointFilesAreRemoved(Cluster cluster) {
+    super(cluster.world());
+    this.cluster = cluster;
+  }
+
+  /** Lets time pass until they are gone. */
+  public void await() {
+    if (!world.eventQueue().poll(() -> leftovers().isEmpty(), PATIENCE)) {
+      broken("still there: %s", leftovers());
+    }
+  }
+
+  private List<String> leftovers() {
+    List<String> files = new ArrayList<>(world.shared().filesUnder(Cluster.CHECKPOINTS));
+    world.shared().filesUnder(World.SHARED).stream()
+        .filter(file -> file.contains("/_staging"))
+        .forEach(files::add);
+    for (Machine worker : cluster.workers()) {
+      if (worker.process().isPresent()) {
+        worker
+            .disk()
+            .filesUnder(Cluster.STATE + "/checkpoint-files")
+            .forEach(file -> files.add(worker + ":" + file));
+      }
+    }
+    return files;
+  }
+}

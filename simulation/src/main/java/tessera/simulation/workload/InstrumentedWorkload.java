@@ -1,0 +1,63 @@
+package tessera.simulation.workload;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.invariant.Lines;
+import tessera.simulation.invariant.MergedExactlyOnce;
+import tessera.simulation.world.SeededRandom;
+
+/** The {@link InstrumentedJob}. Now and then one of its kernels throws, and the job is resumed. */
+public final class InstrumentedWorkload extends Batch {
+  private static final String BUG = "a bug in the job, which goes away when it is resumed";
+
+  private final Script script;
+
+  /** Throws in one round, the first time only. */
+  private static final class Bug {
+    private int round;
+
+    Bug(int round) {
+      this.round = round;
+    }
+
+    void strikeIn(int present) {
+      if (present == round) {
+        round = 0;
+        throw new IllegalStateException(BUG);
+      }
+    }
+  }
+
+  public static InstrumentedWorkload random(Cluster cluster, String name, boolean buggy) {
+    SeededRandom random = cluster.world().random();
+    Script script = new Script(random, random.between(1, 2 * cluster.shape().workers()));
+    Bug bug = new Bug(buggy ? random.between(1, script.rounds) : 0);
+    return new InstrumentedWorkload(cluster, name, script, bug);
+  }
+
+  private InstrumentedWorkload(Cluster cluster, String name, Script script, Bug bug) {
+    super(
+        cluster,
+        name,
+        () -> new InstrumentedJob(cluster.world(), script, bug::strikeIn),
+        List.of(),
+        script.partitions);
+    this.script = script;
+  }
+
+  @Override
+  public boolean failsOnPurpose(String message) {
+    return message.contains(BUG);
+  }
+
+  @Override
+  void check(String name, Map<String, byte[]> files) {
+    MergedExactlyOnce merged = new MergedExactlyOnce(world);
+    merged.checkOutput(name, Lines.ofParts(files), script.lines());
+    String total =
+        new String(files.getOrDefault(InstrumentedJob.TOTAL, new byte[0]), StandardCharsets.UTF_8);
+    merged.checkOutput(name, List.of(total), List.of(Long.toString(script.total(script.rounds))));
+  }
+}

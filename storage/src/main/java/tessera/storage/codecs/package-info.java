@@ -1,2 +1,0 @@
-/** Adapters to the compression libraries. Loaded with the optional libraries. */
-package tessera.storage.codecs;

@@ -1,2 +1,0 @@
-/** Compressed streams: recognising them, reading them and writing them. */
-package tessera.storage.compression;

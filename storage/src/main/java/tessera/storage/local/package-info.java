@@ -1,2 +1,0 @@
-/** Files on this machine's disks, or on a file system mounted on it. */
-package tessera.storage.local;

@@ -1,2 +1,0 @@
-/** Keeps large libraries off the class path until a job needs them. */
-package tessera.storage.optional;

@@ -1,2 +1,0 @@
-/** Parquet records in and results out. Loaded with the optional libraries. */
-package tessera.storage.parquet;

@@ -1,6 +1,0 @@
-/**
- * Reads records from files, and knows nothing of what they mean. {@link
- * tessera.storage.records.RecordFiles} is the way in: it lists an input, cuts it into splits, and
- * hands the chosen columns of each split to a {@link tessera.storage.records.RecordSink}.
- */
-package tessera.storage.records;

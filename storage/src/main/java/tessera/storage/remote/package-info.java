@@ -1,4 +1,0 @@
-/**
- * What stores across a network share: calls that can be given up, run side by side, or read ahead.
- */
-package tessera.storage.remote;

@@ -1,2 +1,0 @@
-/** Files in S3 and stores like it. Loaded with the optional libraries. */
-package tessera.storage.s3;
