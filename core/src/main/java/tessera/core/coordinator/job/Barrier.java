@@ -97,6 +97,10 @@ public final class Barrier {
     return plan.nameOf(worker);
   }
 
+  String nameOf(int member) {
+    return plan.nameOf(member);
+  }
+
   public void received(Connection from, Message.Envelope envelope) {
     streams.received(from, envelope, Payload.NONE);
   }

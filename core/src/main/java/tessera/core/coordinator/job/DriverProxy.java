@@ -2,6 +2,8 @@ package tessera.core.coordinator.job;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.core.driver.ConsistentCut;
 import tessera.core.driver.DriverEpoch;
 import tessera.core.driver.DriverMessage;
@@ -20,10 +22,13 @@ import tessera.core.wire.Wire;
  * loop.
  */
 final class DriverProxy implements Launcher.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(DriverProxy.class);
+
   /** The leader holds the history, and writes it to the metadata store with every checkpoint. */
   private static final long MOST_HISTORY_BYTES = 256 << 20;
 
   private static final long WORTH_SHOWING_NANOS = 1_000_000_000;
+  private static final long WORTH_LOGGING_NANOS = 100_000_000;
 
   /** What the epoch hears. Never called after {@link #close}. */
   interface Listener extends DriverEpoch.Progress {
@@ -139,7 +144,34 @@ final class DriverProxy implements Launcher.Listener {
       nextIsPass = false;
       listener.aboutToPass();
     }
-    barrier.run(step.kind(), step.input(), step.common(), step.own(), this::stepDone);
+    long orderedNanos = now();
+    long plannedNanos = orderedNanos - busySinceNanos;
+    barrier.run(
+        step.kind(),
+        step.input(),
+        step.common(),
+        step.own(),
+        report -> {
+          if (!step.kind().isRound()) {
+            log(step, report, plannedNanos, now() - orderedNanos);
+          }
+          stepDone(report);
+        });
+  }
+
+  /** Shows where the time of a load or a recovery goes. Rounds have events of their own. */
+  private void log(
+      DriverMessage.Step step, EpochMessage.Report report, long plannedNanos, long nanos) {
+    if (plannedNanos + nanos >= WORTH_LOGGING_NANOS) {
+      LOG.info(
+          "step {} ({}) took {} ms after {} ms in the driver; {} computed longest, for {} ms",
+          report.step(),
+          step.place(),
+          nanos / 1_000_000,
+          plannedNanos / 1_000_000,
+          barrier.nameOf(report.slowest()),
+          report.computeMicros() / 1000);
+    }
   }
 
   private void stepDone(EpochMessage.Report report) {
