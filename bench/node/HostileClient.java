@@ -56,7 +56,7 @@ void flood(ClusterDirectory cluster, Request request) {
   ByteBuffer head = Frames.head(new Message.ClientRequest(1, request));
   byte[] frame =
       ByteBuffer.allocate(4 + head.remaining()).putInt(head.remaining()).put(head).array();
-  var address = cluster.portsOf(0).engine();
+  var address = cluster.portsOf(0).rpc();
   while (true) {
     try {
       SSLContext tls = SSLContext.getInstance("TLSv1.3");

@@ -60,7 +60,7 @@ class IsolationIT {
     assertThat(cluster.start("table", "get", "counters", "counts", 7).succeeds().out().strip())
         .isEqualTo(String.valueOf(++updates));
     assertThat(cluster.job("counters").orElseThrow().events())
-        .extracting(tally -> tally.last().kind())
+        .extracting(eventCount -> eventCount.last().kind())
         .contains("checkpoint")
         .doesNotContain("fault", "recovery", "moved");
     assertThat(nodePids()).isEqualTo(nodes);

@@ -56,7 +56,7 @@ public final class ControllerProcess extends NodeProcess {
   public static ControllerProcess start(Options options) throws IOException {
     Warmup.begin();
     ClusterDirectory cluster = options.cluster();
-    Address address = cluster.portsOf(options.id()).engine();
+    Address address = cluster.portsOf(options.id()).rpc();
     String host = listenHost(options, address);
     String name = "controller-" + options.id();
     cluster.credentials().requireNode();

@@ -137,7 +137,7 @@ public final class WorkerProcess extends NodeProcess {
   /** This machine's address on the route to a controller. No packet is sent to find it. */
   private static String hostFacing(ClusterDirectory cluster) throws IOException {
     for (ControllerPorts controller : cluster.ports()) {
-      Address remote = controller.engine();
+      Address remote = controller.rpc();
       try (DatagramSocket probe = new DatagramSocket()) {
         probe.connect(new InetSocketAddress(remote.host(), remote.port()));
         InetAddress own = probe.getLocalAddress();

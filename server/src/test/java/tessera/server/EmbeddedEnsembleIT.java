@@ -259,7 +259,7 @@ class EmbeddedEnsembleIT {
       keepers.cluster.grant("client", Role.SUBMIT, Duration.ofDays(1), directory.resolve("client"));
       Credentials client = ClusterDirectory.open(directory.resolve("client")).credentials();
       ControllerPorts ports = keepers.cluster.ports().get(leader.id);
-      for (Address port : List.of(ports.quorum(), ports.election(), ports.witness())) {
+      for (Address port : List.of(ports.quorum(), ports.election(), ports.recovery())) {
         assertThat(admits(port, ours, new ClusterKey(ours))).as("a member at " + port).isTrue();
         assertThat(admits(port, ours, new ClusterKey(strangers))).as("a stranger").isFalse();
         assertThat(admits(port, ours, new ClusterKey(client))).as("a client").isFalse();

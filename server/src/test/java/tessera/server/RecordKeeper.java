@@ -30,7 +30,7 @@ final class RecordKeeper implements Leadership.Candidate {
     int id = Integer.parseInt(arguments[2]);
     EmbeddedEnsemble ensemble =
         EmbeddedEnsemble.start(
-            cluster, id, cluster.ports().get(id).engine().host(), state.path(), NodeProcess::halt);
+            cluster, id, cluster.ports().get(id).rpc().host(), state.path(), NodeProcess::halt);
     LoopScheduler scheduler = new LoopScheduler(NodeProcess::halt);
     RecordKeeper keeper = new RecordKeeper();
     new Leadership(ensemble, scheduler, keeper).start(NodeProcess::halt);
@@ -39,7 +39,7 @@ final class RecordKeeper implements Leadership.Candidate {
       String[] words = line.split(" ");
       switch (words[0]) {
         case "write" -> scheduler.post(() -> keeper.write(words[1], Integer.parseInt(words[2])));
-        case "seat" -> System.out.println("seat " + words[1] + " " + ensemble.seat());
+        case "seat" -> System.out.println("seat " + words[1] + " " + ensemble.role());
         default -> throw new IllegalArgumentException(line);
       }
     }

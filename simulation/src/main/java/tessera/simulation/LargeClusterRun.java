@@ -12,7 +12,7 @@ import tessera.core.wire.Frames;
 import tessera.core.wire.Message;
 import tessera.jobs.ledger.Ledger;
 import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.invariant.Lines;
 import tessera.simulation.workload.LedgerWorkload;
 import tessera.simulation.world.EventQueue;
@@ -44,8 +44,8 @@ public record LargeClusterRun(
   public static LargeClusterRun run(int workers) {
     LedgerWorkload.Size size = new LedgerWorkload.Size(ROUNDS, workers, 20, 10 * workers);
     AtomicReference<Counter> counting = new AtomicReference<>();
-    SoleJob.Ending ending =
-        new SoleJob(Ledger::new, size.options(), Map.of())
+    SingleJobRun.Ending ending =
+        new SingleJobRun(Ledger::new, size.options(), Map.of())
             .run(workers, workers, 1, stage -> counting.set(Counter.onceSettled(stage)))
             .requireDone();
     Counter counter = Objects.requireNonNull(counting.get());
@@ -80,7 +80,7 @@ public record LargeClusterRun(
       this.cluster = cluster;
     }
 
-    static Counter onceSettled(SoleJob.Stage stage) {
+    static Counter onceSettled(SingleJobRun.Stage stage) {
       Counter counter = new Counter(stage.cluster());
       stage.cluster().world().eventQueue().runFor(SETTLING);
       stage.cluster().world().addObserver(counter);

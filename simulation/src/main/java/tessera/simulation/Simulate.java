@@ -33,7 +33,7 @@ public final class Simulate {
     return switch (arguments[0]) {
       case "--trace" -> replay(number, false);
       case "--messages" -> replay(number, true);
-      case "--rehearse" -> rehearse(number);
+      case "--rehearse" -> runLargeCluster(number);
       case String first when first.matches(NUMBER) -> runAll(Long.parseLong(first), number);
       default -> refuse(USAGE);
     };
@@ -44,13 +44,13 @@ public final class Simulate {
     return 2;
   }
 
-  private static int rehearse(long workers) {
+  private static int runLargeCluster(long workers) {
     if (workers < 2 || workers > MOST_WORKERS) {
       return refuse("a rehearsal takes 2 to " + MOST_WORKERS + " workers, not " + workers);
     }
-    LargeClusterRun rehearsal = LargeClusterRun.run((int) workers);
-    System.out.println(rehearsal);
-    return rehearsal.exact() ? 0 : 1;
+    LargeClusterRun result = LargeClusterRun.run((int) workers);
+    System.out.println(result);
+    return result.exact() ? 0 : 1;
   }
 
   private static int replay(long seed, boolean messages) {

@@ -47,7 +47,7 @@ public final class Simulation {
   public static final long FIRST_PUBLISHING_SEED = 5_000_000_000L;
 
   /** Longer than any run's faults. */
-  private static final long STORM = 2000 * SECOND;
+  private static final long FAULT_PERIOD = 2000 * SECOND;
 
   private final World world;
   private final SeededRandom random;
@@ -138,21 +138,21 @@ public final class Simulation {
     for (int jobs = random.oneIn(3) ? random.between(2, 3) : 1; jobs > 0; jobs--) {
       workloads.add(anyWorkload("job" + jobs));
     }
-    int strikes = random.oneIn(5) ? random.between(9, 30) : random.between(1, 8);
+    int faults = random.oneIn(5) ? random.between(9, 30) : random.between(1, 8);
     Nemesis nemesis =
         oneSlowMachine
             ? new Nemesis(cluster, Fault.slowForLong(), 1)
-            : new Nemesis(cluster, harmless ? Fault.harmless() : someFaults(), strikes);
+            : new Nemesis(cluster, harmless ? Fault.harmless() : someFaults(), faults);
     if (oneSlowMachine) {
       new SlowWorkerIsLeftOut(
               cluster, workloads.stream().map(each -> each.submission().spec()).toList())
           .watch();
       world.addObserver(new EnoughWorkersStay(cluster));
     }
-    StopJudge stopJudge = new StopJudge(cluster, workloads, nemesis.damage());
+    FailureChecker failureChecker = new FailureChecker(cluster, workloads, nemesis.damage());
     if (!harmless && !oneSlowMachine) {
       // Random faults seldom take away a holder of saved data while its job is not running.
-      stopJudge.onServiceLeftFailed(nemesis::removeAWorker);
+      failureChecker.onServiceLeftFailed(nemesis::removeAWorker);
     }
     for (Workload workload : workloads) {
       if (harmless) {
@@ -169,19 +169,19 @@ public final class Simulation {
 
     // Most jobs would otherwise end before a slow machine could be noticed.
     if (oneSlowMachine && random.oneIn(2)) {
-      nemesis.strikeNow();
+      nemesis.injectNow();
     }
     if (random.oneIn(4)) {
       askForStatus(new SimulatedClient(cluster, "dashboard", SECOND));
     }
 
-    eventQueue.runUntil(() -> nemesis.calm() || allIdle(), STORM);
-    nemesis.relent(1);
-    eventQueue.runUntil(nemesis::calm, STORM);
+    eventQueue.runUntil(() -> nemesis.isOver() || allIdle(), FAULT_PERIOD);
+    nemesis.limitTo(1);
+    eventQueue.runUntil(nemesis::isOver, FAULT_PERIOD);
     world.log("the faults are over");
-    stopJudge.awaitEnd();
+    failureChecker.awaitEnd();
     checkResults();
-    stopJudge.awaitCleanDisks();
+    failureChecker.awaitCleanDisks();
     checkResults();
     world.reach("simulated seconds", eventQueue.now() / SECOND);
   }

@@ -13,7 +13,7 @@ import tessera.core.wire.Request;
 import tessera.jobs.ledger.Ledger;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.SimulatedClient;
-import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.invariant.DrainedMeansUnneeded;
 import tessera.simulation.workload.LedgerWorkload;
 import tessera.simulation.world.Machine;
@@ -27,7 +27,7 @@ public class DrainAfterRestartTest {
   @ValueSource(longs = {1, 2, 3})
   public void secondDrainAppliesToTheNewProcess(long seed) {
     List<Reply> replies = new ArrayList<>();
-    new SoleJob(Ledger::new, new LedgerWorkload.Size(20, 3, 10, 10).options(), Map.of())
+    new SingleJobRun(Ledger::new, new LedgerWorkload.Size(20, 3, 10, 10).options(), Map.of())
         .run(3, 8, seed, stage -> drainTwice(stage.cluster(), replies))
         .requireDone();
 

@@ -22,7 +22,7 @@ import tessera.core.wire.JobState;
 import tessera.jobs.ledger.Ledger;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.ClusterShape;
-import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.invariant.Lines;
 import tessera.simulation.workload.LedgerWorkload;
 import tessera.simulation.world.Latencies;
@@ -169,8 +169,8 @@ class HeartbeatRelaysTest {
   @ValueSource(ints = {0, 1})
   void aJobOutlivesAHeartbeatRelayOrItsRootInOneEpochAlthoughNoNewPathOpens(int victim) {
     LedgerWorkload.Size size = new LedgerWorkload.Size(8, WORKERS, 20, 10 * WORKERS);
-    SoleJob.Ending ending =
-        new SoleJob(Ledger::new, size.options(), Map.of())
+    SingleJobRun.Ending ending =
+        new SingleJobRun(Ledger::new, size.options(), Map.of())
             .run(WORKERS, WORKERS, 1, stage -> killInRound4(stage, victim));
 
     assertThat(ending.state()).isEqualTo(JobState.DONE);
@@ -179,7 +179,7 @@ class HeartbeatRelaysTest {
   }
 
   /** The first two workers by name are the root and a heartbeat relay, both on the first row. */
-  private static void killInRound4(SoleJob.Stage stage, int victim) {
+  private static void killInRound4(SingleJobRun.Stage stage, int victim) {
     EventRecorder recorder = EventRecorder.onceSettled(stage.cluster());
     Machine machine = stage.cluster().workers().get(victim);
     assertThat(recorder.heartbeatRelays()).contains(machine);

@@ -21,7 +21,7 @@ import tessera.api.Program;
 import tessera.api.Tables;
 import tessera.jobs.ledger.Ledger;
 import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.invariant.Lines;
 import tessera.simulation.invariant.OutputIsWholeAndFinal;
 import tessera.simulation.workload.LedgerWorkload;
@@ -68,7 +68,7 @@ class OutputFaultsTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 7, 39})
   void survivorsOfADeathWriteNoPartTwice(int victim) {
-    SoleJob.Ending ending = run(victim, cluster -> killAfterFirstPart(cluster, victim));
+    SingleJobRun.Ending ending = run(victim, cluster -> killAfterFirstPart(cluster, victim));
 
     assertThat(values(ending, "fault", "cause")).hasSize(1);
     assertThat(values(ending, "pass", "kept_parts"))
@@ -81,8 +81,8 @@ class OutputFaultsTest {
   @ValueSource(ints = {0, 7, 39})
   void survivorsThatWaitForTheDeadWriteNoPartTwiceEither(int victim) {
     var size = new LedgerWorkload.Size(2, PARTS, 100, KEYS);
-    var ledger = new SoleJob(Ledger::new, size.options(), Map.of());
-    SoleJob.Ending ending =
+    var ledger = new SingleJobRun(Ledger::new, size.options(), Map.of());
+    SingleJobRun.Ending ending =
         run(ledger, size.lines(), victim, cluster -> killAfterFirstPart(cluster, victim));
 
     assertThat(values(ending, "fault", "cause")).hasSize(1);
@@ -93,7 +93,7 @@ class OutputFaultsTest {
   @ValueSource(ints = {1, 2, 3})
   void allWorkersThatCannotWriteAreLeftOutAtOnce(int seed) {
     List<Integer> cutOff = List.of(10 + seed, 20 + seed, 30 + seed, 36 + seed);
-    SoleJob.Ending ending =
+    SingleJobRun.Ending ending =
         run(seed, cluster -> cutOff.forEach(at -> cluster.workers().get(at).refuseSharedWrites()));
 
     assertThat(values(ending, "fault", "cause")).hasSize(1);
@@ -101,21 +101,21 @@ class OutputFaultsTest {
     assertThat(committed).isEqualTo(PARTS);
   }
 
-  private SoleJob.Ending run(int seed, Consumer<Cluster> faults) {
-    var squares = new SoleJob(() -> OutputFaultsTest::squares, List.of(), Map.of());
+  private SingleJobRun.Ending run(int seed, Consumer<Cluster> faults) {
+    var squares = new SingleJobRun(() -> OutputFaultsTest::squares, List.of(), Map.of());
     List<String> lines =
         LongStream.range(0, KEYS).mapToObj(key -> key + " " + key * key).sorted().toList();
     return run(squares, lines, seed, faults);
   }
 
-  private SoleJob.Ending run(SoleJob job, List<String> lines, int seed, Consumer<Cluster> faults) {
-    SoleJob.Ending ending =
+  private SingleJobRun.Ending run(SingleJobRun job, List<String> lines, int seed, Consumer<Cluster> faults) {
+    SingleJobRun.Ending ending =
         job.run(
                 WORKERS,
                 PARTS,
                 seed,
                 stage -> {
-                  var _ = new OutputIsWholeAndFinal(stage.cluster().world(), SoleJob.OUTPUT);
+                  var _ = new OutputIsWholeAndFinal(stage.cluster().world(), SingleJobRun.OUTPUT);
                   onPartCommitted(stage.cluster(), _ -> committed++);
                   faults.accept(stage.cluster());
                 })
@@ -142,14 +142,14 @@ class OutputFaultsTest {
             new Observer() {
               @Override
               public void committed(Machine machine, Disk disk, String location) {
-                if (location.startsWith(SoleJob.OUTPUT) && location.contains("/part-")) {
+                if (location.startsWith(SingleJobRun.OUTPUT) && location.contains("/part-")) {
                   action.accept(machine);
                 }
               }
             });
   }
 
-  private static List<String> values(SoleJob.Ending ending, String kind, String field) {
+  private static List<String> values(SingleJobRun.Ending ending, String kind, String field) {
     return ending.events().stream()
         .filter(event -> event.kind().equals(kind))
         .flatMap(event -> event.get(field).stream())

@@ -19,7 +19,7 @@ import tessera.core.wire.JobState;
 import tessera.jobs.ledger.Ledger;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.ClusterShape;
-import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.cluster.Submission;
 import tessera.simulation.invariant.Lines;
 import tessera.simulation.workload.LedgerWorkload;
@@ -40,8 +40,8 @@ class PathsTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 47, 98})
   void aDeathCostsOneEpochAlthoughNoNewPathBetweenWorkersOpens(int victim) {
-    SoleJob.Ending ending =
-        new SoleJob(Ledger::new, size.options(), Map.of())
+    SingleJobRun.Ending ending =
+        new SingleJobRun(Ledger::new, size.options(), Map.of())
             .run(WORKERS, WORKERS, victim, stage -> freezePathsAndKill(stage, victim))
             .requireDone();
 
@@ -60,7 +60,7 @@ class PathsTest {
   @Test
   void noWorkerCollectsManyPeersWhenConnectionsAreSlowToOpen() {
     List<UsedPaths> observed = new ArrayList<>();
-    new SoleJob(Ledger::new, size.options(), Map.of())
+    new SingleJobRun(Ledger::new, size.options(), Map.of())
         .run(
             WORKERS + 1,
             WORKERS,
@@ -93,7 +93,7 @@ class PathsTest {
       UsedPaths paths = new UsedPaths(cluster);
       cluster.offer("job", Ledger::new);
       List<String> options = new ArrayList<>(size.options());
-      options.addAll(List.of("--output", SoleJob.OUTPUT));
+      options.addAll(List.of("--output", SingleJobRun.OUTPUT));
       Submission submission =
           new Submission(
               cluster,
@@ -109,7 +109,7 @@ class PathsTest {
     }
   }
 
-  private static void freezePathsAndKill(SoleJob.Stage stage, int victim) {
+  private static void freezePathsAndKill(SingleJobRun.Stage stage, int victim) {
     Cluster cluster = stage.cluster();
     UsedPaths paths = new UsedPaths(cluster);
     Machine machine = cluster.workers().get(victim);

@@ -16,20 +16,20 @@ import tessera.core.wire.Failure;
 import tessera.core.wire.Wire;
 import tessera.jobs.pagerank.PageRank;
 import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.world.Machine;
 
 /** Faults after which going on could give a wrong answer, so that stopping is the right one. */
 class RefusalsTest {
   private static final String LINKS = "/shared/links";
 
-  private final SoleJob job =
-      new SoleJob(
+  private final SingleJobRun job =
+      new SingleJobRun(
           PageRank::new, List.of("--input", LINKS, "--iterations", "100"), Map.of(LINKS, ring(1)));
 
   @Test
   void anInputThatChangedBeforeAReloadIsRefused() {
-    SoleJob.Ending ending =
+    SingleJobRun.Ending ending =
         job.run(
             4,
             8,
@@ -53,20 +53,20 @@ class RefusalsTest {
     Map<String, byte[]> backup = new HashMap<>();
     Map<String, byte[]> latest = new HashMap<>();
     List<Machine> workers = new ArrayList<>();
-    SoleJob.Ending ending =
+    SingleJobRun.Ending ending =
         job.run(
             4,
             8,
             1,
             stage -> {
-              atRound(stage, 5, cluster -> backup.putAll(cluster.ensemble().record()));
+              atRound(stage, 5, cluster -> backup.putAll(cluster.ensemble().metadata()));
               atRound(
                   stage,
                   60,
                   cluster -> {
                     Machine controller = cluster.controllers().getFirst();
                     controller.kill();
-                    latest.putAll(cluster.ensemble().record());
+                    latest.putAll(cluster.ensemble().metadata());
                     cluster.ensemble().restore(backup);
                     cluster.start(controller);
                     workers.addAll(cluster.workers());
@@ -89,7 +89,7 @@ class RefusalsTest {
                     .hasSize(3));
   }
 
-  private static void atRound(SoleJob.Stage stage, int round, Consumer<Cluster> action) {
+  private static void atRound(SingleJobRun.Stage stage, int round, Consumer<Cluster> action) {
     stage.submission().onRound(round, () -> action.accept(stage.cluster()));
   }
 

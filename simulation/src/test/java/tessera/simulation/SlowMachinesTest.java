@@ -21,7 +21,7 @@ import tessera.api.Partition;
 import tessera.core.wire.Event;
 import tessera.jobs.ledger.Ledger;
 import tessera.simulation.cluster.Interception;
-import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.invariant.Lines;
 import tessera.simulation.workload.LedgerWorkload;
 import tessera.simulation.world.Machine;
@@ -41,7 +41,7 @@ class SlowMachinesTest {
   @ParameterizedTest
   @CsvSource({"processor,0,5", "processor,3,0", "link,0,0", "link,3,5", "bandwidth,3,5"})
   void slowMachineIsNamedAndLeftOut(String fault, int round, int victim) {
-    SoleJob.Ending ending = run(stage -> from(round, stage, () -> slow(stage, victim, fault)));
+    SingleJobRun.Ending ending = run(stage -> from(round, stage, () -> slow(stage, victim, fault)));
 
     assertThat(verdicts(ending))
         .containsOnly("worker-" + victim + " " + fault.replace("bandwidth", "link"));
@@ -50,7 +50,7 @@ class SlowMachinesTest {
 
   @Test
   void slowDiskIsNamedAndCheckpointsGoAroundIt() {
-    SoleJob.Ending ending = run(stage -> from(3, stage, () -> slow(stage, 5, "disk")));
+    SingleJobRun.Ending ending = run(stage -> from(3, stage, () -> slow(stage, 5, "disk")));
 
     assertThat(verdicts(ending)).containsOnly("worker-5 disk");
     assertThat(ending.events()).noneMatch(event -> event.kind().equals("fault"));
@@ -61,7 +61,7 @@ class SlowMachinesTest {
 
   @Test
   void threeMachinesThatAreSlowInDifferentWaysAreAllLeftOut() {
-    SoleJob.Ending ending =
+    SingleJobRun.Ending ending =
         run(
             stage ->
                 from(
@@ -80,7 +80,7 @@ class SlowMachinesTest {
 
   @Test
   void anotherWorkerMayDieWhileASlowOneIsBeingLeftOut() {
-    SoleJob.Ending ending =
+    SingleJobRun.Ending ending =
         run(
             stage -> {
               from(3, stage, () -> slow(stage, 5, "link"));
@@ -100,7 +100,7 @@ class SlowMachinesTest {
 
   @Test
   void clusterThatIsSlowEverywhereLosesNobody() {
-    SoleJob.Ending ending =
+    SingleJobRun.Ending ending =
         run(
             stage -> {
               List<Machine> workers = stage.cluster().workers();
@@ -119,7 +119,7 @@ class SlowMachinesTest {
   /** As when workers share one machine, or one storage network. */
   @Test
   void stallOfAllDisksAtOnceBlamesNobody() {
-    SoleJob.Ending ending =
+    SingleJobRun.Ending ending =
         run(
             stage ->
                 from(
@@ -136,7 +136,7 @@ class SlowMachinesTest {
 
   @Test
   void ownerOfAHeavyPartitionIsReportedAsSlowestButNotBlamed() {
-    SoleJob.Ending ending =
+    SingleJobRun.Ending ending =
         run(
             _ -> {},
             (stage, partition) -> compute(stage, partition.index() == 9 ? 16 * WORK_A_KERNEL : 0));
@@ -153,7 +153,7 @@ class SlowMachinesTest {
   @Test
   void jobThatRunsOutOfMemoryWithoutASlowWorkerTakesItBack() {
     AtomicBoolean ranOut = new AtomicBoolean();
-    SoleJob.Ending ending =
+    SingleJobRun.Ending ending =
         run(
             stage -> from(3, stage, () -> slow(stage, 5, "processor")),
             (stage, _) -> {
@@ -166,28 +166,28 @@ class SlowMachinesTest {
     assertThat(workersAfterChanges(ending)).containsExactly(WORKERS - 1, WORKERS);
   }
 
-  private SoleJob.Ending run(Consumer<SoleJob.Stage> prepare) {
+  private SingleJobRun.Ending run(Consumer<SingleJobRun.Stage> prepare) {
     return run(prepare, (_, _) -> {});
   }
 
-  private SoleJob.Ending run(
-      Consumer<SoleJob.Stage> prepare, BiConsumer<SoleJob.Stage, Partition> beforeEachKernel) {
-    AtomicReference<SoleJob.Stage> staged = new AtomicReference<>();
+  private SingleJobRun.Ending run(
+      Consumer<SingleJobRun.Stage> prepare, BiConsumer<SingleJobRun.Stage, Partition> beforeEachKernel) {
+    AtomicReference<SingleJobRun.Stage> staged = new AtomicReference<>();
     Consumer<Partition> before =
         partition -> {
-          SoleJob.Stage stage = Objects.requireNonNull(staged.get());
+          SingleJobRun.Stage stage = Objects.requireNonNull(staged.get());
           compute(stage, WORK_A_KERNEL);
           beforeEachKernel.accept(stage, partition);
         };
-    SoleJob.Ending ending =
-        new SoleJob(() -> ledgerWith(before), size.options(), Map.of())
+    SingleJobRun.Ending ending =
+        new SingleJobRun(() -> ledgerWith(before), size.options(), Map.of())
             .run(WORKERS, PARTITIONS, 1, prepare.andThen(staged::set))
             .requireDone();
     assertThat(Lines.ofParts(ending.files())).isEqualTo(size.lines());
     return ending;
   }
 
-  private static void compute(SoleJob.Stage stage, int units) {
+  private static void compute(SingleJobRun.Stage stage, int units) {
     for (int unit = 0; unit < units; unit++) {
       stage.cluster().world().compute();
     }
@@ -210,7 +210,7 @@ class SlowMachinesTest {
     };
   }
 
-  private static void from(int round, SoleJob.Stage stage, Runnable fault) {
+  private static void from(int round, SingleJobRun.Stage stage, Runnable fault) {
     if (round == 0) {
       fault.run();
     } else {
@@ -218,7 +218,7 @@ class SlowMachinesTest {
     }
   }
 
-  private static void slow(SoleJob.Stage stage, int worker, String fault) {
+  private static void slow(SingleJobRun.Stage stage, int worker, String fault) {
     Machine machine = stage.cluster().workers().get(worker);
     switch (fault) {
       case "processor" -> machine.setSlowness(10);
@@ -229,14 +229,14 @@ class SlowMachinesTest {
     }
   }
 
-  private static List<String> verdicts(SoleJob.Ending ending) {
+  private static List<String> verdicts(SingleJobRun.Ending ending) {
     return ending.events().stream()
         .filter(event -> event.kind().equals("slow_machine"))
         .map(event -> event.get("worker").orElseThrow() + " " + event.get("resource").orElseThrow())
         .toList();
   }
 
-  private static List<Integer> workersAfterChanges(SoleJob.Ending ending) {
+  private static List<Integer> workersAfterChanges(SingleJobRun.Ending ending) {
     return workersAfterChanges(ending.events());
   }
 

@@ -6,7 +6,7 @@ import static tessera.simulation.world.EventQueue.MILLISECOND;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tessera.jobs.ledger.Ledger;
-import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.invariant.Lines;
 import tessera.simulation.workload.LedgerWorkload;
 import tessera.simulation.world.EventQueue;
@@ -18,8 +18,8 @@ class StallingWorkerTest {
 
   @Test
   void aWorkerThatStandsStillForLongerThanManyRoundsGivesUpItsPartitions() {
-    SoleJob.Ending ending =
-        new SoleJob(Ledger::new, size.options(), Map.of())
+    SingleJobRun.Ending ending =
+        new SingleJobRun(Ledger::new, size.options(), Map.of())
             .run(4, 4, 1, StallingWorkerTest::stallFromRoundThree)
             .requireDone();
 
@@ -32,7 +32,7 @@ class StallingWorkerTest {
         .isEqualTo("worker-2 is slow");
   }
 
-  private static void stallFromRoundThree(SoleJob.Stage stage) {
+  private static void stallFromRoundThree(SingleJobRun.Stage stage) {
     EventQueue eventQueue = stage.cluster().world().eventQueue();
     Machine worker = stage.cluster().workers().get(2);
     stage.submission().onRound(3, () -> stall(eventQueue, worker.process().orElseThrow()));

@@ -31,7 +31,7 @@ import tessera.jobs.pagerank.PageRank;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.ClusterShape;
 import tessera.simulation.cluster.Interception;
-import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.cluster.Submission;
 import tessera.simulation.invariant.Lines;
 import tessera.simulation.world.Disk;
@@ -55,8 +55,8 @@ class StripesTest {
   private static final ClusterShape DIRECT = shape(6, 80);
   private static final ClusterShape GRID = shape(36, 1);
 
-  private static final SoleJob JOB =
-      new SoleJob(
+  private static final SingleJobRun JOB =
+      new SingleJobRun(
           PageRank::new,
           List.of("--input", LINKS, "--iterations", "" + ROUNDS),
           Map.of(LINKS, randomLinks()));
@@ -128,7 +128,7 @@ class StripesTest {
   void checkpointFilesGoRoundADiskThatTakesNoWritesAndStillSurviveTwoLosses(
       int workers, String trouble) {
     List<Manifest> recorded = new ArrayList<>();
-    SoleJob.Ending ending =
+    SingleJobRun.Ending ending =
         JOB.run(
             shape(workers, 80),
             PARTITIONS,
@@ -166,7 +166,7 @@ class StripesTest {
       AtomicBoolean broken = new AtomicBoolean();
       cluster.offer("job", () -> failingWhile(broken));
       List<String> options = new ArrayList<>(JOB.options());
-      options.addAll(List.of("--output", SoleJob.OUTPUT));
+      options.addAll(List.of("--output", SingleJobRun.OUTPUT));
       Submission job =
           new Submission(
               cluster,
@@ -185,9 +185,9 @@ class StripesTest {
       world.eventQueue().runUntil(() -> job.state().stopped(), 60 * EventQueue.SECOND);
 
       assertThat(job.events().stream().map(Event::kind)).doesNotContain("checkpoint_lost");
-      SoleJob.Ending ending =
-          new SoleJob.Ending(
-              job.state(), job.failure(), job.events(), world.shared().filesIn(SoleJob.OUTPUT));
+      SingleJobRun.Ending ending =
+          new SingleJobRun.Ending(
+              job.state(), job.failure(), job.events(), world.shared().filesIn(SingleJobRun.OUTPUT));
       assertThat(ranks(ending)).isEqualTo(CLEAN);
     }
   }
@@ -246,8 +246,8 @@ class StripesTest {
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void oneFullAndOneHungDiskAmongSevenStopNoCheckpoint(int hung) {
     List<String> rounds = List.of("--input", LINKS, "--iterations", "300");
-    SoleJob.Ending ending =
-        new SoleJob(PageRank::new, rounds, Map.of(LINKS, randomLinks()))
+    SingleJobRun.Ending ending =
+        new SingleJobRun(PageRank::new, rounds, Map.of(LINKS, randomLinks()))
             .run(
                 shape(7, 80),
                 PARTITIONS,
@@ -295,7 +295,7 @@ class StripesTest {
    */
   private static List<Event> run(
       ClusterShape shape, long seed, BiConsumer<Cluster, Manifest.CheckpointFile> fault) {
-    SoleJob.Ending ending =
+    SingleJobRun.Ending ending =
         JOB.run(
             shape,
             PARTITIONS,
@@ -306,7 +306,7 @@ class StripesTest {
   }
 
   /** In order, since where the parts are cut depends on the number of workers. */
-  private static List<String> ranks(SoleJob.Ending ending) {
+  private static List<String> ranks(SingleJobRun.Ending ending) {
     return Lines.ofParts(ending.requireDone().files());
   }
 
@@ -325,7 +325,7 @@ class StripesTest {
       if (struck || !location.contains("/checkpoint-files/")) {
         return;
       }
-      cluster.ensemble().record().entrySet().stream()
+      cluster.ensemble().metadata().entrySet().stream()
           .filter(entry -> entry.getKey().startsWith("checkpoint-"))
           .map(entry -> Wire.decode(Manifest.class, entry.getValue()).checkpointFiles())
           .forEach(this::strike);

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
 import tessera.simulation.world.SeededRandom;
@@ -43,7 +43,7 @@ final class Crashes {
     return tasks;
   }
 
-  void arm(SoleJob.Stage stage) {
+  void arm(SingleJobRun.Stage stage) {
     World world = stage.cluster().world();
     world.addObserver(
         new Observer() {

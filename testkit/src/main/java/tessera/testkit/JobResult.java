@@ -10,7 +10,7 @@ import java.util.SortedMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tessera.core.wire.Event;
-import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.invariant.Lines;
 
 /** What a job that finished has left. */
@@ -20,7 +20,7 @@ public final class JobResult {
   private final SortedMap<String, byte[]> files;
   private final List<Event> events;
 
-  JobResult(SoleJob.Ending ending) {
+  JobResult(SingleJobRun.Ending ending) {
     files = ending.files();
     events = ending.events();
   }

@@ -19,7 +19,7 @@ import tessera.api.BadInputException;
 import tessera.api.Job;
 import tessera.api.PublishedInput;
 import tessera.core.wire.Failure;
-import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.world.World;
 
 /**
@@ -152,7 +152,7 @@ public final class JobTester {
   public JobResult run(Supplier<Job> job, String... options) {
     MergeRecorder merges = new MergeRecorder(uncheckedMerges);
     Crashes none = Crashes.none();
-    SoleJob.Ending clean =
+    SingleJobRun.Ending clean =
         soleJob(() -> merges.watch(job.get()), options)
             .run(workers, partitions, 0, stage -> prepare(stage, none));
     Failure failure = clean.failure().orElse(null);
@@ -169,10 +169,10 @@ public final class JobTester {
     return result;
   }
 
-  private void runWithCrashes(SoleJob job, long seed, int tasks, JobResult clean) {
+  private void runWithCrashes(SingleJobRun job, long seed, int tasks, JobResult clean) {
     Crashes crashes = Crashes.within(tasks, seed);
     try {
-      SoleJob.Ending ending = job.run(workers, partitions, seed, stage -> prepare(stage, crashes));
+      SingleJobRun.Ending ending = job.run(workers, partitions, seed, stage -> prepare(stage, crashes));
       new JobResult(ending.requireDone()).requireSameAs(clean, tolerance);
     } catch (AssertionError e) {
       throw new AssertionError(
@@ -186,15 +186,15 @@ public final class JobTester {
     }
   }
 
-  private void prepare(SoleJob.Stage stage, Crashes crashes) {
+  private void prepare(SingleJobRun.Stage stage, Crashes crashes) {
     for (int i = 0; i < publishers.size(); i++) {
       publishers.get(i).run(stage.cluster(), "publisher-" + i, workers, partitions);
     }
     crashes.arm(stage);
   }
 
-  private SoleJob soleJob(Supplier<Job> job, String[] options) {
-    return new SoleJob(job, List.of(options), files);
+  private SingleJobRun soleJob(Supplier<Job> job, String[] options) {
+    return new SingleJobRun(job, List.of(options), files);
   }
 
   private static int requireAtLeast(int least, int count, String what) {

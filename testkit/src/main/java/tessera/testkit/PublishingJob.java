@@ -7,7 +7,7 @@ import tessera.api.Job;
 import tessera.api.Output;
 import tessera.core.wire.JobSpec;
 import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.cluster.Submission;
 import tessera.simulation.world.World;
 
@@ -49,14 +49,14 @@ record PublishingJob(String table, Supplier<Job> job, List<String> options) {
   void run(Cluster cluster, String name, int workers, int partitions) {
     cluster.offer(name, job::get);
     List<String> arguments = new ArrayList<>(options);
-    arguments.addAll(List.of("--publish", table, "--output", SoleJob.OUTPUT + "-of-" + name));
+    arguments.addAll(List.of("--publish", table, "--output", SingleJobRun.OUTPUT + "-of-" + name));
     Submission submission =
         new Submission(
             cluster,
             new JobSpec(
                 name, 1, name, new byte[0], arguments, World.SHARED, workers, 1, "", partitions));
     try {
-      SoleJob.runToEnd(cluster.world(), submission).requireDone();
+      SingleJobRun.runToEnd(cluster.world(), submission).requireDone();
     } catch (AssertionError e) {
       throw new AssertionError("could not publish the table " + table + ": " + e.getMessage(), e);
     }

@@ -24,7 +24,7 @@ import tessera.api.Program;
 import tessera.api.Tables;
 import tessera.api.TopK;
 import tessera.api.VectorTable;
-import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.cluster.SingleJobRun;
 
 /** Puts, fetches, sparse updates, kept tables and top-k on a simulated cluster that crashes. */
 class TableOperationsTest {
@@ -61,7 +61,7 @@ class TableOperationsTest {
           return controller -> controller.round(read);
         };
     Crashes none = Crashes.none();
-    SoleJob.Ending ending = new SoleJob(() -> job, List.of(), Map.of()).run(2, 2, 0, none::arm);
+    SingleJobRun.Ending ending = new SingleJobRun(() -> job, List.of(), Map.of()).run(2, 2, 0, none::arm);
 
     // Each worker asks for half of the keys: a table's index, 8 bytes a key, and 9 an answer.
     assertThat(ending.events())

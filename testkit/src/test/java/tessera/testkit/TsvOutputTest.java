@@ -15,7 +15,7 @@ import tessera.api.FileInput;
 import tessera.api.Job;
 import tessera.api.Output;
 import tessera.api.Records;
-import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.world.World;
 
 @ExtendWith(TesseraExtension.class)
@@ -57,7 +57,7 @@ class TsvOutputTest {
     List<String> options =
         List.of("--input=in.csv", "--output-format=tsv", "--output-compression=" + compression);
     Map<String, byte[]> written =
-        new SoleJob(
+        new SingleJobRun(
                 () -> COPY,
                 options,
                 Map.of(World.SHARED + "/in.csv", CITIES.getBytes(StandardCharsets.UTF_8)))

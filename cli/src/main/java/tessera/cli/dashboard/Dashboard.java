@@ -35,7 +35,7 @@ public final class Dashboard {
 
   /** Listens at {@code HOST:PORT}; if that is empty, on loopback at the usual port or any other. */
   public static Dashboard bind(ClusterDirectory cluster, int id, String wanted) throws IOException {
-    String ownHost = cluster.portsOf(id).engine().host();
+    String ownHost = cluster.portsOf(id).rpc().host();
     if (wanted.isEmpty()) {
       HttpServer server = listenNear(cluster, FIRST_PORT + id);
       return on(server, Address.LOOPBACK, Optional.empty());

@@ -92,14 +92,14 @@ final class Metrics {
         job.waitingFor().stream().mapToLong(Status.Waiting::millis).max().orElse(0) / 1e3);
     for (String kind :
         List.of("round", "checkpoint", "fault", "recovery", "moved", "slow_machine")) {
-      Optional<Status.Tally> tally =
+      Optional<Status.EventCount> eventCount =
           job.events().stream().filter(each -> each.last().kind().equals(kind)).findFirst();
       add(
           "job_events_total",
           "Events, by kind.",
           labels + "," + label("kind", kind),
-          tally.map(Status.Tally::count).orElse(0L));
-      tally.ifPresent(each -> last(each.last(), labels));
+          eventCount.map(Status.EventCount::count).orElse(0L));
+      eventCount.ifPresent(each -> last(each.last(), labels));
     }
   }
 

@@ -73,8 +73,8 @@ final class Overview {
     Json latest = new Json();
     job.events()
         .forEach(
-            tally ->
-                latest.put(tally.last().kind(), Json.of(tally.last()).put("count", tally.count())));
+            eventCount ->
+                latest.put(eventCount.last().kind(), Json.of(eventCount.last()).put("count", eventCount.count())));
     return StatusJson.job(job).put("id", String.valueOf(job.id())).put("latest", latest);
   }
 

@@ -47,8 +47,8 @@ final class ThousandWorkers implements ClusterSource {
   public Status status() {
     Status.Waiting slow =
         new Status.Waiting("worker-617", new Activity("in kernel spread", List.of(2470)), 4200);
-    List<Status.Tally> tallies =
-        List.of(new Status.Tally(1, events.getFirst()), new Status.Tally(30, events.getLast()));
+    List<Status.EventCount> tallies =
+        List.of(new Status.EventCount(1, events.getFirst()), new Status.EventCount(30, events.getLast()));
     return new Status(
         List.of(
             new Status.Controller(

@@ -85,7 +85,7 @@ final class CheckpointEncoder extends OutputStream {
       if (change.bytes() > 0
           || change.dropsOldest() > 0
           || change.dropsNewest() > 0
-          || change.renews().isPresent()) {
+          || change.rewrites().isPresent()) {
         changes.add(change);
       }
     }
@@ -103,7 +103,7 @@ final class CheckpointEncoder extends OutputStream {
         snapshot.table(),
         snapshot.partition(),
         snapshot.lasting(),
-        snapshot.renews(),
+        snapshot.rewrites(),
         snapshot.dropsOldest(),
         snapshot.dropsNewest(),
         offset,

@@ -348,7 +348,7 @@ final class CheckpointWriter {
   private CheckpointFileReport report(List<ChainChange> changes) {
     List<Integer> winners =
         slots.stream().map(slot -> slot.winner().orElseThrow().holder()).toList();
-    winners.forEach(spares::forgive);
+    winners.forEach(spares::stopAvoiding);
     Plan plan = context.plan;
     return new CheckpointFileReport(
         checkpointFile,

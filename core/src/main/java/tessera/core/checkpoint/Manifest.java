@@ -200,8 +200,8 @@ public record Manifest(
     int to = Math.max(from, before.size() - change.dropsNewest());
     List<Segment> segments = new ArrayList<>(before.subList(from, to));
     Segment added = new Segment(checkpointFile, change.offset(), change.bytes(), change.crc());
-    if (change.renews().isPresent()) {
-      segments.set(change.renews().get(), added);
+    if (change.rewrites().isPresent()) {
+      segments.set(change.rewrites().get(), added);
     } else if (change.bytes() > 0) {
       segments.add(added);
     }

@@ -15,7 +15,7 @@ import tessera.core.wire.Wire;
 /** The controller's side of the step that fills every worker's tables from a checkpoint. */
 public final class RestoreCoordinator {
   /** One worker's chains, and the addresses of the live holders of their checkpoint files. */
-  record Order(
+  record Command(
       List<Manifest.Chain> chains,
       List<Manifest.CheckpointFile> checkpointFiles,
       Map<String, String> addresses) {}
@@ -54,7 +54,7 @@ public final class RestoreCoordinator {
    *
    * @param addresses of the workers that are alive, by name, whether or not they are in the epoch
    */
-  public static Map<Integer, byte[]> orders(
+  public static Map<Integer, byte[]> commands(
       Manifest manifest, Placement placement, Map<String, String> addresses) {
     Map<CheckpointFileName, Manifest.CheckpointFile> checkpointFiles = new HashMap<>();
     manifest
@@ -63,7 +63,7 @@ public final class RestoreCoordinator {
     Map<Integer, List<Manifest.Chain>> byOwner =
         manifest.chains().stream()
             .collect(Collectors.groupingBy(chain -> placement.ownerOf(chain.partition())));
-    Map<Integer, byte[]> orders = new TreeMap<>();
+    Map<Integer, byte[]> commands = new TreeMap<>();
     byOwner.forEach(
         (owner, chains) -> {
           List<Manifest.CheckpointFile> needed =
@@ -78,9 +78,9 @@ public final class RestoreCoordinator {
               .flatMap(checkpointFile -> checkpointFile.holders().stream())
               .filter(addresses::containsKey)
               .forEach(holder -> live.put(holder, addresses.get(holder)));
-          orders.put(owner, Wire.encode(Order.class, new Order(chains, needed, live)));
+          commands.put(owner, Wire.encode(Command.class, new Command(chains, needed, live)));
         });
-    return orders;
+    return commands;
   }
 
   /** A checkpoint file that cannot be had because too few of its holders are alive. */

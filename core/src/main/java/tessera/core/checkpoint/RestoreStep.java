@@ -24,7 +24,7 @@ import tessera.core.wire.Wire;
  */
 public final class RestoreStep implements Step {
   private final TableState tableState;
-  private final RestoreCoordinator.Order order;
+  private final RestoreCoordinator.Command command;
   private final CheckpointReader reader;
   private final Map<CheckpointFileName, Manifest.CheckpointFile> checkpointFiles = new HashMap<>();
   private final Queue<BadCopy> bad = new ConcurrentLinkedQueue<>();
@@ -33,14 +33,14 @@ public final class RestoreStep implements Step {
 
   /** An empty order restores nothing. */
   public RestoreStep(
-      EpochContext context, CheckpointStore store, TableState tableState, byte[] order) {
+      EpochContext context, CheckpointStore store, TableState tableState, byte[] command) {
     this.tableState = tableState;
-    this.order =
-        order.length == 0
-            ? new RestoreCoordinator.Order(List.of(), List.of(), Map.of())
-            : Wire.decode(RestoreCoordinator.Order.class, order);
-    reader = CheckpointReader.inEpoch(context, store, this.order.addresses());
-    this.order
+    this.command =
+        command.length == 0
+            ? new RestoreCoordinator.Command(List.of(), List.of(), Map.of())
+            : Wire.decode(RestoreCoordinator.Command.class, command);
+    reader = CheckpointReader.inEpoch(context, store, this.command.addresses());
+    this.command
         .checkpointFiles()
         .forEach(checkpointFile -> checkpointFiles.put(checkpointFile.name(), checkpointFile));
   }
@@ -49,7 +49,7 @@ public final class RestoreStep implements Step {
   public void send(TaskThreads threads) throws IOException {
     List<List<Manifest.Chain>> partitions =
         List.copyOf(
-            order.chains().stream()
+            command.chains().stream()
                 .collect(Collectors.groupingBy(Manifest.Chain::partition))
                 .values());
     threads.forEach(
@@ -86,7 +86,7 @@ public final class RestoreStep implements Step {
     SegmentSearch search = new SegmentSearch(reader, checkpointFile, segment, bad::add);
     Optional<InputStream> bytes = search.find();
     if (bytes.isEmpty()) {
-      (search.hasHope() ? unavailable : lost).add(checkpointFile.name());
+      (search.hasSilentHolders() ? unavailable : lost).add(checkpointFile.name());
       return false;
     }
     tableState.restore(chain.table(), chain.partition(), bytes.get());

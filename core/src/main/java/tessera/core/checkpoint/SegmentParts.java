@@ -91,7 +91,7 @@ final class SegmentParts {
     for (int stripe = 0; stripe < checkpointFile.holders().size() - 1; stripe++) {
       if (stripe != leftOut) {
         Optional<List<Payload>> cells =
-            read(checkpointFile.holders().get(1 + stripe), striped.stretchOf(stripe));
+            read(checkpointFile.holders().get(1 + stripe), striped.rangeOf(stripe));
         if (cells.isEmpty()) {
           return Optional.empty();
         }

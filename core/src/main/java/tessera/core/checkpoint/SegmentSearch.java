@@ -63,7 +63,7 @@ final class SegmentSearch {
   }
 
   /** After a search that failed: whether some holder did not answer, and so may yet have it. */
-  boolean hasHope() {
+  boolean hasSilentHolders() {
     return !unheard.isEmpty();
   }
 
@@ -80,7 +80,7 @@ final class SegmentSearch {
   /** Returns the segment, if this stripe completes it. */
   private Optional<List<ByteBuffer>> askForStripe(int stripe, boolean lastTry) throws IOException {
     StripedSegment stripes = striped.orElseThrow();
-    FileRange range = stripes.stretchOf(stripe);
+    FileRange range = stripes.rangeOf(stripe);
     return ask(holderOf(stripe), lastTry, range, range::isAllOf)
         .flatMap(cells -> stripes.add(stripe, cells, corrupt -> blame(holderOf(corrupt))));
   }

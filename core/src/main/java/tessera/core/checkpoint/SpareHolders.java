@@ -27,14 +27,14 @@ final class SpareHolders {
   private static final int AVOIDED_PER_LATE_NANO = 10;
 
   /** An upload that was given up, when, and how many were just before it. */
-  private record Strike(Upload upload, long atNanos, int earlier) {}
+  private record Abandoned(Upload upload, long atNanos, int earlier) {}
 
   private final List<Member> members;
   private final boolean workersDisks;
   private final ReplicaSet usual;
   private final List<Integer> candidates;
   private final LongSupplier clock;
-  private final Map<Integer, Strike> strikes = new HashMap<>();
+  private final Map<Integer, Abandoned> abandonedByHolder = new HashMap<>();
 
   SpareHolders(Plan plan, int self, boolean workersDisks, LongSupplier clock) {
     this.workersDisks = workersDisks;
@@ -85,14 +85,14 @@ final class SpareHolders {
 
   /** The upload has failed, or holds up the others. */
   void avoid(Upload upload) {
-    Strike last = strikes.get(upload.holder());
+    Abandoned last = abandonedByHolder.get(upload.holder());
     int earlier = last == null ? 0 : Math.min(last.earlier + 1, MOST_DOUBLINGS);
-    strikes.put(upload.holder(), new Strike(upload, clock.getAsLong(), earlier));
+    abandonedByHolder.put(upload.holder(), new Abandoned(upload, clock.getAsLong(), earlier));
   }
 
   /** The holder has finished an upload before any backup did. */
-  void forgive(int holder) {
-    strikes.remove(holder);
+  void stopAvoiding(int holder) {
+    abandonedByHolder.remove(holder);
   }
 
   private List<Integer> substituted(List<Integer> holders, boolean striped) {
@@ -117,23 +117,23 @@ final class SpareHolders {
   }
 
   private boolean hasFailed(int holder) {
-    Strike strike = strikes.get(holder);
-    return strike != null && strike.upload.hasFailed() && isAvoided(holder);
+    Abandoned abandoned = abandonedByHolder.get(holder);
+    return abandoned != null && abandoned.upload.hasFailed() && isAvoided(holder);
   }
 
   /** A holder that still owes answers gets nothing more, which bounds what waits in its memory. */
   private boolean isAvoided(int holder) {
-    Strike strike = strikes.get(holder);
-    if (strike == null) {
+    Abandoned abandoned = abandonedByHolder.get(holder);
+    if (abandoned == null) {
       return false;
     }
-    long lateNanos = Math.max(0, strike.upload.answeredNanos() - strike.atNanos);
+    long lateNanos = Math.max(0, abandoned.upload.answeredNanos() - abandoned.atNanos);
     // A write that fails costs little, so a full disk is tried often.
     long nanos =
-        strike.upload.hasFailed()
+        abandoned.upload.hasFailed()
             ? LEAST_AVOIDED_NANOS
-            : Math.max(LEAST_AVOIDED_NANOS << strike.earlier, AVOIDED_PER_LATE_NANO * lateNanos);
-    return strike.upload.unanswered() > 0
-        || clock.getAsLong() - strike.atNanos < lateNanos + Math.min(nanos, MOST_AVOIDED_NANOS);
+            : Math.max(LEAST_AVOIDED_NANOS << abandoned.earlier, AVOIDED_PER_LATE_NANO * lateNanos);
+    return abandoned.upload.unanswered() > 0
+        || clock.getAsLong() - abandoned.atNanos < lateNanos + Math.min(nanos, MOST_AVOIDED_NANOS);
   }
 }

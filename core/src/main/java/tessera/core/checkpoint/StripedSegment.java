@@ -33,7 +33,7 @@ final class StripedSegment {
   }
 
   /** What is needed of a stripe's file, to be read a cell at a time. */
-  FileRange stretchOf(int stripe) {
+  FileRange rangeOf(int stripe) {
     long from = stripes.stripeBytes(stripe, start);
     return new FileRange(
         segment.checkpointFile(),

@@ -58,7 +58,7 @@ final class Admissions {
   }
 
   /** Whether another submission of that name is being checked. */
-  boolean hasNamesake(JobSpec spec) {
+  boolean isNameTaken(JobSpec spec) {
     Attempt attempt = open.get(spec.name());
     return attempt != null && attempt.spec.submission() != spec.submission();
   }

@@ -139,8 +139,8 @@ public final class ControllerNode {
       // It has no path of its own to most workers, and one may be slow to open.
       peers.tick(settings.controllers());
     }
-    Message summons = new Message.HeartbeatProbe(environment.network().address());
-    failureDetector.summon().forEach(worker -> peers.send(worker, summons));
+    Message probe = new Message.HeartbeatProbe(environment.network().address());
+    failureDetector.workersToProbe().forEach(worker -> peers.send(worker, probe));
     Optional<Message.SidecarJobs> sidecarJobs =
         Optional.ofNullable(leader).flatMap(Leader::sidecarJobs);
     controllers.tick(leader != null, sidecarJobs);

@@ -18,11 +18,11 @@ import tessera.core.wire.Status;
  * who leads is settled by the metadata store. Lives on the loop.
  */
 final class Controllers {
-  private static final int PRESENCE_TICKS = 3;
+  private static final int HEARTBEAT_TICKS = 3;
   private static final int ABSENT_TICKS = 3 * Ticks.PER_SECOND;
 
   /** A connection to one that is absent may have died silently, so it is opened anew this often. */
-  private static final int RECONNECT_TICKS = 20 * PRESENCE_TICKS;
+  private static final int RECONNECT_TICKS = 20 * HEARTBEAT_TICKS;
 
   private record Heard(Status.Controller controller, long tick) {}
 
@@ -52,7 +52,7 @@ final class Controllers {
     tick++;
     others.values().removeIf(heard -> tick - heard.tick > ABSENT_TICKS);
     joined = joined || quorumParticipant.isVoting();
-    if (!joined || tick % PRESENCE_TICKS != 1) {
+    if (!joined || tick % HEARTBEAT_TICKS != 1) {
       return;
     }
     for (String address : settings.controllers()) {

@@ -41,7 +41,7 @@ final class EventSubscribers {
     EventLog log = job.metadata().events;
     List<Event> events = job.isStopping() ? List.of() : log.after(afterSerial);
     boolean over =
-        job.isAtRest() && (events.isEmpty() || log.after(events.getLast().serial()).isEmpty());
+        job.hasStopped() && (events.isEmpty() || log.after(events.getLast().serial()).isEmpty());
     if (over) {
       client.accept(new Reply.Progress(events, job.state(), job.failure()));
     } else if (!events.isEmpty() || left == 0) {

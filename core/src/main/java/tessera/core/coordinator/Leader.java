@@ -69,7 +69,7 @@ final class Leader {
       jobs.inherit();
       cluster.storageCleanup().inherit();
     }
-    cluster.failureDetector().heartbeats().forEach(this::vet);
+    cluster.failureDetector().heartbeats().forEach(this::checkForRollback);
   }
 
   void tick() {
@@ -82,7 +82,7 @@ final class Leader {
         .tick(version -> jobs.all().stream().anyMatch(job -> job.metadata().hasPinned(version)));
     drains.tick();
     if (cluster.failureDetector().now() % REVIEW_TICKS == 0) {
-      relaySelection.review(seated());
+      relaySelection.review(largestJobMembers());
     }
     for (JobRun job : jobs.all()) {
       job.tick();
@@ -101,12 +101,12 @@ final class Leader {
             .filter(job -> job.metadata().job().needs().sidecar())
             .map(job -> job.metadata().spec().withoutJar())
             .toList();
-    return Optional.of(new Message.SidecarJobs(cluster.term().mark().term(), specs))
+    return Optional.of(new Message.SidecarJobs(cluster.term().version().term(), specs))
         .filter(_ -> rollbackCheck.halt().isEmpty());
   }
 
   Optional<Message.Directive> heard(Message.Heartbeat heartbeat) {
-    vet(heartbeat);
+    checkForRollback(heartbeat);
     if (rollbackCheck.halt().isPresent()) {
       return Optional.empty();
     }
@@ -126,7 +126,7 @@ final class Leader {
   private Message.Directive directiveFor(Message.Heartbeat heartbeat) {
     return new Message.Directive(
         cluster.environment().network().address(),
-        cluster.term().mark(),
+        cluster.term().version(),
         Math.max(jobs.horizon(), cluster.catalog().horizon()),
         cluster.failureDetector().heartbeatTicks(),
         relaySelection.routeFor(heartbeat),
@@ -193,9 +193,9 @@ final class Leader {
     requests.close();
   }
 
-  private void vet(Message.Heartbeat heartbeat) {
+  private void checkForRollback(Message.Heartbeat heartbeat) {
     Optional<RollbackCheck.Halt> halt =
-        rollbackCheck.vet(heartbeat.worker().name(), heartbeat.seen());
+        rollbackCheck.check(heartbeat.worker().name(), heartbeat.seen());
     if (halt.isPresent()) {
       LOG.error(halt.get().reason());
       close();
@@ -216,7 +216,7 @@ final class Leader {
    * The members of the largest job. They count while it recovers: that is when heartbeat relays
    * change.
    */
-  private Optional<List<Member>> seated() {
+  private Optional<List<Member>> largestJobMembers() {
     return jobs.underWay()
         .flatMap(job -> job.metadata().owners.get().stream())
         .map(JobMetadata.Owners::members)

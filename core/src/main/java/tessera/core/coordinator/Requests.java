@@ -119,7 +119,7 @@ final class Requests {
       withJob(
           name,
           client,
-          job -> client.accept(job.isAtRest() ? new Reply.Accepted() : new Reply.Busy()));
+          job -> client.accept(job.hasStopped() ? new Reply.Accepted() : new Reply.Busy()));
     }
   }
 

@@ -38,7 +38,7 @@ final class RollbackCheck {
   }
 
   /** Looks at a worker's mark, and returns the halt if that is what has caused it. */
-  Optional<Halt> vet(String worker, MetadataVersion seen) {
+  Optional<Halt> check(String worker, MetadataVersion seen) {
     if (halt.isPresent() || !isAhead(worker, seen)) {
       return Optional.empty();
     }
@@ -46,13 +46,13 @@ final class RollbackCheck {
         worker
             + " has seen a later record than the controllers have: their state is old or was erased, and going on"
             + " could undo saved work. Put their state back, or erase the workers' state too to start afresh";
-    boolean deposed = controllers.hearsOthers() && seen.term() > term.mark().term();
+    boolean deposed = controllers.hearsOthers() && seen.term() > term.version().term();
     halt = Optional.of(new Halt(reason, deposed));
     return halt;
   }
 
   private boolean isAhead(String worker, MetadataVersion seen) {
-    if (seen.author() == term.mark().author()) {
+    if (seen.author() == term.version().author()) {
       following.add(worker);
     }
     return !following.contains(worker) && term.isBehind(seen);

@@ -63,8 +63,8 @@ final class Submissions {
   }
 
   void submit(JobSpec spec, Consumer<Reply> client) {
-    Optional<JobRun> namesake = jobs.named(spec.name());
-    if (admissions.hasNamesake(spec)) {
+    Optional<JobRun> sameName = jobs.named(spec.name());
+    if (admissions.isNameTaken(spec)) {
       client.accept(
           Reply.badInput(
               "a job named "
@@ -77,12 +77,12 @@ final class Submissions {
       client.accept(new Reply.Busy());
     } else if (admissions.abortOf(spec).isPresent()) {
       client.accept(new Reply.Refused(admissions.abortOf(spec).get()));
-    } else if (namesake
+    } else if (sameName
         .filter(job -> job.metadata().spec().submission() == spec.submission())
         .isPresent()) {
       // The client did not hear the first answer.
       client.accept(new Reply.Accepted());
-    } else if (namesake.filter(job -> !isDisposable(job)).isPresent()) {
+    } else if (sameName.filter(job -> !isDisposable(job)).isPresent()) {
       client.accept(
           Reply.badInput(
               "there is a job named "
@@ -228,6 +228,6 @@ final class Submissions {
   private static boolean isDisposable(JobRun job) {
     boolean irreplaceable =
         job.metadata().job().serves() && job.metadata().checkpoint.get().isPresent();
-    return job.isAtRest() && !irreplaceable;
+    return job.hasStopped() && !irreplaceable;
   }
 }

@@ -184,12 +184,12 @@ public final class DriverEpoch {
 
   /** The step runs without a checkpoint too, and then leaves the tables empty. */
   private RestoreCoordinator.Result restore(Start start) {
-    Map<Integer, byte[]> orders =
+    Map<Integer, byte[]> commands =
         start
             .checkpoint
-            .map(manifest -> RestoreCoordinator.orders(manifest, placement, start.addresses))
+            .map(manifest -> RestoreCoordinator.commands(manifest, placement, start.addresses))
             .orElse(Map.of());
-    Report step = handles.steps.run("restoring", StepKind.RESTORE, 0, new byte[0], orders);
+    Report step = handles.steps.run("restoring", StepKind.RESTORE, 0, new byte[0], commands);
     return Wire.decode(RestoreCoordinator.Result.class, step.report());
   }
 

@@ -59,7 +59,7 @@ public final class LiveRounds implements Rounds {
   private final Placement placement;
 
   /** Whether a worker has so many neighbours that a trip through the tree beats telling each. */
-  private final boolean pollsPay;
+  private final boolean votingIsCheaper;
 
   /** Those that sent no message when they last ran. */
   private final Set<Integer> quietKernels = new HashSet<>();
@@ -84,7 +84,7 @@ public final class LiveRounds implements Rounds {
     scope = handles.scope();
     Plan plan = handles.plan();
     placement = plan.placement();
-    pollsPay = 2 * (Math.sqrt(plan.members().size()) - 1) > plan.fanOut();
+    votingIsCheaper = 2 * (Math.sqrt(plan.members().size()) - 1) > plan.fanOut();
   }
 
   @Override
@@ -96,7 +96,7 @@ public final class LiveRounds implements Rounds {
     }
     long startNanos = scope.nowNanos();
     Dispatch dispatch = new Dispatch(job, placement, calls);
-    Map<Integer, byte[]> own = dispatch.orders();
+    Map<Integer, byte[]> own = dispatch.commands();
 
     if (!numbered && !staging.isEmpty()) {
       scope.post(listener::aboutToPass);
@@ -163,7 +163,7 @@ public final class LiveRounds implements Rounds {
                 : ", kernel " + job.allKernels().get(command.kernel()).name());
     Report step =
         handles.steps().run(place, kind, 0, Wire.encode(RoundCommand.class, command), own);
-    if (pollsPay && step.bytesSent() == 0) {
+    if (votingIsCheaper && step.bytesSent() == 0) {
       quietKernels.add(command.kernel());
     }
     return step;

@@ -38,7 +38,7 @@ public interface KernelInput extends InputTable {
    * Begins a remote read of an input table, for {@link tessera.core.step.TaskThread#ask}. What the
    * caller adds is given to {@link Views#answer} on the other worker.
    */
-  static ByteBuffer question(Input<?> input, int bytes) {
+  static ByteBuffer request(Input<?> input, int bytes) {
     return ByteBuffer.allocate(Integer.BYTES + bytes)
         .order(ByteOrder.LITTLE_ENDIAN)
         .putInt(~input.index());
@@ -50,8 +50,8 @@ public interface KernelInput extends InputTable {
     /** The kernel's partition, of the type that the table's handle names. Asked for once a run. */
     Object view(KernelRun run);
 
-    /** Answers a {@link KernelInput#question}. Called on several threads at once. */
-    default byte[] answer(ByteBuffer question) {
+    /** Answers a {@link KernelInput#request}. Called on several threads at once. */
+    default byte[] answer(ByteBuffer request) {
       throw new WireException("this input table has no remote reads");
     }
 
@@ -70,8 +70,8 @@ public interface KernelInput extends InputTable {
         }
 
         @Override
-        public byte[] answer(ByteBuffer question) {
-          return answers.apply(question);
+        public byte[] answer(ByteBuffer request) {
+          return answers.apply(request);
         }
       };
     }

@@ -79,9 +79,9 @@ public final class RoundRunner implements TableState {
   }
 
   @Override
-  public byte[] answer(byte[] question) {
-    ByteBuffer in = ByteBuffer.wrap(question).order(ByteOrder.LITTLE_ENDIAN);
-    int input = question.length < Integer.BYTES ? -1 : ~in.getInt(0);
+  public byte[] answer(byte[] request) {
+    ByteBuffer in = ByteBuffer.wrap(request).order(ByteOrder.LITTLE_ENDIAN);
+    int input = request.length < Integer.BYTES ? -1 : ~in.getInt(0);
     if (input >= 0 && input < taskContext.inputs().size()) {
       return taskContext.inputs().get(input).answer(in.position(Integer.BYTES));
     }
@@ -101,7 +101,7 @@ public final class RoundRunner implements TableState {
   }
 
   @Override
-  public Snapshot renew(int table, int partition, int position) {
+  public Snapshot rewrite(int table, int partition, int position) {
     return partition(table, partition).renew(table, partition, position);
   }
 

@@ -45,7 +45,7 @@ final class RoundStep implements Step {
   private final Parts parts;
   private final Optional<RowCollector> published;
   private final Fragments fragments = new Fragments();
-  private final Map<Integer, Accumulators> tallyByThread = new ConcurrentSkipListMap<>();
+  private final Map<Integer, Accumulators> accumulatorsByThread = new ConcurrentSkipListMap<>();
   private final Set<Integer> busy = new ConcurrentSkipListSet<>();
   private volatile String phase = "starting";
 
@@ -77,7 +77,7 @@ final class RoundStep implements Step {
       threads.forEach(
           partitions.length, (thread, item) -> runKernel(body, partitions[item], thread));
       phase = "sending updates";
-      List<Integer> used = List.copyOf(tallyByThread.keySet());
+      List<Integer> used = List.copyOf(accumulatorsByThread.keySet());
       threads.forEach(
           used.size(),
           (thread, item) -> taskContext.threadContext(used.get(item)).endRound(thread));
@@ -97,7 +97,7 @@ final class RoundStep implements Step {
 
   private void runKernel(Consumer<Partition> body, int index, TaskThread thread) {
     Accumulators accumulators =
-        tallyByThread.computeIfAbsent(thread.index(), _ -> new Accumulators(taskContext.job()));
+        accumulatorsByThread.computeIfAbsent(thread.index(), _ -> new Accumulators(taskContext.job()));
     KernelRun run =
         new KernelRun(
             index,
@@ -198,7 +198,7 @@ final class RoundStep implements Step {
       threads.forEach(partitions.length, (thread, item) -> commit(partitions[item], thread));
       taskContext.illegalCall().check();
       Accumulators total = new Accumulators(taskContext.job());
-      tallyByThread.values().forEach(total::add);
+      accumulatorsByThread.values().forEach(total::add);
       total.addReplies(calls.replies());
       for (OwnedTable<?> table : taskContext.tables().all()) {
         total.addTableMagnitude(table.index(), table.takeMagnitude());

@@ -27,7 +27,7 @@ final class TaskContext {
   private final List<PreparedExchange> exchanges;
   private final Map<Integer, Object> shared = new ConcurrentHashMap<>();
   private final Map<DerivedAt, Object> derived = new ConcurrentHashMap<>();
-  private final Map<Integer, ThreadContext> benches = new ConcurrentHashMap<>();
+  private final Map<Integer, ThreadContext> threadContexts = new ConcurrentHashMap<>();
   private final IllegalCall illegalCall = new IllegalCall();
 
   private record DerivedAt(int index, int partition) {}
@@ -83,12 +83,12 @@ final class TaskContext {
   }
 
   ThreadContext threadContext(int thread) {
-    return benches.computeIfAbsent(
+    return threadContexts.computeIfAbsent(
         thread, _ -> new ThreadContext(tables, placement, worker, thread));
   }
 
   long bytesInThreads(int table) {
-    return benches.values().stream().mapToLong(threadContext -> threadContext.bytes(table)).sum();
+    return threadContexts.values().stream().mapToLong(threadContext -> threadContext.bytes(table)).sum();
   }
 
   void setShared(int index, byte[] encoded) {

@@ -37,7 +37,7 @@ public final class EventLog {
   private final String prefix;
   private final NavigableMap<Long, List<Event>> pages = new TreeMap<>();
   private final Set<Long> unwritten = new TreeSet<>();
-  private final Map<String, Status.Tally> tallies = new TreeMap<>();
+  private final Map<String, Status.EventCount> counts = new TreeMap<>();
   private final Consumer<Event> listener;
   private final long originNanos;
 
@@ -105,8 +105,8 @@ public final class EventLog {
   }
 
   /** By kind. After a change of leader, routine events whose pages have gone no longer count. */
-  public List<Status.Tally> tallies() {
-    return List.copyOf(tallies.values());
+  public List<Status.EventCount> counts() {
+    return List.copyOf(counts.values());
   }
 
   public boolean hasUnwritten() {
@@ -134,10 +134,10 @@ public final class EventLog {
   }
 
   private void count(Event event) {
-    tallies.merge(
+    counts.merge(
         event.kind(),
-        new Status.Tally(1, event),
-        (before, _) -> new Status.Tally(before.count() + 1, event));
+        new Status.EventCount(1, event),
+        (before, _) -> new Status.EventCount(before.count() + 1, event));
   }
 
   private void dropOldestPage() {

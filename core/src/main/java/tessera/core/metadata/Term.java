@@ -58,7 +58,7 @@ public final class Term {
   }
 
   /** How far the metadata store has come, for workers to remember. */
-  public Message.MetadataVersion mark() {
+  public Message.MetadataVersion version() {
     return new Message.MetadataVersion(metadata.term(), written, author);
   }
 

@@ -131,7 +131,7 @@ public final class OutputDirectory {
 
   /** Whether a recorded publication has yet to end, and no later job has revoked it. */
   public boolean isPending(Publication publication) throws IOException {
-    return files.describe(stagedMark(publication)).isPresent();
+    return files.describe(stagedSuccessFile(publication)).isPresent();
   }
 
   /** Carries out a recorded publication, from wherever an earlier attempt stopped. */
@@ -148,9 +148,9 @@ public final class OutputDirectory {
       publication
           .winners()
           .forEach((name, staged) -> parts.put(staging + "/" + staged, location + "/" + name));
-      parts.remove(stagedMark(publication));
+      parts.remove(stagedSuccessFile(publication));
       files.move(parts);
-      files.move(Map.of(stagedMark(publication), location + "/" + SUCCESS));
+      files.move(Map.of(stagedSuccessFile(publication), location + "/" + SUCCESS));
     }
     // A move whose source was revoked returns normally if another job's file has the target's name.
     Optional<String> problem = whyNotPublished();
@@ -227,7 +227,7 @@ public final class OutputDirectory {
   }
 
   /** The file that is to become {@code _SUCCESS}. Without it, nothing can be published. */
-  public String stagedMark(Publication publication) {
+  public String stagedSuccessFile(Publication publication) {
     return staging + "/" + publication.winners().get(SUCCESS);
   }
 

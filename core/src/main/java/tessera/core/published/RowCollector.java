@@ -75,12 +75,12 @@ public final class RowCollector {
                 Wire.decode(Schema.class, one).merge(Wire.decode(Schema.class, other))));
   }
 
-  /** The step that writes the table's files. The order is an encoded {@link WriteStep.Order}. */
-  public synchronized Step writeStep(byte[] order, CheckpointParticipant checkpoints) {
+  /** The step that writes the table's files. The order is an encoded {@link WriteStep.Command}. */
+  public synchronized Step writeStep(byte[] command, CheckpointParticipant checkpoints) {
     return new WriteStep(
         context,
         checkpoints,
-        Wire.decode(WriteStep.Order.class, order),
+        Wire.decode(WriteStep.Command.class, command),
         store,
         List.copyOf(chunks),
         this::newStore);

@@ -37,7 +37,7 @@ public final class WriteStep implements Step {
   private static final int LEAST_SEGMENT_BYTES = 256;
 
   /** What every executor is told. The dataset names the table's directory on the workers. */
-  public record Order(long dataset, List<Row.Type> columns) {}
+  public record Command(long dataset, List<Row.Type> columns) {}
 
   /** One shard that is durable. Its number is the checkpoint file's writer. */
   public record Written(
@@ -48,7 +48,7 @@ public final class WriteStep implements Step {
 
   private final EpochContext context;
   private final CheckpointParticipant checkpoints;
-  private final Order order;
+  private final Command command;
   private final SpillStore collected;
   private final List<SpillStore.Chunk> chunks;
   private final ShardBuilder builder;
@@ -57,13 +57,13 @@ public final class WriteStep implements Step {
   WriteStep(
       EpochContext context,
       CheckpointParticipant checkpoints,
-      Order order,
+      Command command,
       SpillStore collected,
       List<SpillStore.Chunk> chunks,
       Supplier<SpillStore> stores) {
     this.context = context;
     this.checkpoints = checkpoints;
-    this.order = order;
+    this.command = command;
     this.collected = collected;
     this.chunks = chunks;
     shards = context.plan().members().size();
@@ -72,7 +72,7 @@ public final class WriteStep implements Step {
             (long) WINDOWS_PER_SEGMENT * context.plan().windowBytes(),
             LEAST_SEGMENT_BYTES,
             MOST_SEGMENT_BYTES);
-    builder = new ShardBuilder(order.columns, shards, segmentBytes, stores);
+    builder = new ShardBuilder(command.columns, shards, segmentBytes, stores);
   }
 
   @Override
@@ -85,7 +85,7 @@ public final class WriteStep implements Step {
   private void route(byte[] rows, TaskThread thread) {
     ByteOutput[] byShard = new ByteOutput[shards];
     EncodedRow.forEach(
-        order.columns,
+        command.columns,
         rows,
         row -> {
           int shard = TableLayout.partOf(row.hash(), shards);
@@ -127,7 +127,7 @@ public final class WriteStep implements Step {
     built
         .segments()
         .forEach(chunk -> segments.add(new Segment(context.self(), built.store(), chunk)));
-    CheckpointFileReport checkpointFile = checkpoints.writeOnWorkers(order.dataset, segments);
+    CheckpointFileReport checkpointFile = checkpoints.writeOnWorkers(command.dataset, segments);
     built.store().close();
     Written written = new Written(checkpointFile, built.shard(), built.maxValueBytes());
     return Wire.encode(Report.class, new Report(List.of(written)));
@@ -161,7 +161,7 @@ public final class WriteStep implements Step {
     }
 
     @Override
-    public Optional<Integer> renews() {
+    public Optional<Integer> rewrites() {
       return Optional.empty();
     }
 

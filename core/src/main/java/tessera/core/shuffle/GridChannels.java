@@ -15,8 +15,8 @@ final class GridChannels {
   private final int self;
   private final int smallBatchBytes;
   private final int[][] targets = new int[Grid.HOPS][];
-  private final InputChannel[] inlets = new InputChannel[Grid.HOPS];
-  private final OutputChannel[] outlets;
+  private final InputChannel[] inputs = new InputChannel[Grid.HOPS];
+  private final OutputChannel[] outputs;
   private final List<OpenBatches> threadBatches = new ArrayList<>();
   private final List<OpenBatches> relayBatches = new ArrayList<>();
 
@@ -25,17 +25,17 @@ final class GridChannels {
     scope = context.scope();
     self = context.self();
     smallBatchBytes = context.smallBatchBytes();
-    outlets = new OutputChannel[grid.workers()];
+    outputs = new OutputChannel[grid.workers()];
     for (int hop = 0; hop < Grid.HOPS; hop++) {
-      inlets[hop] = new InputChannel(context, grid, hop);
+      inputs[hop] = new InputChannel(context, grid, hop);
       targets[hop] = grid.targets(self, hop);
       for (int target : targets[hop]) {
-        outlets[target] = new OutputChannel(context, grid, hop, target);
+        outputs[target] = new OutputChannel(context, grid, hop, target);
       }
     }
     for (int thread = 0; thread < context.member().threads(); thread++) {
-      threadBatches.add(new OpenBatches(grid, self, outlets));
-      relayBatches.add(new OpenBatches(grid, self, outlets));
+      threadBatches.add(new OpenBatches(grid, self, outputs));
+      relayBatches.add(new OpenBatches(grid, self, outputs));
     }
   }
 
@@ -44,7 +44,7 @@ final class GridChannels {
   }
 
   InputChannel inputChannel(int hop) {
-    return inlets[hop];
+    return inputs[hop];
   }
 
   /** What each thread writes its own messages into. */
@@ -66,16 +66,16 @@ final class GridChannels {
   }
 
   void received(int source, EpochMessage.Batch header, Payload batch) {
-    inlets[header.hop()].received(source, header, batch);
+    inputs[header.hop()].received(source, header, batch);
   }
 
   void received(int source, EpochMessage.Credit credit) {
-    outlets[source].credit(credit.bytes());
+    outputs[source].credit(credit.bytes());
   }
 
   /** On the loop: see {@link InputChannel#closeUnused}. */
   void closeUnused() {
-    Stream.of(inlets).forEach(InputChannel::closeUnused);
+    Stream.of(inputs).forEach(InputChannel::closeUnused);
   }
 
   /**
@@ -96,7 +96,7 @@ final class GridChannels {
           // Each starts just past itself, so that they do not all turn to one neighbour at once.
           for (int i = 0; i < remaining.size(); i++) {
             int turn = (self + i) % remaining.size();
-            outlets[targets[hop][turn]].finish(step, remaining.get(turn));
+            outputs[targets[hop][turn]].finish(step, remaining.get(turn));
           }
         });
   }

@@ -13,15 +13,15 @@ final class OpenBatches {
 
   private final Grid grid;
   private final int self;
-  private final OutputChannel[] outlets;
+  private final OutputChannel[] outputs;
   private final @Nullable Payload[] batches;
   private ByteBuffer writing = ByteBuffer.allocate(0);
   private int messageStart;
 
-  OpenBatches(Grid grid, int self, OutputChannel[] outlets) {
+  OpenBatches(Grid grid, int self, OutputChannel[] outputs) {
     this.grid = grid;
     this.self = self;
-    this.outlets = outlets;
+    this.outputs = outputs;
     batches = new Payload[grid.workers()];
   }
 
@@ -31,7 +31,7 @@ final class OpenBatches {
     Payload batch = batches[neighbour];
     if (batch != null && batch.length() + HEADER_BYTES + maxBytes > Payload.CAPACITY) {
       batches[neighbour] = null;
-      outlets[neighbour].send(step, batch);
+      outputs[neighbour].send(step, batch);
       batch = null;
     }
     if (batch == null) {

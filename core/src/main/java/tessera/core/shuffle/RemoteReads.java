@@ -35,13 +35,13 @@ final class RemoteReads {
   }
 
   /** From a task. */
-  CompletableFuture<byte[]> ask(int worker, byte[] question) {
-    Frames.checkSize("a read", question.length);
+  CompletableFuture<byte[]> ask(int worker, byte[] request) {
+    Frames.checkSize("a read", request.length);
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
     scope.post(
         () -> {
           open.put(++nextId, answer);
-          received(new RemoteRead(self, worker, nextId, question));
+          received(new RemoteRead(self, worker, nextId, request));
         });
     return answer;
   }
@@ -56,10 +56,10 @@ final class RemoteReads {
       streams.send(grid.next(self, read.to()), read);
       return;
     }
-    bytesReceived.addAndGet(read.question().length);
+    bytesReceived.addAndGet(read.request().length);
     tasks.add(
         _ -> {
-          byte[] answer = answerer.apply(read.question());
+          byte[] answer = answerer.apply(read.request());
           Frames.checkSize("the answer to a read", answer.length);
           scope.post(() -> received(new RemoteReadReply(read.from(), read.id(), answer)));
         });
@@ -70,10 +70,10 @@ final class RemoteReads {
       streams.send(grid.next(self, response.to()), response);
       return;
     }
-    bytesReceived.addAndGet(response.answer().length);
+    bytesReceived.addAndGet(response.reply().length);
     CompletableFuture<byte[]> answer = open.remove(response.id());
     if (answer != null) {
-      answer.complete(response.answer());
+      answer.complete(response.reply());
     }
   }
 }

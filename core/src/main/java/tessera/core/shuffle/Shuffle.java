@@ -35,7 +35,7 @@ public final class Shuffle {
   /** From a task: makes ready for a step to send, and starts handing it what arrives. */
   public StepShuffle begin(EpochMessage.Command command, Step step) {
     return StepShuffle.begin(
-        context, meshOfWidth(command.columns()), threads, command.step(), step);
+        context, channelsOfWidth(command.columns()), threads, command.step(), step);
   }
 
   /** The bytes of remote reads, both questions and answers, that came since the last call. */
@@ -44,11 +44,11 @@ public final class Shuffle {
   }
 
   public void received(int source, EpochMessage.Batch header, Payload batch) {
-    meshOfWidth(header.columns()).received(source, header, batch);
+    channelsOfWidth(header.columns()).received(source, header, batch);
   }
 
   public void received(int source, EpochMessage.Credit credit) {
-    meshOfWidth(credit.columns()).received(source, credit);
+    channelsOfWidth(credit.columns()).received(source, credit);
   }
 
   public void received(EpochMessage.RemoteRead read) {
@@ -59,7 +59,7 @@ public final class Shuffle {
     remoteReads.received(response);
   }
 
-  private GridChannels meshOfWidth(int columns) {
+  private GridChannels channelsOfWidth(int columns) {
     return columns == context.plan().columns() ? planned : square;
   }
 }

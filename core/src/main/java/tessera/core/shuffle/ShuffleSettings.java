@@ -33,8 +33,8 @@ public record ShuffleSettings(
    * change gives every worker new neighbours.
    */
   public int columns(int workers, int mostWorkers) {
-    int seats = 2 * workers > mostWorkers ? mostWorkers : workers;
-    return relayed(workers) ? Grid.square(seats).columns() : 1;
+    int positions = 2 * workers > mostWorkers ? mostWorkers : workers;
+    return relayed(workers) ? Grid.square(positions).columns() : 1;
   }
 
   private boolean relayed(int workers) {

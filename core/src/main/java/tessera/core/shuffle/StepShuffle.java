@@ -40,7 +40,7 @@ public final class StepShuffle {
   static StepShuffle begin(
       EpochContext context, GridChannels channels, StepThreads threads, long number, Step step) {
     StepShuffle stepShuffle = new StepShuffle(context, channels, threads, number, step);
-    context.scope().post(stepShuffle::openInlets);
+    context.scope().post(stepShuffle::openInputChannels);
     threads.begin(number, channels.threadBatches(), step::receive);
     return stepShuffle;
   }
@@ -86,7 +86,7 @@ public final class StepShuffle {
     return whole.bytes();
   }
 
-  private void openInlets() {
+  private void openInputChannels() {
     channels.inputChannel(Grid.TO_RELAY).open(number, this::unpack, relayed);
     channels.inputChannel(Grid.TO_OWNER).open(number, this::unpack, merged);
   }

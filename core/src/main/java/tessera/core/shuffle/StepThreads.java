@@ -178,8 +178,8 @@ final class StepThreads implements TaskThreads {
     }
 
     @Override
-    public CompletableFuture<byte[]> ask(int worker, byte[] question) {
-      return remoteReads.ask(worker, question);
+    public CompletableFuture<byte[]> ask(int worker, byte[] request) {
+      return remoteReads.ask(worker, request);
     }
 
     @Override

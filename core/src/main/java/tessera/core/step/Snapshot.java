@@ -26,7 +26,7 @@ public interface Snapshot {
    * The position of the one segment that this stands in for, if it is from {@link
    * TableState#renew}.
    */
-  Optional<Integer> renews();
+  Optional<Integer> rewrites();
 
   /** How many of the chain's oldest segments are no longer needed; more than it has means all. */
   int dropsOldest();

@@ -24,7 +24,7 @@ public interface TableState {
    * tasks at once: perhaps before this worker has begun the asker's round, never after it has
    * finished it.
    */
-  byte[] answer(byte[] question);
+  byte[] answer(byte[] request);
 
   /**
    * Pins the frozen version of every partition. Called on a task between rounds, and holds up the
@@ -36,7 +36,7 @@ public interface TableState {
    * Pins a stand-in for one segment of a lasting chain, counted from the oldest. Called just before
    * {@link #snapshot}, and saved with it or not at all.
    */
-  Snapshot renew(int table, int partition, int position);
+  Snapshot rewrite(int table, int partition, int position);
 
   /** The bytes that each table holds here, roughly, by name. Callable from any thread. */
   Map<String, Long> bytes();

@@ -27,7 +27,7 @@ public interface TaskThread {
    * Asks another worker's frozen tables a question. Pass the future to {@link #await}; several may
    * be outstanding.
    */
-  CompletableFuture<byte[]> ask(int worker, byte[] question);
+  CompletableFuture<byte[]> ask(int worker, byte[] request);
 
   /** Waits for an answer. Hold no lock. */
   byte[] await(CompletableFuture<byte[]> answer);

@@ -72,10 +72,10 @@ public sealed interface EpochMessage {
   record Credit(int columns, int hop, int bytes) implements EpochMessage {}
 
   /** A read of a remote partition, which follows the same path as messages. */
-  record RemoteRead(int from, int to, long id, byte[] question) implements EpochMessage {}
+  record RemoteRead(int from, int to, long id, byte[] request) implements EpochMessage {}
 
   /** The answer to a question. */
-  record RemoteReadReply(int to, long id, byte[] answer) implements EpochMessage {}
+  record RemoteReadReply(int to, long id, byte[] reply) implements EpochMessage {}
 
   /** Down the tree, between steps: save the frozen version, and write some segments again. */
   record Save(long checkpoint, Map<Integer, List<SegmentRewrite>> rewrites)
@@ -132,7 +132,7 @@ public sealed interface EpochMessage {
       int table,
       int partition,
       boolean lasting,
-      Optional<Integer> renews,
+      Optional<Integer> rewrites,
       int dropsOldest,
       int dropsNewest,
       long offset,

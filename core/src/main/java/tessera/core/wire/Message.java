@@ -53,7 +53,7 @@ public sealed interface Message {
    */
   record Directive(
       String leader,
-      MetadataVersion mark,
+      MetadataVersion version,
       long horizon,
       int heartbeatTicks,
       HeartbeatRoute route,
@@ -132,7 +132,7 @@ public sealed interface Message {
       List<String> heartbeatRelays,
       List<String> working) {
     /** A worker relies on heartbeat relays alone only while it can lose one. */
-    public static final int ENOUGH_WAYS = 2;
+    public static final int MIN_RELAYS = 2;
   }
 
   /**

@@ -72,10 +72,10 @@ public record Status(List<Controller> controllers, List<Worker> workers, List<Jo
       long savedRound,
       String detail,
       List<Waiting> waitingFor,
-      List<Tally> events) {}
+      List<EventCount> events) {}
 
   /** How many events of one kind a job's record has had, and the last of them. */
-  public record Tally(long count, Event last) {}
+  public record EventCount(long count, Event last) {}
 
   /** A worker that the barrier is waiting for, what it is doing, and the age of the step. */
   public record Waiting(String worker, Activity activity, long millis) {}

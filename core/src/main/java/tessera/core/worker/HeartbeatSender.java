@@ -23,7 +23,7 @@ import tessera.core.wire.Message;
  */
 final class HeartbeatSender {
   private static final int RECONNECT_TICKS = 4 * Ticks.PER_SECOND;
-  private static final int SUMMONED_TICKS = 3 * Ticks.PER_SECOND;
+  private static final int PROBED_TICKS = 3 * Ticks.PER_SECOND;
 
   /** The least; each worker adds up to half as much again, so that they do not all call at once. */
   private static final int LEADERLESS_TICKS = 10 * Ticks.PER_SECOND;
@@ -31,16 +31,16 @@ final class HeartbeatSender {
   private static final int HANG_UP_TICKS = 3 * Ticks.PER_SECOND;
 
   /** The direct way to one controller. Each number counts ticks. */
-  private static final class Line {
+  private static final class DirectPath {
     int silent;
-    int summoned;
+    int probed;
     int untilHangUp;
   }
 
   private final Peers peers;
   private final Peers heartbeatRelays;
   private final int leaderlessLimit;
-  private final Map<String, Line> lines = new LinkedHashMap<>();
+  private final Map<String, DirectPath> paths = new LinkedHashMap<>();
   private final Map<String, Long> lastWorkedTicks = new TreeMap<>();
   private Message.HeartbeatRoute route;
   private int heartbeatTicks = 1;
@@ -57,7 +57,7 @@ final class HeartbeatSender {
     this.peers = peers;
     this.heartbeatRelays = heartbeatRelays;
     leaderlessLimit = LEADERLESS_TICKS + Math.floorMod(self.incarnation(), LEADERLESS_TICKS / 2);
-    controllers.forEach(controller -> lines.put(controller, new Line()));
+    controllers.forEach(controller -> paths.put(controller, new DirectPath()));
     route = new Message.HeartbeatRoute(self, 0, true, List.of(), List.of());
   }
 
@@ -65,16 +65,16 @@ final class HeartbeatSender {
   boolean tick() {
     tick++;
     boolean direct = isDirect();
-    lines.forEach((controller, line) -> tick(controller, line, direct));
+    paths.forEach((controller, path) -> tick(controller, path, direct));
     return tick - sentTick >= heartbeatTicks || (direct && !sentDirectly);
   }
 
   void send(Message.Heartbeat heartbeat) {
     sentTick = tick;
     sentDirectly = isDirect();
-    lines.forEach(
-        (controller, line) -> {
-          if (sentDirectly || line.summoned > 0) {
+    paths.forEach(
+        (controller, path) -> {
+          if (sentDirectly || path.probed > 0) {
             send(controller, heartbeat);
           }
         });
@@ -84,7 +84,7 @@ final class HeartbeatSender {
   }
 
   void sendDirectly(Message message) {
-    lines.keySet().forEach(controller -> send(controller, message));
+    paths.keySet().forEach(controller -> send(controller, message));
   }
 
   /** Whether it is meant for this process, and no later heartbeat has been answered already. */
@@ -118,43 +118,43 @@ final class HeartbeatSender {
 
   /** Something came straight from a controller. */
   void heardFrom(String controller) {
-    Line line = lines.get(controller);
-    if (line != null) {
-      line.silent = 0;
-      line.untilHangUp = HANG_UP_TICKS + heartbeatTicks;
+    DirectPath path = paths.get(controller);
+    if (path != null) {
+      path.silent = 0;
+      path.untilHangUp = HANG_UP_TICKS + heartbeatTicks;
     }
   }
 
   /** A controller misses this worker's heartbeats, and gets them directly for a while. */
-  void summonedBy(String controller) {
+  void probedBy(String controller) {
     heardFrom(controller);
-    Line line = lines.get(controller);
-    if (line != null) {
-      line.summoned = SUMMONED_TICKS;
+    DirectPath path = paths.get(controller);
+    if (path != null) {
+      path.probed = PROBED_TICKS;
     }
   }
 
   /** A controller needs its connection for more than heartbeats. */
-  void keepLines() {
-    lines.values().forEach(line -> line.untilHangUp = HANG_UP_TICKS + heartbeatTicks);
+  void keepConnections() {
+    paths.values().forEach(path -> path.untilHangUp = HANG_UP_TICKS + heartbeatTicks);
   }
 
-  private void tick(String controller, Line line, boolean direct) {
-    if (direct || line.summoned > 0) {
-      line.summoned = Math.max(0, line.summoned - 1);
-      if (++line.silent % (RECONNECT_TICKS + heartbeatTicks) == 0) {
+  private void tick(String controller, DirectPath path, boolean direct) {
+    if (direct || path.probed > 0) {
+      path.probed = Math.max(0, path.probed - 1);
+      if (++path.silent % (RECONNECT_TICKS + heartbeatTicks) == 0) {
         peers.reset(controller);
       }
-    } else if (line.untilHangUp > 0 && --line.untilHangUp == 0) {
-      line.silent = 0;
+    } else if (path.untilHangUp > 0 && --path.untilHangUp == 0) {
+      path.silent = 0;
       peers.hangUp(controller);
     }
   }
 
   private void send(String controller, Message message) {
-    Line line = lines.get(controller);
-    if (line != null) {
-      line.untilHangUp = HANG_UP_TICKS + heartbeatTicks;
+    DirectPath path = paths.get(controller);
+    if (path != null) {
+      path.untilHangUp = HANG_UP_TICKS + heartbeatTicks;
       peers.send(controller, message);
     }
   }

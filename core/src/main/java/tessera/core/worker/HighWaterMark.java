@@ -24,10 +24,10 @@ public final class HighWaterMark {
   private static final Duration WRITE_INTERVAL = Duration.ofSeconds(1);
 
   /** The mark and a hash of it, so that damage shows. */
-  private record Stored(MetadataVersion mark, long check) {
-    static long checkOf(MetadataVersion mark) {
+  private record Stored(MetadataVersion version, long check) {
+    static long checkOf(MetadataVersion version) {
       return Partitioner.mix(
-          Partitioner.mix(Partitioner.mix(mark.term()) + mark.revision()) + mark.author());
+          Partitioner.mix(Partitioner.mix(version.term()) + version.revision()) + version.author());
     }
   }
 
@@ -55,8 +55,8 @@ public final class HighWaterMark {
             byte[] bytes = new byte[64];
             int length = reader.read(0, bytes, 0, bytes.length);
             Stored stored = Wire.decode(Stored.class, Arrays.copyOf(bytes, length));
-            if (stored.check == Stored.checkOf(stored.mark)) {
-              scope.post(() -> seen = stored.mark);
+            if (stored.check == Stored.checkOf(stored.version)) {
+              scope.post(() -> seen = stored.version);
             }
           } catch (NoSuchFileException _) {
             // A new disk has seen nothing.
@@ -76,12 +76,12 @@ public final class HighWaterMark {
   }
 
   /** Takes a leader's mark, unless it is behind. */
-  public boolean advanceTo(MetadataVersion mark) {
-    if (mark.term() < seen.term() || mark.revision() < seen.revision()) {
+  public boolean advanceTo(MetadataVersion version) {
+    if (version.term() < seen.term() || version.revision() < seen.revision()) {
       return false;
     }
-    boolean moved = !mark.equals(seen);
-    seen = mark;
+    boolean moved = !version.equals(seen);
+    seen = version;
     if (moved && !writing) {
       write();
     }
@@ -89,13 +89,13 @@ public final class HighWaterMark {
   }
 
   private void write() {
-    MetadataVersion mark = seen;
+    MetadataVersion version = seen;
     writing = true;
     scope.start(
         "mark",
         () -> {
           try (FileStore.Writer writer = files.create(location + ".new")) {
-            writer.write(Wire.encode(Stored.class, new Stored(mark, Stored.checkOf(mark))));
+            writer.write(Wire.encode(Stored.class, new Stored(version, Stored.checkOf(version))));
             writer.commit();
             files.move(Map.of(location + ".new", location));
             writeProblem = "";
@@ -104,14 +104,14 @@ public final class HighWaterMark {
             throw e;
           } finally {
             scope.sleep(WRITE_INTERVAL);
-            scope.post(() -> written(mark));
+            scope.post(() -> written(version));
           }
         });
   }
 
-  private void written(MetadataVersion mark) {
+  private void written(MetadataVersion version) {
     writing = false;
-    if (!mark.equals(seen) || !writeProblem.isEmpty()) {
+    if (!version.equals(seen) || !writeProblem.isEmpty()) {
       write();
     }
   }

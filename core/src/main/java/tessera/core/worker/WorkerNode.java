@@ -31,7 +31,7 @@ public final class WorkerNode {
   private final CheckpointStore store;
   private final Replicator replicator;
   private final ReplicaServer tables;
-  private final HighWaterMark mark;
+  private final HighWaterMark highWaterMark;
   private final LogFile log;
   private final Executors executors;
   private final HeartbeatSender heartbeats;
@@ -45,7 +45,7 @@ public final class WorkerNode {
     store = new CheckpointStore(environment, peers, settings.stateDirectory());
     replicator = new Replicator(environment.scheduler(), store, settings.member().name());
     tables = new ReplicaServer(environment.scheduler(), store);
-    mark = new HighWaterMark(environment, settings.stateDirectory());
+    highWaterMark = new HighWaterMark(environment, settings.stateDirectory());
     log = new LogFile(environment, settings.stateDirectory());
     Peers side =
         new Peers(
@@ -59,7 +59,7 @@ public final class WorkerNode {
 
   public void start() {
     executors.startSpare();
-    mark.load(
+    highWaterMark.load(
         () -> {
           peers.listen();
           heartbeat();
@@ -85,14 +85,14 @@ public final class WorkerNode {
             settings.pid(),
             settings.stateDirectory(),
             executors.processes(),
-            mark.seen(),
+            highWaterMark.seen(),
             executors.progress(),
             Stream.concat(replicator.reports().stream(), store.missing().stream()).toList(),
-            mark.writeProblem()));
+            highWaterMark.writeProblem()));
   }
 
   private void directed(Message.Directive directive) {
-    if (!heartbeats.isCurrent(directive) || !mark.advanceTo(directive.mark())) {
+    if (!heartbeats.isCurrent(directive) || !highWaterMark.advanceTo(directive.version())) {
       return;
     }
     heartbeats.follow(directive);
@@ -115,7 +115,7 @@ public final class WorkerNode {
         case Message.ControllerHeartbeat controllerHeartbeat ->
             heartbeats.heardFrom(controllerHeartbeat.controller().address());
         case Message.HeartbeatProbe(String controller) -> {
-          heartbeats.summonedBy(controller);
+          heartbeats.probedBy(controller);
           heartbeat();
         }
         case Message.Fetch fetch -> store.received(from, fetch);
@@ -123,7 +123,7 @@ public final class WorkerNode {
         case Message.ClientRequest(long id, Request.ReadReplica read) ->
             tables.answer(read, reply -> Peers.reply(from, new Message.ClientReply(id, reply)));
         case Message.ClientRequest(long id, Request.Log request) -> {
-          heartbeats.keepLines();
+          heartbeats.keepConnections();
           log.answer(request, reply -> Peers.reply(from, new Message.ClientReply(id, reply)));
         }
         case Message.Hello _,

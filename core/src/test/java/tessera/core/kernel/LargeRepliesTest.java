@@ -82,7 +82,7 @@ class LargeRepliesTest {
     Dispatch dispatch = new Dispatch(workers.job, workers.placement, taken.resultNow());
     RoundReport report =
         workers.serve(
-            dispatch.orders().values().stream()
+            dispatch.commands().values().stream()
                 .flatMap(order -> Wire.decode(RoundCommand.Calls.class, order).calls().stream())
                 .toList());
     Frames.checkSize("the report", Wire.encode(RoundReport.class, report).length);

@@ -115,7 +115,7 @@ class TableModelTest {
           for (int at = 0; kind == Kind.OBJECTS && at < chain.segments.size(); at++) {
             if (random.nextInt(6) == 0) {
               var owner = workers.shares.get(workers.placement.ownerOf(partition));
-              snapshots.add(owner.renew(table.index(), partition, at));
+              snapshots.add(owner.rewrite(table.index(), partition, at));
             }
           }
         });

@@ -17,8 +17,8 @@ public final class SavedChain {
     snapshot.release();
     segments.subList(0, Math.min(snapshot.dropsOldest(), segments.size())).clear();
     segments.subList(segments.size() - snapshot.dropsNewest(), segments.size()).clear();
-    if (snapshot.renews().isPresent()) {
-      segments.set(snapshot.renews().get(), segment);
+    if (snapshot.rewrites().isPresent()) {
+      segments.set(snapshot.rewrites().get(), segment);
     } else if (segment.length > 0) {
       segments.add(segment);
     }

@@ -183,7 +183,7 @@ public final class TextIds implements VertexIds {
       return CompletableFuture.completedFuture(dictionary.answer(query));
     }
     byte[] bytes = Wire.encode(Query.class, query);
-    byte[] question = KernelInput.question(graph, bytes.length).put(bytes).array();
+    byte[] question = KernelInput.request(graph, bytes.length).put(bytes).array();
     return run.thread().ask(dictionary.serverOf(number), question);
   }
 

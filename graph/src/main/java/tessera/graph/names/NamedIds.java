@@ -86,7 +86,7 @@ public final class NamedIds implements VertexIds {
         (owner, all) -> {
           for (int from = 0; from < all.size(); from += NAMES_PER_QUERY) {
             List<Long> some = all.subList(from, Math.min(all.size(), from + NAMES_PER_QUERY));
-            ByteBuffer question = KernelInput.question(graph, Long.BYTES * some.size());
+            ByteBuffer question = KernelInput.request(graph, Long.BYTES * some.size());
             some.forEach(question::putLong);
             queries.add(new Query(some, run.thread().ask(owner, question.array())));
           }

@@ -131,7 +131,7 @@ final class GraphView implements Graph.View {
           "sending along edges needs GraphInput.Use.SEND_ALONG or BOTH");
     }
     Scatter scatter = views.scatter(table, sendsByTable[table.index()]++, partition);
-    run.beginHandover();
+    run.beginFlush();
     int next = 0;
     for (EdgePartition.Block block : partition.blocks()) {
       evaluate(next, block.endVertex(), evaluation, scatter.values(run.thread()));
@@ -140,7 +140,7 @@ final class GraphView implements Graph.View {
     }
     // The vertices after the last source.
     evaluate(next, vertices.count(), evaluation, scatter.values(run.thread()));
-    run.endHandover();
+    run.endFlush();
   }
 
   private void evaluate(int first, int end, Evaluation evaluation, long[] values) {

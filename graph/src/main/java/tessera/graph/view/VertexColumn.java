@@ -58,14 +58,14 @@ final class VertexColumn {
 
   private void flush() {
     long magnitude = 0;
-    run.beginHandover();
+    run.beginFlush();
     synchronized (dense) {
       for (int i = 0; i < batched; i++) {
         dense.mergeAt(vertices[i], updates[i]);
         magnitude = Fold.addMagnitudes(magnitude, Math.abs(updates[i]));
       }
     }
-    run.endHandover();
+    run.endFlush();
     batched = 0;
     addMagnitude(magnitude);
   }

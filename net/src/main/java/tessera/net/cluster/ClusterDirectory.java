@@ -132,7 +132,7 @@ public final class ClusterDirectory {
 
   /** Each controller's {@code host:port}, in the order of their ids. */
   public List<String> controllers() {
-    return ports.stream().map(controller -> controller.engine().toString()).toList();
+    return ports.stream().map(controller -> controller.rpc().toString()).toList();
   }
 
   /** Where the controller with this id listens. An id that the cluster lacks is bad input. */
@@ -146,7 +146,7 @@ public final class ClusterDirectory {
 
   /** Whether every controller is reached on loopback, so that all processes share one machine. */
   public boolean onLoopback() {
-    return ports.stream().allMatch(controller -> controller.engine().loopback());
+    return ports.stream().allMatch(controller -> controller.rpc().loopback());
   }
 
   /** Always the same object, so that all connections of a process learn of a revocation. */

@@ -13,9 +13,9 @@ import tessera.api.BadInputException;
  * @param engine for workers and clients
  * @param quorum ZooKeeper's replication
  * @param election ZooKeeper's votes
- * @param witness answers a restarted member's questions
+ * @param recovery answers a restarted member's questions
  */
-public record ControllerPorts(Address engine, Address quorum, Address election, Address witness) {
+public record ControllerPorts(Address rpc, Address quorum, Address election, Address recovery) {
   /** Far from the round numbers that people pick for their other ports. */
   private static final int FIRST_OFFSET = 611;
 
@@ -56,7 +56,7 @@ public record ControllerPorts(Address engine, Address quorum, Address election, 
   }
 
   public List<Address> all() {
-    return List.of(engine, quorum, election, witness);
+    return List.of(rpc, quorum, election, recovery);
   }
 
   static ControllerPorts parse(String text) {
@@ -73,6 +73,6 @@ public record ControllerPorts(Address engine, Address quorum, Address election, 
 
   @Override
   public String toString() {
-    return engine + " " + quorum + " " + election + " " + witness;
+    return rpc + " " + quorum + " " + election + " " + recovery;
   }
 }

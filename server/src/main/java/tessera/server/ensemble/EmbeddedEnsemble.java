@@ -60,16 +60,16 @@ public final class EmbeddedEnsemble implements Ensemble {
         .uncaughtExceptionHandler((_, failure) -> broken.accept(failure))
         .start(ensemble::supervise);
     if (cluster.ports().size() > 1) {
-      ensemble.startWitness(tls, broken);
+      ensemble.startRecoveryProtocol(tls, broken);
     }
     return ensemble;
   }
 
   /** On a loop of its own, because a leader's loop may be busy when the others need an answer. */
-  private void startWitness(QuorumTls tls, Consumer<Throwable> broken) throws IOException {
+  private void startRecoveryProtocol(QuorumTls tls, Consumer<Throwable> broken) throws IOException {
     LoopScheduler scheduler = new LoopScheduler(broken);
     NettyNetwork network = new NettyNetwork(scheduler, new Tls(cluster.credentials()), 0);
-    Address address = cluster.ports().get(id).witness();
+    Address address = cluster.ports().get(id).recovery();
     network.listen(address.withHost(listenHost), address.host());
     network.accept(new RecoveryResponder(guard));
     scheduler.post(new RecoveryRequester(id, cluster.ports(), guard, scheduler, network)::tick);
@@ -77,9 +77,9 @@ public final class EmbeddedEnsemble implements Ensemble {
   }
 
   @Override
-  public Seat seat() {
+  public Role role() {
     EnsembleMember current = member;
-    return current == null ? Seat.UNKNOWN : current.seat();
+    return current == null ? Role.UNKNOWN : current.role();
   }
 
   @Override
@@ -105,7 +105,7 @@ public final class EmbeddedEnsemble implements Ensemble {
     try {
       while (true) {
         try {
-          runOneLife();
+          runUntilStopped();
           failedStarts = 0;
           LOG.warn("ZooKeeper stopped, and starts again; is its disk full?");
         } catch (IOException | RuntimeException e) {
@@ -123,24 +123,24 @@ public final class EmbeddedEnsemble implements Ensemble {
     }
   }
 
-  private void runOneLife() throws IOException, InterruptedException {
+  private void runUntilStopped() throws IOException, InterruptedException {
     exitRequested = false;
     unreadable = false;
-    EnsembleMember life =
+    EnsembleMember started =
         cluster.ports().size() == 1
-            ? new LoneMember()
+            ? new StandaloneMember()
             : new QuorumMember(id, cluster.ports(), listenHost, guard);
     try {
-      life.begin(data);
-      member = life;
-      while (!exitRequested && life.tend()) {
+      started.begin(data);
+      member = started;
+      while (!exitRequested && started.tend()) {
         purge();
         Thread.sleep(TEND_PERIOD);
       }
     } finally {
       member = null;
       unreadable = guard.memberState().isEmpty();
-      life.end();
+      started.end();
     }
   }
 

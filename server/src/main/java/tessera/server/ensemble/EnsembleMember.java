@@ -13,7 +13,7 @@ interface EnsembleMember {
   /** The server, while this member has the seat. */
   Optional<ZooKeeperServer> leadingServer();
 
-  Ensemble.Seat seat();
+  Ensemble.Role role();
 
   /** Is called often. Returns false once the member has stopped, as it does on a failed write. */
   boolean tend();

@@ -33,7 +33,7 @@ import tessera.server.metadata.Ensemble;
 final class QuorumMember extends QuorumPeer implements EnsembleMember {
   private static final Logger LOG = LoggerFactory.getLogger(QuorumMember.class);
   private static final int FAST_LEADER_ELECTION = 3;
-  private static final Duration CONSENT_PATIENCE = Duration.ofSeconds(1);
+  private static final Duration GUARD_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration FIRST_REPORT = Duration.ofSeconds(3);
   private static final Duration REPORT_PERIOD = Duration.ofSeconds(30);
 
@@ -50,7 +50,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
   private volatile @Nullable EpochFile accepted;
   private volatile boolean writeFailed;
   private volatile LogPosition settled = LogPosition.START;
-  private volatile Ensemble.Seat seat = Ensemble.Seat.UNKNOWN;
+  private volatile Ensemble.Role role = Ensemble.Role.UNKNOWN;
   private volatile long lookingSinceNanos = System.nanoTime();
 
   QuorumMember(int id, List<ControllerPorts> ports, String listenHost, VoteGuard guard)
@@ -60,7 +60,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
     boolean everyInterface = listenHost.equals(Address.EVERY_INTERFACE);
     for (int i = 0; i < ports.size(); i++) {
       ControllerPorts member = ports.get(i);
-      String host = i == id && !everyInterface ? listenHost : member.engine().host();
+      String host = i == id && !everyInterface ? listenHost : member.rpc().host();
       servers.put(
           (long) i,
           new QuorumServer(
@@ -69,7 +69,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
               new InetSocketAddress(host, member.election().port())));
     }
     setMyid(id);
-    setQuorumVerifier(new PledgedMajority(servers, guard), false);
+    setQuorumVerifier(new ConstrainedMajority(servers, guard), false);
     setQuorumListenOnAllIPs(everyInterface);
     setSslQuorum(true);
     setElectionType(FAST_LEADER_ELECTION);
@@ -96,7 +96,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
       // A member that does not answer may still be counting a promise from this one's last life.
       guard.awaitEveryone(LONGEST_CANDIDACY);
     }
-    for (Duration wait = FIRST_REPORT; !guard.awaitWitnesses(wait); wait = REPORT_PERIOD) {
+    for (Duration wait = FIRST_REPORT; !guard.awaitRecoveryReplies(wait); wait = REPORT_PERIOD) {
       LOG.warn(
           "waiting for the other controllers, of ids {}, which may hold writes that this disk has lost; if one is gone for good, start it again at its address with an empty state directory",
           guard.unheard());
@@ -146,7 +146,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
   private void settle() {
     long zxid = getLastLoggedZxid();
     settled = new LogPosition(getCurrentEpoch(), zxid);
-    guard.stand(MemberState.atRest(getAcceptedEpoch(), settled));
+    guard.setState(MemberState.atRest(getAcceptedEpoch(), settled));
   }
 
   @Override
@@ -178,7 +178,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
       return vote;
     }
     setCurrentVote(vote);
-    if (!guard.awaitConsent((int) vote.getId(), CONSENT_PATIENCE)) {
+    if (!guard.mayAccept((int) vote.getId(), GUARD_TIMEOUT)) {
       LOG.info("controller-{} won an election, but may lack writes; voting again", vote.getId());
       throw new IOException("the guard refused the leader");
     }
@@ -193,14 +193,14 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
   @Override
   public void setAcceptedEpoch(long epoch) throws IOException {
     write(accepted, epoch);
-    guard.stand(MemberState.atRest(epoch, settled));
+    guard.setState(MemberState.atRest(epoch, settled));
   }
 
   /** ZooKeeper's own thread calls this before the history starts to grow, and as it serves. */
   @Override
   public void setZabState(ZabState phase) {
     super.setZabState(phase);
-    seat = Ensemble.Seat.UNKNOWN;
+    role = Ensemble.Role.UNKNOWN;
     if (phase != ZabState.SYNCHRONIZATION && phase != ZabState.BROADCAST) {
       return;
     }
@@ -209,16 +209,16 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
     long epoch = getAcceptedEpoch();
     guard.watchProposals(getActiveServer()::getZxid);
     LogPosition all = LogPosition.allOf(epoch);
-    guard.stand(new MemberState(epoch, leading ? all : settled, all, serving));
+    guard.setState(new MemberState(epoch, leading ? all : settled, all, serving));
     if (serving) {
-      seat = leading ? Ensemble.Seat.MINE : Ensemble.Seat.ANOTHERS;
+      role = leading ? Ensemble.Role.LEADER : Ensemble.Role.FOLLOWER;
       LOG.info("ZooKeeper is {} in epoch {}", leading ? "leading" : "following", epoch);
     }
   }
 
   @Override
-  public Ensemble.Seat seat() {
-    return seat;
+  public Ensemble.Role role() {
+    return role;
   }
 
   @Override
@@ -240,7 +240,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
 
   @Override
   public void end() {
-    seat = Ensemble.Seat.UNKNOWN;
+    role = Ensemble.Role.UNKNOWN;
     if (getState() != Thread.State.NEW) {
       shutdown();
     }
@@ -255,10 +255,10 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
   }
 
   /** A majority, which includes the partner while a pledge lasts. */
-  private static final class PledgedMajority extends QuorumMaj {
+  private static final class ConstrainedMajority extends QuorumMaj {
     private final VoteGuard guard;
 
-    PledgedMajority(Map<Long, QuorumServer> servers, VoteGuard guard) {
+    ConstrainedMajority(Map<Long, QuorumServer> servers, VoteGuard guard) {
       super(servers);
       this.guard = guard;
     }
@@ -266,7 +266,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
     @Override
     public boolean containsQuorum(Set<Long> members) {
       return super.containsQuorum(members)
-          && guard.pledge().map(pledge -> members.contains((long) pledge.partner())).orElse(true);
+          && guard.constraint().map(constraint -> members.contains((long) constraint.partner())).orElse(true);
     }
   }
 }

@@ -7,12 +7,12 @@ import java.util.Optional;
 /** What the members' witnesses send each other. */
 final class RecoveryMessage {
   private static final int MOST_BYTES = 96;
-  private static final List<Wish> WISHES = List.of(Wish.NOTHING, Wish.HOLD, Wish.RELEASE);
+  private static final List<ConstraintAction> ACTIONS = List.of(ConstraintAction.NOTHING, ConstraintAction.HOLD, ConstraintAction.RELEASE);
 
   private RecoveryMessage() {}
 
   /** What the asker wants done with its pledge to the one that it asks. */
-  enum Wish {
+  enum ConstraintAction {
     NOTHING,
     HOLD,
     RELEASE
@@ -23,16 +23,16 @@ final class RecoveryMessage {
    *
    * @param token from that member's last answer, so that a delayed wish to hold is ignored
    */
-  record Question(int asker, Wish wish, long token, LogPosition from) {
+  record Request(int asker, ConstraintAction action, long token, LogPosition from) {
     ByteBuffer encode() {
       ByteBuffer frame =
-          ByteBuffer.allocate(MOST_BYTES).putInt(asker).put((byte) WISHES.indexOf(wish));
+          ByteBuffer.allocate(MOST_BYTES).putInt(asker).put((byte) ACTIONS.indexOf(action));
       return put(frame.putLong(token), from).flip();
     }
 
-    static Question decode(ByteBuffer frame) {
-      return new Question(
-          frame.getInt(), WISHES.get(frame.get()), frame.getLong(), position(frame));
+    static Request decode(ByteBuffer frame) {
+      return new Request(
+          frame.getInt(), ACTIONS.get(frame.get()), frame.getLong(), position(frame));
     }
   }
 
@@ -42,7 +42,7 @@ final class RecoveryMessage {
    * @param memberState empty if the member cannot read its disk
    * @param held where the asker's pledge starts, if the member holds one
    */
-  record Answer(long token, Optional<MemberState> memberState, Optional<LogPosition> held) {
+  record Reply(long token, Optional<MemberState> memberState, Optional<LogPosition> held) {
     ByteBuffer encode() {
       ByteBuffer frame =
           put(ByteBuffer.allocate(MOST_BYTES).putLong(token), memberState.isPresent());
@@ -55,8 +55,8 @@ final class RecoveryMessage {
       return frame.flip();
     }
 
-    static Answer decode(ByteBuffer frame) {
-      return new Answer(
+    static Reply decode(ByteBuffer frame) {
+      return new Reply(
           frame.getLong(),
           flag(frame)
               ? Optional.of(

@@ -46,7 +46,7 @@ final class RecoveryRequester {
     this.network = network;
     for (int id = 0; id < ports.size(); id++) {
       if (id != self) {
-        others.add(new Other(id, ports.get(id).witness().toString()));
+        others.add(new Other(id, ports.get(id).recovery().toString()));
       }
     }
   }
@@ -56,18 +56,18 @@ final class RecoveryRequester {
     scheduler.schedule(PERIOD, this::tick);
   }
 
-  private RecoveryMessage.Wish wishFor(Other partner) {
+  private RecoveryMessage.ConstraintAction actionFor(Other partner) {
     if (others.size() != 2) {
-      return RecoveryMessage.Wish.NOTHING;
+      return RecoveryMessage.ConstraintAction.NOTHING;
     }
     Other third = others.get(1 - others.indexOf(partner));
     if (third.gone()) {
-      guard.pledgeTo(partner.id);
+      guard.constrainTo(partner.id);
     }
-    if (guard.pledge().filter(pledge -> pledge.partner() == partner.id).isEmpty()) {
-      return RecoveryMessage.Wish.NOTHING;
+    if (guard.constraint().filter(constraint -> constraint.partner() == partner.id).isEmpty()) {
+      return RecoveryMessage.ConstraintAction.NOTHING;
     }
-    return third.answering ? RecoveryMessage.Wish.RELEASE : RecoveryMessage.Wish.HOLD;
+    return third.answering ? RecoveryMessage.ConstraintAction.RELEASE : RecoveryMessage.ConstraintAction.HOLD;
   }
 
   private boolean olderThan(Duration age, long nanos) {
@@ -79,7 +79,7 @@ final class RecoveryRequester {
     private final int id;
     private final String address;
     private Network.@Nullable Connection connection;
-    private RecoveryMessage.@Nullable Question asked;
+    private RecoveryMessage.@Nullable Request asked;
     private long askedNanos;
     private long heardNanos = scheduler.nowNanos();
     private long token;
@@ -104,9 +104,9 @@ final class RecoveryRequester {
         connection = network.connect(address, this);
       }
       if (asked == null) {
-        RecoveryMessage.Wish wish = wishFor(this);
-        LogPosition from = guard.pledge().map(VoteGuard.Pledge::from).orElse(LogPosition.START);
-        asked = new RecoveryMessage.Question(self, wish, token, from);
+        RecoveryMessage.ConstraintAction action = actionFor(this);
+        LogPosition from = guard.constraint().map(VoteGuard.QuorumConstraint::from).orElse(LogPosition.START);
+        asked = new RecoveryMessage.Request(self, action, token, from);
         askedNanos = scheduler.nowNanos();
         connection.send(asked.encode(), ByteBuffer.allocate(0));
       } else if (answering && olderThan(ANSWER_TIMEOUT, askedNanos)) {
@@ -116,8 +116,8 @@ final class RecoveryRequester {
 
     @Override
     public void received(Network.Connection from, ByteBuffer frame) {
-      RecoveryMessage.Answer answer = RecoveryMessage.Answer.decode(frame);
-      if (asked != null && asked.wish() == RecoveryMessage.Wish.RELEASE) {
+      RecoveryMessage.Reply answer = RecoveryMessage.Reply.decode(frame);
+      if (asked != null && asked.action() == RecoveryMessage.ConstraintAction.RELEASE) {
         guard.released();
       }
       asked = null;
@@ -125,7 +125,7 @@ final class RecoveryRequester {
       refusing = false;
       answering = answer.memberState().isPresent();
       // Before the standing, which may be all that the guard still waits for.
-      answer.held().ifPresent(position -> guard.inherit(new VoteGuard.Pledge(id, position)));
+      answer.held().ifPresent(position -> guard.inherit(new VoteGuard.QuorumConstraint(id, position)));
       Optional<MemberState> memberState = answer.memberState();
       if (memberState.isPresent()) {
         heardNanos = scheduler.nowNanos();

@@ -15,7 +15,7 @@ final class RecoveryResponder implements Network.Receiver {
 
   private final VoteGuard guard;
   private final Map<Integer, Long> tokens = new HashMap<>();
-  private final Map<Integer, LogPosition> pledges = new HashMap<>();
+  private final Map<Integer, LogPosition> constraints = new HashMap<>();
 
   RecoveryResponder(VoteGuard guard) {
     this.guard = guard;
@@ -24,27 +24,27 @@ final class RecoveryResponder implements Network.Receiver {
   @Override
   public void received(Network.Connection connection, ByteBuffer frame) {
     connection.send(
-        answer(RecoveryMessage.Question.decode(frame)).encode(), ByteBuffer.allocate(0));
+        answer(RecoveryMessage.Request.decode(frame)).encode(), ByteBuffer.allocate(0));
   }
 
   @Override
   public void closed(Network.Connection connection) {}
 
-  RecoveryMessage.Answer answer(RecoveryMessage.Question question) {
-    int asker = question.asker();
+  RecoveryMessage.Reply answer(RecoveryMessage.Request request) {
+    int asker = request.asker();
     long token = ThreadLocalRandom.current().nextLong();
     Long expected = tokens.put(asker, token);
     // A member that may itself have lost writes can vouch for nobody.
     boolean able = guard.caughtUp();
-    if (!able || question.wish() == RecoveryMessage.Wish.RELEASE) {
-      pledges.remove(asker);
-    } else if (question.wish() == RecoveryMessage.Wish.HOLD
-        && Long.valueOf(question.token()).equals(expected)) {
-      if (pledges.put(asker, question.from()) == null) {
+    if (!able || request.action() == RecoveryMessage.ConstraintAction.RELEASE) {
+      constraints.remove(asker);
+    } else if (request.action() == RecoveryMessage.ConstraintAction.HOLD
+        && Long.valueOf(request.token()).equals(expected)) {
+      if (constraints.put(asker, request.from()) == null) {
         LOG.info("the third controller is gone; vouching for controller-{} if it restarts", asker);
       }
     }
-    return new RecoveryMessage.Answer(
-        token, guard.memberState(), Optional.ofNullable(pledges.get(asker)));
+    return new RecoveryMessage.Reply(
+        token, guard.memberState(), Optional.ofNullable(constraints.get(asker)));
   }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>from all the others; or
  *   <li>from a majority that is serving without it; or
- *   <li>of three members, from the one to which it gave a {@link Pledge} in its earlier life.
+ *   <li>of three members, from the one to which it gave a {@link QuorumConstraint} in its earlier life.
  * </ul>
  *
  * {@code faults/model/} checks the rules for three members, and what goes wrong without each.
@@ -38,14 +38,14 @@ final class VoteGuard {
   private int leader;
 
   private LongSupplier lastProposed = () -> 0;
-  private volatile @Nullable Pledge pledge;
+  private volatile @Nullable QuorumConstraint constraint;
 
   /**
    * "Past this position I take part in no quorum without you." While the third member is away, this
    * lets the partner vouch for all that the third could know. Both keep it in memory only, because
    * either's disk might come back old.
    */
-  record Pledge(int partner, LogPosition from) {}
+  record QuorumConstraint(int partner, LogPosition from) {}
 
   VoteGuard(int self, int members) {
     this.self = self;
@@ -59,7 +59,7 @@ final class VoteGuard {
     heard.clear();
   }
 
-  synchronized void stand(MemberState memberState) {
+  synchronized void setState(MemberState memberState) {
     own = memberState;
     caughtUp |= memberState.serving();
     notifyAll();
@@ -84,14 +84,14 @@ final class VoteGuard {
     await(patience, () -> heard.size() == members - 1);
   }
 
-  synchronized boolean awaitWitnesses(Duration patience) throws InterruptedException {
+  synchronized boolean awaitRecoveryReplies(Duration patience) throws InterruptedException {
     return await(patience, this::heardEnough);
   }
 
   /** Waits a little for fresh answers, then says whether to act on the outcome of an election. */
-  synchronized boolean awaitConsent(int elected, Duration patience) throws InterruptedException {
+  synchronized boolean mayAccept(int elected, Duration patience) throws InterruptedException {
     leader = elected;
-    return await(patience, () -> keepsPledge() && (caughtUp || (heardEnough() && leaderHasAll())));
+    return await(patience, () -> meetsConstraint() && (caughtUp || (heardEnough() && leaderHasAll())));
   }
 
   /** The highest epoch that this member may have promised to follow and then forgotten. */
@@ -121,7 +121,7 @@ final class VoteGuard {
   }
 
   private boolean heardEnough() {
-    Pledge given = pledge;
+    QuorumConstraint given = constraint;
     return heard.size() == members - 1
         || othersServe()
         || (given != null && heard.containsKey(given.partner()));
@@ -129,7 +129,7 @@ final class VoteGuard {
 
   private boolean leaderHasAll() {
     MemberState elected = leader == self ? own : heard.get(leader);
-    Pledge given = pledge;
+    QuorumConstraint given = constraint;
     return elected != null
         && (given == null || elected.holds().reaches(given.from()))
         && heard.entrySet().stream()
@@ -140,14 +140,14 @@ final class VoteGuard {
   }
 
   /** A leader keeps its pledge by counting no quorum that lacks the partner. */
-  private boolean keepsPledge() {
-    Pledge given = pledge;
+  private boolean meetsConstraint() {
+    QuorumConstraint given = constraint;
     return given == null || leader == self || leader == given.partner();
   }
 
   /** Callable without the lock, from within ZooKeeper's own. */
-  Optional<Pledge> pledge() {
-    return Optional.ofNullable(pledge);
+  Optional<QuorumConstraint> constraint() {
+    return Optional.ofNullable(constraint);
   }
 
   /** Tells a leader's guard how to find the last transaction that it has proposed. */
@@ -156,9 +156,9 @@ final class VoteGuard {
   }
 
   /** Gives a pledge, if this member and the partner are the ones serving together. */
-  synchronized void pledgeTo(int partner) {
+  synchronized void constrainTo(int partner) {
     MemberState theirs = heard.get(partner);
-    if (pledge != null
+    if (constraint != null
         || own == null
         || theirs == null
         || !(own.serving() && theirs.serving() && own.promisedEpoch() == theirs.promisedEpoch())) {
@@ -166,25 +166,25 @@ final class VoteGuard {
     }
     long epoch = own.promisedEpoch();
     if (leader == partner) {
-      pledge = new Pledge(partner, new LogPosition(epoch, 0));
+      constraint = new QuorumConstraint(partner, new LogPosition(epoch, 0));
     } else if (leader == self) {
       // Bind first and look second, so that no proposal slips between the two.
-      pledge = new Pledge(partner, LogPosition.allOf(epoch));
-      pledge = new Pledge(partner, new LogPosition(epoch, lastProposed.getAsLong()));
+      constraint = new QuorumConstraint(partner, LogPosition.allOf(epoch));
+      constraint = new QuorumConstraint(partner, new LogPosition(epoch, lastProposed.getAsLong()));
     }
   }
 
   /** Takes up a pledge that the partner still holds from this member's earlier life. */
-  synchronized void inherit(Pledge earlier) {
-    if (pledge == null) {
-      pledge = earlier;
+  synchronized void inherit(QuorumConstraint earlier) {
+    if (constraint == null) {
+      constraint = earlier;
       notifyAll();
     }
   }
 
   /** The partner has confirmed that it no longer relies on the pledge. */
   synchronized void released() {
-    pledge = null;
+    constraint = null;
     notifyAll();
   }
 

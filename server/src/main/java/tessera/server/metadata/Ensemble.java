@@ -6,11 +6,11 @@ import tessera.core.coordinator.QuorumParticipant;
 /** A ZooKeeper ensemble as one controller sees it. */
 public interface Ensemble extends QuorumParticipant {
   /** Whether this controller ought to lead. It is advice: safety rests on the term alone. */
-  Seat seat();
+  Role role();
 
   @Override
   default boolean isVoting() {
-    return seat() != Seat.UNKNOWN;
+    return role() != Role.UNKNOWN;
   }
 
   /**
@@ -26,9 +26,9 @@ public interface Ensemble extends QuorumParticipant {
   String root();
 
   /** Who has the leader's seat. */
-  enum Seat {
-    MINE,
-    ANOTHERS,
+  enum Role {
+    LEADER,
+    FOLLOWER,
     /** Nobody's, or this controller cannot find out. */
     UNKNOWN
   }

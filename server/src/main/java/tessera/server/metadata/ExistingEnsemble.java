@@ -28,22 +28,22 @@ import tessera.net.cluster.ClusterDirectory;
  */
 public final class ExistingEnsemble implements Ensemble {
   private static final Logger LOG = LoggerFactory.getLogger(ExistingEnsemble.class);
-  private static final int SEAT_TIMEOUT_MILLIS = 2_500;
+  private static final int ELECTION_TIMEOUT_MILLIS = 2_500;
   private static final int RECORD_TIMEOUT_MILLIS = 6_000;
   private static final Duration POLL = Duration.ofMillis(100);
 
   /** How long the others have to take a seat that was given up. */
-  private static final Duration STANDING_ASIDE = Duration.ofSeconds(2);
+  private static final Duration STEP_DOWN_PAUSE = Duration.ofSeconds(2);
 
   private final ClusterDirectory cluster;
   private final ZKClientConfig config = new ZKClientConfig();
   private final byte[] password;
-  private volatile Seat seat;
-  private volatile boolean standingAside;
+  private volatile Role role;
+  private volatile boolean steppingDown;
 
   private ExistingEnsemble(ClusterDirectory cluster) throws IOException {
     this.cluster = cluster;
-    seat = cluster.ports().size() == 1 ? Seat.MINE : Seat.UNKNOWN;
+    role = cluster.ports().size() == 1 ? Role.LEADER : Role.UNKNOWN;
     password = ("tessera:" + fingerprint(cluster.credentials().secret())).getBytes(US_ASCII);
     cluster
         .zooKeeperSettings()
@@ -83,13 +83,13 @@ public final class ExistingEnsemble implements Ensemble {
   }
 
   @Override
-  public Seat seat() {
-    return seat;
+  public Role role() {
+    return role;
   }
 
   @Override
   public void standAside() {
-    standingAside = true;
+    steppingDown = true;
   }
 
   @Override
@@ -111,8 +111,8 @@ public final class ExistingEnsemble implements Ensemble {
   private void contend() {
     try {
       while (true) {
-        try (ClientSession session = open(SEAT_TIMEOUT_MILLIS)) {
-          while (session.client().getState().isAlive() && !standingAside) {
+        try (ClientSession session = open(ELECTION_TIMEOUT_MILLIS)) {
+          while (session.client().getState().isAlive() && !steppingDown) {
             observe(session.client());
             Thread.sleep(POLL);
           }
@@ -120,16 +120,16 @@ public final class ExistingEnsemble implements Ensemble {
           LOG.warn("cannot reach {}: {}", cluster.zooKeeper(), e.toString());
           Thread.sleep(POLL);
         }
-        if (standingAside) {
+        if (steppingDown) {
           // Closing the session has removed the seat's node.
           LOG.warn("leaving the seat to another controller, since this one hears from nobody");
-          seat = Seat.ANOTHERS;
-          Thread.sleep(STANDING_ASIDE);
-          standingAside = false;
+          role = Role.FOLLOWER;
+          Thread.sleep(STEP_DOWN_PAUSE);
+          steppingDown = false;
         }
       }
     } catch (InterruptedException e) {
-      seat = Seat.UNKNOWN;
+      role = Role.UNKNOWN;
     }
   }
 
@@ -141,10 +141,10 @@ public final class ExistingEnsemble implements Ensemble {
         client.create(path, new byte[0], ZooDefs.Ids.CREATOR_ALL_ACL, CreateMode.EPHEMERAL);
       }
       boolean mine = holder == null || holder.getEphemeralOwner() == client.getSessionId();
-      seat = mine ? Seat.MINE : Seat.ANOTHERS;
+      role = mine ? Role.LEADER : Role.FOLLOWER;
     } catch (KeeperException e) {
       LOG.debug("cannot tell who has the seat: {}", e.toString());
-      seat = Seat.UNKNOWN;
+      role = Role.UNKNOWN;
     }
   }
 

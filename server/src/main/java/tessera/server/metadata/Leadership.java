@@ -26,12 +26,12 @@ import tessera.core.spi.Scheduler;
  */
 public final class Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
-  private static final Duration SEAT_POLL = Duration.ofMillis(10);
+  private static final Duration ROLE_POLL = Duration.ofMillis(10);
   private static final Duration RETRY = Duration.ofMillis(50);
   private static final Duration IDLE_CHECK = Duration.ofMillis(250);
 
   /** A leader that is cut off steps down, so that workers and clients look for the next. */
-  private static final Duration LONGEST_DOUBT = Duration.ofSeconds(2);
+  private static final Duration LONGEST_UNKNOWN_ROLE = Duration.ofSeconds(2);
 
   private final Ensemble ensemble;
   private final ZnodeLayout layout;
@@ -70,8 +70,8 @@ public final class Leadership {
   private void run() {
     try {
       while (true) {
-        while (ensemble.seat() != Ensemble.Seat.MINE) {
-          Thread.sleep(SEAT_POLL);
+        while (ensemble.role() != Ensemble.Role.LEADER) {
+          Thread.sleep(ROLE_POLL);
         }
         try {
           claimAndLead();
@@ -95,24 +95,24 @@ public final class Leadership {
     // If no later term had begun by now, none changed the metadata store while it was read.
     fence.check(claiming);
 
-    QueuedMetadataStore records = new QueuedMetadataStore(fence.term(), initial);
+    QueuedMetadataStore store = new QueuedMetadataStore(fence.term(), initial);
     LOG.info("leading in term {}", fence.term());
-    scheduler.post(() -> candidate.lead(records));
+    scheduler.post(() -> candidate.lead(store));
     try {
-      serve(fence, keyIndex, records);
+      serve(fence, keyIndex, store);
     } catch (Fence.Superseded e) {
       LOG.info("standing by: term {} is over", fence.term());
     } finally {
-      records.end();
+      store.end();
       scheduler.post(candidate::standBy);
     }
   }
 
   /** Writes what the engine asks for, and between writes deletes the chunks that they replaced. */
-  private void serve(Fence fence, KeyIndex keyIndex, QueuedMetadataStore records)
+  private void serve(Fence fence, KeyIndex keyIndex, QueuedMetadataStore store)
       throws Fence.Superseded, InterruptedException {
     while (true) {
-      Optional<QueuedMetadataStore.Batch> batch = records.take(IDLE_CHECK);
+      Optional<QueuedMetadataStore.Batch> batch = store.take(IDLE_CHECK);
       if (batch.isPresent()) {
         for (List<Op> request : keyIndex.plan(batch.get().changes())) {
           persist(current -> fence.apply(current, request));
@@ -130,11 +130,11 @@ public final class Leadership {
 
   /** Repeats a request until it succeeds, or this controller should no longer lead. */
   private void persist(Request request) throws Fence.Superseded, InterruptedException {
-    for (long doubts = 0; doubts < LONGEST_DOUBT.dividedBy(RETRY); Thread.sleep(RETRY)) {
-      switch (ensemble.seat()) {
-        case ANOTHERS -> throw new Fence.Superseded();
-        case UNKNOWN -> doubts++;
-        case MINE -> {
+    for (long unknown = 0; unknown < LONGEST_UNKNOWN_ROLE.dividedBy(RETRY); Thread.sleep(RETRY)) {
+      switch (ensemble.role()) {
+        case FOLLOWER -> throw new Fence.Superseded();
+        case UNKNOWN -> unknown++;
+        case LEADER -> {
           try {
             request.run(session());
             lastProblem = "";

@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import tessera.server.ensemble.RecoveryMessage.Question;
-import tessera.server.ensemble.RecoveryMessage.Wish;
+import tessera.server.ensemble.RecoveryMessage.Request;
+import tessera.server.ensemble.RecoveryMessage.ConstraintAction;
 
 class VoteGuardTest {
   private final VoteGuard guard = new VoteGuard(0, 3);
 
   @Test
   void aRestartedMemberFollowsOnlyALeaderThatHasAllThatAnyOtherHas() throws Exception {
-    guard.stand(atRest(1, 5));
+    guard.setState(atRest(1, 5));
     guard.hear(1, atRest(1, 7));
     assertThat(consents(guard, 1)).isFalse();
     guard.hear(2, atRest(1, 9));
@@ -23,7 +23,7 @@ class VoteGuardTest {
 
   @Test
   void aLeaderThatMayStillCommitOutranksAnyHistoryOfItsEpoch() throws Exception {
-    guard.stand(atRest(1, 5));
+    guard.setState(atRest(1, 5));
     guard.hear(1, atRest(1, 9));
     guard.hear(2, leading(1));
     assertThat(consents(guard, 1)).isFalse();
@@ -32,7 +32,7 @@ class VoteGuardTest {
 
   @Test
   void aRestartedMemberRenewsThePromisesThatItMayHaveMade() {
-    guard.stand(atRest(1, 5));
+    guard.setState(atRest(1, 5));
     guard.hear(1, leading(1));
     guard.hear(2, MemberState.atRest(4, new LogPosition(1, 5)));
     assertThat(guard.forgottenPromise()).isEqualTo(4);
@@ -40,18 +40,18 @@ class VoteGuardTest {
 
   @Test
   void aMemberThatHasServedNeedsNoWitnessesUntilItRestarts() throws Exception {
-    guard.stand(following(1));
-    guard.stand(atRest(1, 5));
+    guard.setState(following(1));
+    guard.setState(atRest(1, 5));
     assertThat(consents(guard, 1)).isTrue();
     guard.restart();
-    guard.stand(atRest(1, 5));
+    guard.setState(atRest(1, 5));
     assertThat(consents(guard, 1)).isFalse();
   }
 
   @Test
   void ofFiveAMajorityThatServesIsEnoughButOneAtRestIsNot() throws Exception {
     VoteGuard ofFive = new VoteGuard(0, 5);
-    ofFive.stand(atRest(0, 0));
+    ofFive.setState(atRest(0, 0));
     ofFive.hear(1, leading(2));
     ofFive.hear(2, following(2));
     ofFive.hear(3, atRest(2, 8));
@@ -62,12 +62,12 @@ class VoteGuardTest {
 
   @Test
   void aPledgeShutsOutTheThirdMemberUntilItIsReleased() throws Exception {
-    guard.stand(atRest(1, 0));
+    guard.setState(atRest(1, 0));
     guard.hear(1, leading(2));
     guard.hear(2, atRest(1, 0));
     assertThat(consents(guard, 1)).isTrue();
-    guard.stand(following(2));
-    guard.pledgeTo(1);
+    guard.setState(following(2));
+    guard.constrainTo(1);
     assertThat(consents(guard, 2)).isFalse();
     guard.released();
     assertThat(consents(guard, 2)).isTrue();
@@ -75,8 +75,8 @@ class VoteGuardTest {
 
   @Test
   void anInheritedPledgeStandsInForTheThirdMembersAnswer() throws Exception {
-    guard.stand(atRest(1, 5));
-    guard.inherit(new VoteGuard.Pledge(1, new LogPosition(2, 20)));
+    guard.setState(atRest(1, 5));
+    guard.inherit(new VoteGuard.QuorumConstraint(1, new LogPosition(2, 20)));
     guard.hear(1, atRest(2, 19));
     assertThat(consents(guard, 1)).isFalse();
     guard.hear(1, atRest(2, 20));
@@ -85,23 +85,23 @@ class VoteGuardTest {
 
   @Test
   void aWishToHoldThatIsOvertakenByItsReleaseIsIgnored() {
-    guard.stand(leading(1));
+    guard.setState(leading(1));
     RecoveryResponder responder = new RecoveryResponder(guard);
-    long token = ask(responder, Wish.NOTHING, 0).token();
-    RecoveryMessage.Answer held = ask(responder, Wish.HOLD, token);
+    long token = ask(responder, ConstraintAction.NOTHING, 0).token();
+    RecoveryMessage.Reply held = ask(responder, ConstraintAction.HOLD, token);
     assertThat(held.held()).contains(new LogPosition(1, 3));
-    assertThat(ask(responder, Wish.RELEASE, held.token()).held()).isEmpty();
-    assertThat(ask(responder, Wish.HOLD, held.token()).held()).isEmpty();
+    assertThat(ask(responder, ConstraintAction.RELEASE, held.token()).held()).isEmpty();
+    assertThat(ask(responder, ConstraintAction.HOLD, held.token()).held()).isEmpty();
   }
 
-  private static RecoveryMessage.Answer ask(RecoveryResponder responder, Wish wish, long token) {
-    Question question =
-        Question.decode(new Question(1, wish, token, new LogPosition(1, 3)).encode());
-    return RecoveryMessage.Answer.decode(responder.answer(question).encode());
+  private static RecoveryMessage.Reply ask(RecoveryResponder responder, ConstraintAction action, long token) {
+    Request request =
+        Request.decode(new Request(1, action, token, new LogPosition(1, 3)).encode());
+    return RecoveryMessage.Reply.decode(responder.answer(request).encode());
   }
 
   private static boolean consents(VoteGuard guard, int leader) throws InterruptedException {
-    return guard.awaitConsent(leader, Duration.ZERO);
+    return guard.mayAccept(leader, Duration.ZERO);
   }
 
   private static MemberState atRest(long epoch, long zxid) {

@@ -153,7 +153,7 @@ class LeadershipTest {
     write(lead(holder).take(), Map.of("kept", new byte[1]), Set.of());
     Ensemble other = ensembleOf(cluster);
     BlockingQueue<MetadataStore> terms = lead(other);
-    await().until(() -> other.seat() == Ensemble.Seat.ANOTHERS);
+    await().until(() -> other.role() == Ensemble.Role.FOLLOWER);
     assertThat(terms).isEmpty();
 
     server.expire(server.getZKDatabase().getNode(holder.root() + "-seat").stat.getEphemeralOwner());
@@ -171,10 +171,10 @@ class LeadershipTest {
 
     Ensemble other = ensembleOf(cluster);
     BlockingQueue<MetadataStore> othersTerms = lead(other);
-    await().until(() -> other.seat() == Ensemble.Seat.ANOTHERS);
+    await().until(() -> other.role() == Ensemble.Role.FOLLOWER);
     holder.standAside();
     assertThat(othersTerms.take().initial()).containsOnlyKeys("kept");
-    await().until(() -> holder.seat() == Ensemble.Seat.ANOTHERS);
+    await().until(() -> holder.role() == Ensemble.Role.FOLLOWER);
   }
 
   @Test

@@ -114,7 +114,7 @@ public final class Cluster {
             .toList();
     // A start that was never recorded happens again under the next leader.
     long started =
-        ensemble.record().keySet().stream().filter(key -> key.startsWith("owners-")).count();
+        ensemble.metadata().keySet().stream().filter(key -> key.startsWith("owners-")).count();
     return open.stream()
         .filter(submission -> started != open.size() || submission.state() == JobState.WAITING)
         .mapToInt(submission -> submission.spec().minWorkers())
@@ -158,7 +158,7 @@ public final class Cluster {
     machine.disk().makeDirectory(STATE);
     SimulatedProcess process = machine.boot();
     Environment environment =
-        portsOf(
+        environmentOf(
             process,
             (code, _) -> {
               throw new AssertionError("a node loaded the code of " + code);
@@ -201,7 +201,7 @@ public final class Cluster {
       SimulatedProcess process,
       ParentChannel parent,
       List<String> controllerAddresses) {
-    Environment environment = portsOf(process, this::load);
+    Environment environment = environmentOf(process, this::load);
     switch (options.role()) {
       case DRIVER -> new DriverNode(environment, parent).start();
       case EXECUTOR ->
@@ -214,7 +214,7 @@ public final class Cluster {
     }
   }
 
-  private static Environment portsOf(SimulatedProcess process, JobLoader loader) {
+  private static Environment environmentOf(SimulatedProcess process, JobLoader loader) {
     return new Environment(process, process.network(), process.files(), Storage.output(), loader);
   }
 

@@ -30,16 +30,16 @@ public final class SimulatedClient implements Network.Receiver {
   private int favourite;
   private long ids;
 
-  private record Attempt(Question question, int controller, Network.Connection connection) {}
+  private record Attempt(PendingRequest pending, int controller, Network.Connection connection) {}
 
-  private static final class Question {
+  private static final class PendingRequest {
     final Request request;
     final Consumer<Reply> then;
     long patienceNanos;
     long latestAttempt;
     boolean answered;
 
-    Question(Request request, Consumer<Reply> then, long patienceNanos) {
+    PendingRequest(Request request, Consumer<Reply> then, long patienceNanos) {
       this.patienceNanos = patienceNanos;
       this.request = request;
       this.then = then;
@@ -56,20 +56,20 @@ public final class SimulatedClient implements Network.Receiver {
 
   /** Calls back once, with a reply that is neither "not the leader" nor "busy". */
   public void ask(Request request, Consumer<Reply> then) {
-    attempt(new Question(request, then, patienceNanos));
+    attempt(new PendingRequest(request, then, patienceNanos));
   }
 
-  private void attempt(Question question) {
+  private void attempt(PendingRequest pending) {
     if (connections[favourite] == null) {
       connections[favourite] = network.connect(controllers.get(favourite).address(), this);
       send(connections[favourite], new Message.Hello(""));
     }
     long id = ++ids;
-    Attempt attempt = new Attempt(question, favourite, connections[favourite]);
-    question.latestAttempt = id;
+    Attempt attempt = new Attempt(pending, favourite, connections[favourite]);
+    pending.latestAttempt = id;
     attempts.put(id, attempt);
-    send(attempt.connection, new Message.ClientRequest(id, question.request));
-    world.eventQueue().after(question.patienceNanos, () -> giveUp(id, attempt));
+    send(attempt.connection, new Message.ClientRequest(id, pending.request));
+    world.eventQueue().after(pending.patienceNanos, () -> giveUp(id, attempt));
   }
 
   private static void send(Network.Connection connection, Message message) {
@@ -78,20 +78,20 @@ public final class SimulatedClient implements Network.Receiver {
 
   /** The attempt stays listed: a late answer to it counts as much as any other. */
   private void giveUp(long id, Attempt attempt) {
-    Question question = attempt.question;
+    PendingRequest pending = attempt.pending;
     if (attempts.containsKey(id) && isCurrent(id, attempt)) {
-      if (question.patienceNanos > SECOND && world.random().oneIn(2)) {
+      if (pending.patienceNanos > SECOND && world.random().oneIn(2)) {
         attempt.connection.close();
         forget(attempt.connection);
       }
       turnFrom(attempt);
-      question.patienceNanos = Math.min(2 * question.patienceNanos, 3 * SECOND);
-      attempt(question);
+      pending.patienceNanos = Math.min(2 * pending.patienceNanos, 3 * SECOND);
+      attempt(pending);
     }
   }
 
   private static boolean isCurrent(long id, Attempt attempt) {
-    return !attempt.question.answered && attempt.question.latestAttempt == id;
+    return !attempt.pending.answered && attempt.pending.latestAttempt == id;
   }
 
   private void turnFrom(Attempt attempt) {
@@ -107,7 +107,7 @@ public final class SimulatedClient implements Network.Receiver {
             world.random().span(20 * MILLISECOND, 500 * MILLISECOND),
             () -> {
               if (isCurrent(id, attempt)) {
-                attempt(attempt.question);
+                attempt(attempt.pending);
               }
             });
   }
@@ -116,7 +116,7 @@ public final class SimulatedClient implements Network.Receiver {
   public void received(Network.Connection connection, ByteBuffer frame) {
     Message.ClientReply answer = (Message.ClientReply) Frames.decode(frame).message();
     Attempt attempt = attempts.remove(answer.id());
-    if (attempt == null || attempt.question.answered) {
+    if (attempt == null || attempt.pending.answered) {
       return;
     }
     switch (answer.reply()) {
@@ -126,8 +126,8 @@ public final class SimulatedClient implements Network.Receiver {
       }
       case Reply.Busy _ -> retrySoon(answer.id(), attempt);
       default -> {
-        attempt.question.answered = true;
-        attempt.question.then.accept(answer.reply());
+        attempt.pending.answered = true;
+        attempt.pending.then.accept(answer.reply());
       }
     }
   }

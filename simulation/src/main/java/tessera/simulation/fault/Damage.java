@@ -13,7 +13,7 @@ public final class Damage {
   final Set<Machine> drained = new HashSet<>();
   final Set<Machine> stopped = new HashSet<>();
   final Map<Machine, String> slowForLong = new HashMap<>();
-  int childrenStruck;
+  int childrenAffected;
   int childrenCrashed;
   boolean answersDelayed;
   boolean storeFailed;

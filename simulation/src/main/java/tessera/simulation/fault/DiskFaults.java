@@ -12,11 +12,11 @@ final class DiskFaults {
   static final List<Fault> ALL =
       List.of(
           new Fault(
-              "full disk", strike -> strike.afterwards(strike.worker().disk().health().fill())),
-          new Fault("full store", strike -> failStore(strike, DiskHealth::fill)),
-          new Fault("store down", strike -> failStore(strike, DiskHealth::takeDown)),
+              "full disk", fault -> fault.afterwards(fault.worker().disk().health().fill())),
+          new Fault("full store", fault -> failStore(fault, DiskHealth::fill)),
+          new Fault("store down", fault -> failStore(fault, DiskHealth::takeDown)),
           new Fault("slow disk", DiskFaults::slowDown),
-          new Fault("hung disk", strike -> anyDisk(strike).stall(strike.nanos())),
+          new Fault("hung disk", fault -> anyDisk(fault).stall(fault.nanos())),
           new Fault("corrupt disk", DiskFaults::corrupt),
           new Fault("corrupt store", DiskFaults::corruptStore),
           new Fault("empty disk", DiskFaults::empty),
@@ -24,57 +24,57 @@ final class DiskFaults {
 
   private DiskFaults() {}
 
-  private static DiskHealth anyDisk(FaultInstance strike) {
-    strike.damage().answersDelayed = true;
+  private static DiskHealth anyDisk(FaultInstance fault) {
+    fault.damage().answersDelayed = true;
     // A stall ends by itself, but the faults are not over until it has.
-    strike.afterwards(() -> {});
-    Disk disk = strike.random().oneIn(3) ? strike.world().shared() : strike.worker().disk();
+    fault.afterwards(() -> {});
+    Disk disk = fault.random().oneIn(3) ? fault.world().shared() : fault.worker().disk();
     return disk.health();
   }
 
-  private static void failStore(FaultInstance strike, Function<DiskHealth, Runnable> failure) {
-    strike.damage().storeFailed = true;
-    strike.afterwards(failure.apply(strike.world().shared().health()));
+  private static void failStore(FaultInstance fault, Function<DiskHealth, Runnable> failure) {
+    fault.damage().storeFailed = true;
+    fault.afterwards(failure.apply(fault.world().shared().health()));
   }
 
-  private static void slowDown(FaultInstance strike) {
-    DiskHealth disk = anyDisk(strike);
-    disk.setSlowness(strike.random().between(10, 200));
-    strike.afterwards(() -> disk.setSlowness(1));
+  private static void slowDown(FaultInstance fault) {
+    DiskHealth disk = anyDisk(fault);
+    disk.setSlowness(fault.random().between(10, 200));
+    fault.afterwards(() -> disk.setSlowness(1));
   }
 
   /** A crash follows, or nothing would ever read the files. */
-  private static void corrupt(FaultInstance strike) {
-    Machine worker = strike.worker();
-    strike.world().log("  the disk of " + worker + " is corrupt");
+  private static void corrupt(FaultInstance fault) {
+    Machine worker = fault.worker();
+    fault.world().log("  the disk of " + worker + " is corrupt");
     worker.disk().filesUnder(Cluster.STATE).forEach(worker.disk()::corrupt);
-    strike.restart(strike.random().among(strike.cluster().workers()), Machine::kill);
+    fault.restart(fault.random().among(fault.cluster().workers()), Machine::kill);
   }
 
-  private static void corruptStore(FaultInstance strike) {
-    Disk store = strike.world().shared();
+  private static void corruptStore(FaultInstance fault) {
+    Disk store = fault.world().shared();
     List<String> checkpointFiles = store.filesUnder(Cluster.CHECKPOINTS);
     if (!checkpointFiles.isEmpty()) {
-      store.corrupt(strike.random().among(checkpointFiles));
-      strike.restart(strike.worker(), Machine::kill);
+      store.corrupt(fault.random().among(checkpointFiles));
+      fault.restart(fault.worker(), Machine::kill);
     }
   }
 
-  private static void empty(FaultInstance strike) {
-    Machine worker = strike.worker();
-    strike.restart(
+  private static void empty(FaultInstance fault) {
+    Machine worker = fault.worker();
+    fault.restart(
         worker,
-        strike.random().oneIn(2) ? Machine::kill : Machine::cutPower,
+        fault.random().oneIn(2) ? Machine::kill : Machine::cutPower,
         () -> {
           worker.disk().erase();
-          if (strike.random().oneIn(2)) {
-            strike.cluster().rename(worker);
+          if (fault.random().oneIn(2)) {
+            fault.cluster().rename(worker);
           }
         });
   }
 
-  private static void rewind(FaultInstance strike) {
-    Machine worker = strike.worker();
-    strike.restart(worker, Machine::cutPower, strike.nemesis().backupOf(worker));
+  private static void rewind(FaultInstance fault) {
+    Machine worker = fault.worker();
+    fault.restart(worker, Machine::cutPower, fault.nemesis().backupOf(worker));
   }
 }

@@ -28,7 +28,7 @@ public final class Nemesis implements Observer {
   private final List<Fault> faults;
   private final Damage damage = new Damage();
   private final Map<Machine, Runnable> backups = new HashMap<>();
-  private int strikesLeft;
+  private int faultsLeft;
   private int undosLeft;
   private int armings;
   private Moment awaited = Moment.TASK;
@@ -37,7 +37,7 @@ public final class Nemesis implements Observer {
   private enum Moment {
     TASK(100),
     FILE(10),
-    RECORD(2);
+    METADATA_WRITE(2);
 
     /** Roughly how many of these a few rounds bring. */
     final int often;
@@ -47,12 +47,12 @@ public final class Nemesis implements Observer {
     }
   }
 
-  public Nemesis(Cluster cluster, List<Fault> faults, int strikes) {
+  public Nemesis(Cluster cluster, List<Fault> faults, int count) {
     this.cluster = cluster;
     this.faults = faults;
     world = cluster.world();
     random = world.random();
-    strikesLeft = strikes;
+    faultsLeft = count;
     world.addObserver(this);
     arm();
   }
@@ -62,18 +62,18 @@ public final class Nemesis implements Observer {
   }
 
   /** Whether every fault has struck, and all that will ever be undone has been. */
-  public boolean calm() {
-    return strikesLeft == 0 && undosLeft == 0;
+  public boolean isOver() {
+    return faultsLeft == 0 && undosLeft == 0;
   }
 
   /** Lets only so many more faults strike. */
-  public void relent(int strikes) {
-    strikesLeft = Math.min(strikesLeft, strikes);
+  public void limitTo(int count) {
+    faultsLeft = Math.min(faultsLeft, count);
   }
 
   /** Deals out the next fault at once. */
-  public void strikeNow() {
-    strike(random.among(cluster.machines()));
+  public void injectNow() {
+    inject(random.among(cluster.machines()));
   }
 
   /** Drains a worker or kills it for good, in addition to the run's other faults. */
@@ -101,7 +101,7 @@ public final class Nemesis implements Observer {
   }
 
   private void arm() {
-    awaited = random.among(List.of(Moment.TASK, Moment.TASK, Moment.FILE, Moment.RECORD));
+    awaited = random.among(List.of(Moment.TASK, Moment.TASK, Moment.FILE, Moment.METADATA_WRITE));
     countdown = 1L + random.below((random.oneIn(3) ? 1 : 4) * awaited.often);
     int arming = ++armings;
     world
@@ -110,23 +110,23 @@ public final class Nemesis implements Observer {
             random.span(SECOND, 15 * SECOND),
             () -> {
               if (arming == armings) {
-                strike(random.among(cluster.machines()));
+                inject(random.among(cluster.machines()));
               }
             });
   }
 
   private void count(Moment moment, Machine machine) {
-    if (moment == awaited && strikesLeft > 0 && --countdown == 0) {
+    if (moment == awaited && faultsLeft > 0 && --countdown == 0) {
       Machine victim = random.oneIn(2) ? machine : random.among(cluster.machines());
-      world.eventQueue().after(random.span(MICROSECOND, 10 * MILLISECOND), () -> strike(victim));
+      world.eventQueue().after(random.span(MICROSECOND, 10 * MILLISECOND), () -> inject(victim));
     }
   }
 
-  private void strike(Machine victim) {
-    if (strikesLeft == 0) {
+  private void inject(Machine victim) {
+    if (faultsLeft == 0) {
       return;
     }
-    strikesLeft--;
+    faultsLeft--;
     apply(random.among(faults), victim);
     arm();
   }
@@ -137,7 +137,7 @@ public final class Nemesis implements Observer {
     world.reach("fault: " + fault.name());
     world.reach("faults during a recovery", cluster.isRecovering() ? 1 : 0);
     boolean publishing =
-        cluster.ensemble().record().keySet().stream()
+        cluster.ensemble().metadata().keySet().stream()
             .anyMatch(key -> key.startsWith("publication-"));
     world.reach("faults while output was published", publishing ? 1 : 0);
     damage.answersDelayed |= NetworkFaults.ALL.contains(fault);
@@ -156,13 +156,13 @@ public final class Nemesis implements Observer {
 
   @Override
   public void committed(Machine machine, Disk disk, String location) {
-    if (strikesLeft > 0 && disk.equals(machine.disk()) && random.oneIn(5)) {
+    if (faultsLeft > 0 && disk.equals(machine.disk()) && random.oneIn(5)) {
       backups.put(machine, disk.backUp());
     }
   }
 
   @Override
   public void recorded(Machine leader, Map<String, byte[]> puts, Set<String> deletes) {
-    count(Moment.RECORD, leader);
+    count(Moment.METADATA_WRITE, leader);
   }
 }

@@ -16,47 +16,47 @@ import tessera.simulation.world.SimulatedProcess;
 /** Deaths, pauses, slow machines, changes of leader, and workers that come and go. */
 final class ProcessFaults {
   /** One more of either, with no round between, would rightly fail a job. */
-  private static final int MOST_CHILDREN_STRUCK = 5;
+  private static final int MOST_CHILDREN_AFFECTED = 5;
 
   private static final int MOST_CHILDREN_CRASHED = 2;
 
   static final Fault LEADER_PAUSE =
-      new Fault("pause of the leader", strike -> pause(strike, List.of(strike.leader())));
+      new Fault("pause of the leader", fault -> pause(fault, List.of(fault.leader())));
   static final Fault PAUSE_OF_ALL =
-      new Fault("pause of everyone", strike -> pause(strike, strike.cluster().machines()));
+      new Fault("pause of everyone", fault -> pause(fault, fault.cluster().machines()));
   static final Fault SILENT_DEATH = new Fault("silent death for good", ProcessFaults::vanish);
   static final Fault DRAIN = new Fault("drain", ProcessFaults::drain);
 
   static final List<Fault> ALL =
       List.of(
-          new Fault("crash", strike -> strike.restart(strike.victim(), Machine::kill)),
-          new Fault("power loss", strike -> strike.restart(strike.victim(), Machine::cutPower)),
+          new Fault("crash", fault -> fault.restart(fault.victim(), Machine::kill)),
+          new Fault("power loss", fault -> fault.restart(fault.victim(), Machine::cutPower)),
           new Fault(
-              "crash of the leader", strike -> strike.restart(strike.leader(), Machine::kill)),
+              "crash of the leader", fault -> fault.restart(fault.leader(), Machine::kill)),
           LEADER_PAUSE,
           PAUSE_OF_ALL,
-          new Fault("pause", strike -> pause(strike, List.of(strike.victim()))),
-          new Fault("pause of a worker", strike -> pause(strike, List.of(strike.worker()))),
+          new Fault("pause", fault -> pause(fault, List.of(fault.victim()))),
+          new Fault("pause of a worker", fault -> pause(fault, List.of(fault.worker()))),
           new Fault("pause of a node without its children", ProcessFaults::pauseNodeAlone),
           new Fault(
               "pause of a child",
-              strike -> strikeChild(strike, child -> pauseAlone(strike, child.process()))),
-          new Fault("death of a child", strike -> strikeChild(strike, child -> end(strike, child))),
+              fault -> affectChild(fault, child -> pauseAlone(fault, child.process()))),
+          new Fault("death of a child", fault -> affectChild(fault, child -> end(fault, child))),
           new Fault("restart at once", ProcessFaults::restartAtOnce),
           new Fault("power loss everywhere", ProcessFaults::blackOut),
           SILENT_DEATH,
-          new Fault("session ends", strike -> strike.cluster().ensemble().depose(strike.nanos())),
+          new Fault("session ends", fault -> fault.cluster().ensemble().depose(fault.nanos())),
           new Fault("clock jump", ProcessFaults::jumpClock),
           new Fault("slow machine", ProcessFaults::slowDown),
-          new Fault("join", strike -> strike.cluster().addWorker()),
+          new Fault("join", fault -> fault.cluster().addWorker()),
           DRAIN);
 
   private ProcessFaults() {}
 
   /** A stopped process sees its clock run on; a suspended virtual machine may not. */
-  private static void pause(FaultInstance strike, List<Machine> machines) {
-    boolean clocksStop = strike.random().oneIn(4);
-    strike.damage().stopped.addAll(machines);
+  private static void pause(FaultInstance fault, List<Machine> machines) {
+    boolean clocksStop = fault.random().oneIn(4);
+    fault.damage().stopped.addAll(machines);
     for (Machine machine : machines) {
       machine
           .process()
@@ -64,10 +64,10 @@ final class ProcessFaults {
               process -> {
                 boolean hidden = clocksStop && process.running();
                 process.pause();
-                strike.afterwards(
+                fault.afterwards(
                     () -> {
                       if (hidden) {
-                        process.hide(strike.nanos());
+                        process.hide(fault.nanos());
                       }
                       process.resume();
                     });
@@ -75,107 +75,107 @@ final class ProcessFaults {
     }
   }
 
-  private static void pauseNodeAlone(FaultInstance strike) {
-    strike.damage().stopped.add(strike.victim());
-    strike.victim().process().ifPresent(process -> pauseAlone(strike, process));
+  private static void pauseNodeAlone(FaultInstance fault) {
+    fault.damage().stopped.add(fault.victim());
+    fault.victim().process().ifPresent(process -> pauseAlone(fault, process));
   }
 
-  private static void pauseAlone(FaultInstance strike, SimulatedProcess process) {
+  private static void pauseAlone(FaultInstance fault, SimulatedProcess process) {
     process.pauseAlone();
-    strike.afterwards(process::resumeAlone);
+    fault.afterwards(process::resumeAlone);
   }
 
   /** Picks a driver or an executor, busy or idle. A standby's driver is of little interest. */
-  private static void strikeChild(FaultInstance strike, Consumer<SimulatedChild> fate) {
+  private static void affectChild(FaultInstance fault, Consumer<SimulatedChild> effect) {
     Machine machine =
-        strike.cluster().isWorker(strike.victim()) ? strike.victim() : strike.leader();
+        fault.cluster().isWorker(fault.victim()) ? fault.victim() : fault.leader();
     List<SimulatedChild> children =
         machine.process().map(SimulatedProcess::children).orElse(List.of());
-    if (!children.isEmpty() && strike.damage().childrenStruck++ < MOST_CHILDREN_STRUCK) {
-      SimulatedChild child = strike.random().among(children);
-      strike.world().log("  the " + child.role() + " of \"" + child.job() + "\" on " + machine);
-      strike.damage().stopped.add(machine);
-      fate.accept(child);
+    if (!children.isEmpty() && fault.damage().childrenAffected++ < MOST_CHILDREN_AFFECTED) {
+      SimulatedChild child = fault.random().among(children);
+      fault.world().log("  the " + child.role() + " of \"" + child.job() + "\" on " + machine);
+      fault.damage().stopped.add(machine);
+      effect.accept(child);
     }
   }
 
-  private static void end(FaultInstance strike, SimulatedChild child) {
+  private static void end(FaultInstance fault, SimulatedChild child) {
     boolean crash =
-        strike.random().oneIn(2) && strike.damage().childrenCrashed++ < MOST_CHILDREN_CRASHED;
+        fault.random().oneIn(2) && fault.damage().childrenCrashed++ < MOST_CHILDREN_CRASHED;
     child.end(
         crash
             ? new ProcessExit(Cause.CRASHED, "crashed")
             : new ProcessExit(Cause.KILLED, "was killed"));
   }
 
-  private static void restartAtOnce(FaultInstance strike) {
-    Machine machine = strike.victim();
+  private static void restartAtOnce(FaultInstance fault) {
+    Machine machine = fault.victim();
     if (machine.process().isPresent()) {
-      if (strike.random().oneIn(2)) {
+      if (fault.random().oneIn(2)) {
         machine.kill();
       } else {
         machine.cutPower();
       }
-      strike.damage().stopped.add(machine);
-      strike.cluster().start(machine);
+      fault.damage().stopped.add(machine);
+      fault.cluster().start(machine);
     }
   }
 
-  private static void blackOut(FaultInstance strike) {
-    for (Machine machine : strike.cluster().machines()) {
-      strike.restart(machine, Machine::cutPower);
+  private static void blackOut(FaultInstance fault) {
+    for (Machine machine : fault.cluster().machines()) {
+      fault.restart(machine, Machine::cutPower);
     }
-    strike.world().shared().losePower();
+    fault.world().shared().losePower();
   }
 
-  private static void vanish(FaultInstance strike) {
-    Machine worker = strike.worker();
+  private static void vanish(FaultInstance fault) {
+    Machine worker = fault.worker();
     if (worker.process().isPresent()) {
-      if (!strike.canSpare(worker)) {
-        strike.afterwards(strike.cluster()::addWorker);
+      if (!fault.canSpare(worker)) {
+        fault.afterwards(fault.cluster()::addWorker);
       }
-      strike.world().log("  " + worker + " is gone");
-      strike.damage().goneForGood.add(worker);
+      fault.world().log("  " + worker + " is gone");
+      fault.damage().goneForGood.add(worker);
       worker.cutPower();
     }
   }
 
   /** The engine is handed monotonic time only, which a resumed or migrated machine can step on. */
-  private static void jumpClock(FaultInstance strike) {
-    strike.victim().stepClock(strike.random().span(SECOND / 10, 100_000 * SECOND));
+  private static void jumpClock(FaultInstance fault) {
+    fault.victim().stepClock(fault.random().span(SECOND / 10, 100_000 * SECOND));
   }
 
-  private static void slowDown(FaultInstance strike) {
-    Machine machine = strike.victim();
-    machine.setSlowness(strike.random().between(4, 50));
-    strike.afterwards(() -> machine.setSlowness(1));
+  private static void slowDown(FaultInstance fault) {
+    Machine machine = fault.victim();
+    machine.setSlowness(fault.random().between(4, 50));
+    fault.afterwards(() -> machine.setSlowness(1));
   }
 
   /**
    * An operator drains a worker and, told that nothing needs it, throws its disk away, or else
    * leaves it running through a change of leader.
    */
-  private static void drain(FaultInstance strike) {
-    Machine worker = strike.worker();
-    if (!strike.canSpare(worker) || !strike.damage().drained.add(worker)) {
+  private static void drain(FaultInstance fault) {
+    Machine worker = fault.worker();
+    if (!fault.canSpare(worker) || !fault.damage().drained.add(worker)) {
       return;
     }
-    String name = strike.cluster().nameOf(worker);
+    String name = fault.cluster().nameOf(worker);
     SimulatedClient operator =
-        new SimulatedClient(strike.cluster(), "operator-of-" + worker, 2 * SECOND);
+        new SimulatedClient(fault.cluster(), "operator-of-" + worker, 2 * SECOND);
     operator.ask(
         new Request.Drain(name),
         reply -> {
-          strike.world().log("  the drain of " + name + " ends with " + reply);
+          fault.world().log("  the drain of " + name + " ends with " + reply);
           if (!(reply instanceof Reply.Accepted) || worker.process().isEmpty()) {
             return;
           }
-          if (strike.random().oneIn(2)) {
-            strike.world().reach("a drained worker was taken away");
-            strike.damage().goneForGood.add(worker);
+          if (fault.random().oneIn(2)) {
+            fault.world().reach("a drained worker was taken away");
+            fault.damage().goneForGood.add(worker);
             worker.cutPower();
           } else {
-            strike.cluster().ensemble().depose(SECOND / 10);
+            fault.cluster().ensemble().depose(SECOND / 10);
           }
         });
   }

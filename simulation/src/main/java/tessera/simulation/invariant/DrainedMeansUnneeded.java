@@ -70,7 +70,7 @@ public final class DrainedMeansUnneeded extends Invariant implements Observer {
     } else if (worker.boots() == asked.boot) {
       world.reach("a restarted worker was drained", asked.boot > 1 ? 1 : 0);
       worker.process().ifPresent(process -> confirmed.add(new Drain(asked.name, worker, process)));
-      check(cluster.ensemble().record());
+      check(cluster.ensemble().metadata());
     }
   }
 

@@ -91,7 +91,7 @@ final class DurableCopies implements Observer {
 
   @Override
   public void committed(Machine machine, Disk disk, String location) {
-    disk.readUnspoiled(location)
+    disk.readAsWritten(location)
         .ifPresent(
             content ->
                 committed.put(

@@ -26,7 +26,7 @@ public final class EnoughWorkersStay extends Invariant implements Observer {
   public void recorded(Machine leader, Map<String, byte[]> puts, Set<String> deletes) {
     puts.forEach(
         (key, value) -> {
-          byte[] submitted = cluster.ensemble().record().get(key.replace(OWNERS, "job-"));
+          byte[] submitted = cluster.ensemble().metadata().get(key.replace(OWNERS, "job-"));
           if (key.startsWith(OWNERS) && submitted != null) {
             check(
                 Wire.decode(JobMetadata.Submitted.class, submitted),

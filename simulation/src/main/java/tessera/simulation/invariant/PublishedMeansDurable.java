@@ -27,7 +27,7 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
   private final Map<Long, Manifest> versions = new TreeMap<>();
 
   /** Versions that at some time had a checkpoint file with no intact copy. */
-  private final Set<Long> ruined = new HashSet<>();
+  private final Set<Long> unrecoverable = new HashSet<>();
 
   public PublishedMeansDurable(Cluster cluster, Damage damage) {
     super(cluster.world());
@@ -39,16 +39,16 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
   }
 
   /** Whether faults destroyed every copy of some of a version's rows. */
-  public boolean isRuined(long version) {
+  public boolean isUnrecoverable(long version) {
     Manifest manifest = versions.get(version);
     if (manifest != null
         && manifest.checkpointFiles().stream()
             .anyMatch(
                 checkpointFile ->
                     placesOf(manifest, checkpointFile).stream().noneMatch(copies::isIntact))) {
-      ruined.add(version);
+      unrecoverable.add(version);
     }
-    return ruined.contains(version);
+    return unrecoverable.contains(version);
   }
 
   /** Lets time pass until a version has the copies that the remaining workers can hold. */
@@ -57,7 +57,7 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
     long due = Math.min(SavedMeansDurable.COPIES, usable - (damage.pathBrokenForGood() ? 1 : 0));
     if (!world
         .eventQueue()
-        .poll(() -> isRuined(version) || fewestCopies(version) >= due, JobsFinish.PATIENCE)) {
+        .poll(() -> isUnrecoverable(version) || fewestCopies(version) >= due, JobsFinish.PATIENCE)) {
       broken(
           "version %d still has %d copies on %d workers", version, fewestCopies(version), usable);
     }

@@ -43,7 +43,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
    * Checkpoint files that at some time had no intact copy. They excuse only checkpoints that need
    * them.
    */
-  private final Set<SavedCheckpointFile> ruined = new HashSet<>();
+  private final Set<SavedCheckpointFile> unrecoverable = new HashSet<>();
 
   private record Saved(
       long job, JobSpec spec, Manifest manifest, List<SavedCheckpointFile> checkpointFiles) {
@@ -64,14 +64,14 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   }
 
   /** Whether faults destroyed more copies than the job's checkpoint could lose. */
-  public boolean isRuined(String job) {
-    noteRuins();
+  public boolean isUnrecoverable(String job) {
+    noteUnrecoverable();
     Saved saved = byJob.get(job);
-    return saved != null && isRuined(saved);
+    return saved != null && isUnrecoverable(saved);
   }
 
-  private boolean isRuined(Saved saved) {
-    return saved.checkpointFiles.stream().anyMatch(ruined::contains);
+  private boolean isUnrecoverable(Saved saved) {
+    return saved.checkpointFiles.stream().anyMatch(unrecoverable::contains);
   }
 
   /** How many copies the least copied checkpoint file has on the disks that remain. */
@@ -112,7 +112,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   public void recorded(Machine leader, Map<String, byte[]> puts, Set<String> deletes) {
     if (puts.keySet().stream()
         .anyMatch(key -> key.startsWith("owners-") || key.startsWith("ending-"))) {
-      noteRuins();
+      noteUnrecoverable();
     }
     for (Saved saved : List.copyOf(byJob.values())) {
       if (deletes.contains(CHECKPOINT + saved.job)) {
@@ -234,7 +234,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
             .toList();
     int due = Math.min(COPIES, available.size());
     if (read(JobMetadata.Submitted.class, "job-" + saved.job).serves()
-        && !cluster.ensemble().record().containsKey("ending-" + saved.job)) {
+        && !cluster.ensemble().metadata().containsKey("ending-" + saved.job)) {
       // While it runs, its copies stay on its own workers.
       due = Math.min(due, read(JobMetadata.Owners.class, "owners-" + saved.job).members().size());
     }
@@ -299,7 +299,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   }
 
   private <T> T read(Class<T> type, String key) {
-    return Wire.decode(type, cluster.ensemble().record().getOrDefault(key, new byte[0]));
+    return Wire.decode(type, cluster.ensemble().metadata().getOrDefault(key, new byte[0]));
   }
 
   /**
@@ -314,16 +314,16 @@ public final class SavedMeansDurable extends Invariant implements Observer {
                     checkpointFile.lossesThatDestroyIt(
                             place -> copies.isIntact(place) && !copies.mayHaveBeenSilent(place))
                         == 0);
-    if (!excused && !isRuined(saved)) {
+    if (!excused && !isUnrecoverable(saved)) {
       broken("%s gave up round %d, which could be restored", saved.spec.name(), saved.round());
     }
   }
 
-  private void noteRuins() {
+  private void noteUnrecoverable() {
     byJob.values().stream()
         .flatMap(saved -> saved.checkpointFiles.stream())
         .filter(checkpointFile -> checkpointFile.lossesThatDestroyIt(copies::isIntact) == 0)
-        .forEach(ruined::add);
+        .forEach(unrecoverable::add);
   }
 
   @Override

@@ -36,10 +36,10 @@ public final class SlowWorkerIsLeftOut extends Invariant {
 
   /** A worker that was left out still has its own housekeeping to be slow at. */
   private boolean isInAJob(Machine worker) {
-    Map<String, byte[]> record = cluster.ensemble().record();
-    return record.entrySet().stream()
+    Map<String, byte[]> metadata = cluster.ensemble().metadata();
+    return metadata.entrySet().stream()
         .filter(entry -> entry.getKey().startsWith("owners-"))
-        .filter(entry -> !record.containsKey(entry.getKey().replace("owners-", "ending-")))
+        .filter(entry -> !metadata.containsKey(entry.getKey().replace("owners-", "ending-")))
         .flatMap(
             entry -> Wire.decode(JobMetadata.Owners.class, entry.getValue()).members().stream())
         .anyMatch(member -> member.name().equals(cluster.nameOf(worker)));

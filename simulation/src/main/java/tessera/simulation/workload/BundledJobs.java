@@ -10,27 +10,27 @@ import java.util.stream.IntStream;
 import tessera.jobs.components.Components;
 import tessera.jobs.kmeans.KMeans;
 import tessera.jobs.pagerank.PageRank;
-import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.World;
 
 /** PageRank, components and k-means on small inputs. There are few, so each has one clean run. */
 final class BundledJobs {
-  static final List<SoleJob> ALL = IntStream.range(0, 18).mapToObj(BundledJobs::numbered).toList();
+  static final List<SingleJobRun> ALL = IntStream.range(0, 18).mapToObj(BundledJobs::numbered).toList();
 
   private BundledJobs() {}
 
-  private static SoleJob numbered(int number) {
+  private static SingleJobRun numbered(int number) {
     SeededRandom random = new SeededRandom(number);
     String input = World.SHARED + "/input-" + number;
     String iterations = "--iterations=" + random.between(4, 12);
     return switch (number % 6) {
-      case 0 -> new SoleJob(Components::new, List.of("--input", input), links(input, random));
+      case 0 -> new SingleJobRun(Components::new, List.of("--input", input), links(input, random));
       case 1 ->
-          new SoleJob(
+          new SingleJobRun(
               KMeans::new, List.of("--input", input, "--k=3", iterations), vectors(input, random));
       default ->
-          new SoleJob(PageRank::new, List.of("--input", input, iterations), links(input, random));
+          new SingleJobRun(PageRank::new, List.of("--input", input, iterations), links(input, random));
     };
   }
 

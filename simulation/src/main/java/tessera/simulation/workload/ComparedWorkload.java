@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.invariant.CrashesLeaveResultsIdentical;
 import tessera.simulation.invariant.Lines;
 
@@ -15,7 +15,7 @@ public final class ComparedWorkload extends Batch {
   private static final Map<Integer, List<String>> CLEAN = new ConcurrentHashMap<>();
 
   private final int number;
-  private final SoleJob job;
+  private final SingleJobRun job;
 
   public static ComparedWorkload random(Cluster cluster, String name) {
     int number = cluster.world().random().below(BundledJobs.ALL.size());
@@ -28,7 +28,7 @@ public final class ComparedWorkload extends Batch {
         cluster, name, BundledJobs.ALL.size() + index, TextIdJobs.ALL.get(index));
   }
 
-  private ComparedWorkload(Cluster cluster, String name, int number, SoleJob job) {
+  private ComparedWorkload(Cluster cluster, String name, int number, SingleJobRun job) {
     super(cluster, name, job.job(), job.options(), Workload.anyPartitions(cluster));
     this.number = number;
     this.job = job;

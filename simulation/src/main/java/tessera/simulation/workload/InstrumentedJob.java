@@ -40,14 +40,14 @@ final class InstrumentedJob implements Job {
   private static final int READS = 2;
 
   private final World world;
-  private final Script script;
+  private final ReferenceModel model;
   private final IntConsumer onRound;
   private final MergedExactlyOnce merged;
   private final ReadsSeeTheLastBarrier reads;
 
-  InstrumentedJob(World world, Script script, IntConsumer onRound) {
+  InstrumentedJob(World world, ReferenceModel model, IntConsumer onRound) {
     this.world = world;
-    this.script = script;
+    this.model = model;
     this.onRound = onRound;
     merged = new MergedExactlyOnce(world);
     reads = new ReadsSeeTheLastBarrier(world);
@@ -68,7 +68,7 @@ final class InstrumentedJob implements Job {
             (partition, round) -> {
               onRound.accept(round);
               reads.checkRead(
-                  "the shared value", 0, round, partition.get(salt), script.salt(round));
+                  "the shared value", 0, round, partition.get(salt), model.salt(round));
               partition.update(total, play(partition, columns.apply(partition), round));
               partition.update(kernels, 1L);
             });
@@ -79,12 +79,12 @@ final class InstrumentedJob implements Job {
       Function<long[], long[]> step =
           state -> {
             int round = (int) state[0] + 1;
-            if (Script.resalts(round)) {
+            if (ReferenceModel.resalts(round)) {
               controller.set(salt, state[1]);
             }
             controller.round(change, round);
-            merged.checkAggregate(round, controller.get(kernels).orElse(0L), script.partitions);
-            merged.checkAggregate(round, controller.get(total), script.total(round));
+            merged.checkAggregate(round, controller.get(kernels).orElse(0L), model.partitions);
+            merged.checkAggregate(round, controller.get(total), model.total(round));
             return new long[] {round, controller.get(total)};
           };
       long[] last = playAll(controller, step);
@@ -100,9 +100,9 @@ final class InstrumentedJob implements Job {
         controller.loop(
             Codec.LONGS,
             before,
-            state -> state[0] < script.rounds - 1,
+            state -> state[0] < model.rounds - 1,
             state ->
-                state[0] % 3 == 0 && state[0] < script.rounds - 2
+                state[0] % 3 == 0 && state[0] < model.rounds - 2
                     ? step.apply(step.apply(state))
                     : step.apply(state));
     return step.apply(inside);
@@ -112,7 +112,7 @@ final class InstrumentedJob implements Job {
     LongTable kept = tables.longs("kept", PARTITIONER, Merge.sum());
     LongTable fresh = tables.longs("fresh", PARTITIONER, Merge.sum(), Lifetime.ROUND);
     VectorTable vectors =
-        tables.vectors("vectors", PARTITIONER, script.vectorLength, Merge.sum(), Lifetime.JOB);
+        tables.vectors("vectors", PARTITIONER, model.vectorLength, Merge.sum(), Lifetime.JOB);
     ObjectTable<String, Long> objects =
         tables.objects(
             "objects",
@@ -126,14 +126,14 @@ final class InstrumentedJob implements Job {
         List.of(
             SumColumn.of(partition.of(kept)),
             SumColumn.of(partition.of(fresh)),
-            SumColumn.of(partition.of(vectors), script.vectorLength),
+            SumColumn.of(partition.of(vectors), model.vectorLength),
             SumColumn.of(partition.of(objects)));
   }
 
   /** Returns the sum of what the partition holds. */
   private long play(Partition partition, List<SumColumn> columns, int round) {
     readAnywhere(columns, round);
-    for (Script.Change change : script.changes(round, partition.index(), script.salt(round))) {
+    for (ReferenceModel.Change change : model.changes(round, partition.index(), model.salt(round))) {
       if (change.value() == 0) {
         columns.get(change.table()).remove().accept(change.key());
       } else {
@@ -146,10 +146,10 @@ final class InstrumentedJob implements Job {
     for (int table = 0; table < columns.size(); table++) {
       Map<Long, Long> held = new HashMap<>();
       columns.get(table).forEach().accept((key, value) -> held.merge(key, value, Long::sum));
-      Map<Long, Long> due = new HashMap<>(script.state(round - 1, table));
+      Map<Long, Long> due = new HashMap<>(model.state(round - 1, table));
       due.keySet()
           .removeIf(key -> PARTITIONER.partitionOf(key, partition.count()) != partition.index());
-      merged.checkPartition(Script.TABLES.get(table), round - 1, held, due);
+      merged.checkPartition(ReferenceModel.TABLES.get(table), round - 1, held, due);
       sum += held.values().stream().mapToLong(Long::longValue).sum();
     }
     return sum;
@@ -158,19 +158,19 @@ final class InstrumentedJob implements Job {
   private void readAnywhere(List<SumColumn> columns, int round) {
     for (int left = world.random().below(READS + 1); left > 0; left--) {
       int table = world.random().below(columns.size());
-      long key = world.random().below(script.keys);
+      long key = world.random().below(model.keys);
       reads.checkRead(
-          Script.TABLES.get(table),
+          ReferenceModel.TABLES.get(table),
           key,
           round,
           columns.get(table).get().apply(key).orElse(null),
-          script.state(round - 1, table).get(key));
+          model.state(round - 1, table).get(key));
     }
   }
 
   private static void write(Output.Lines lines, List<SumColumn> columns) {
     for (int table = 0; table < columns.size(); table++) {
-      String name = Script.TABLES.get(table);
+      String name = ReferenceModel.TABLES.get(table);
       columns
           .get(table)
           .forEach()

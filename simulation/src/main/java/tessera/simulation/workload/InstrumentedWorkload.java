@@ -12,7 +12,7 @@ import tessera.simulation.world.SeededRandom;
 public final class InstrumentedWorkload extends Batch {
   private static final String BUG = "a bug in the job, which goes away when it is resumed";
 
-  private final Script script;
+  private final ReferenceModel model;
 
   /** Throws in one round, the first time only. */
   private static final class Bug {
@@ -22,7 +22,7 @@ public final class InstrumentedWorkload extends Batch {
       this.round = round;
     }
 
-    void strikeIn(int present) {
+    void throwIn(int present) {
       if (present == round) {
         round = 0;
         throw new IllegalStateException(BUG);
@@ -32,19 +32,19 @@ public final class InstrumentedWorkload extends Batch {
 
   public static InstrumentedWorkload random(Cluster cluster, String name, boolean buggy) {
     SeededRandom random = cluster.world().random();
-    Script script = new Script(random, random.between(1, 2 * cluster.shape().workers()));
-    Bug bug = new Bug(buggy ? random.between(1, script.rounds) : 0);
-    return new InstrumentedWorkload(cluster, name, script, bug);
+    ReferenceModel model = new ReferenceModel(random, random.between(1, 2 * cluster.shape().workers()));
+    Bug bug = new Bug(buggy ? random.between(1, model.rounds) : 0);
+    return new InstrumentedWorkload(cluster, name, model, bug);
   }
 
-  private InstrumentedWorkload(Cluster cluster, String name, Script script, Bug bug) {
+  private InstrumentedWorkload(Cluster cluster, String name, ReferenceModel model, Bug bug) {
     super(
         cluster,
         name,
-        () -> new InstrumentedJob(cluster.world(), script, bug::strikeIn),
+        () -> new InstrumentedJob(cluster.world(), model, bug::throwIn),
         List.of(),
-        script.partitions);
-    this.script = script;
+        model.partitions);
+    this.model = model;
   }
 
   @Override
@@ -55,9 +55,9 @@ public final class InstrumentedWorkload extends Batch {
   @Override
   void check(String name, Map<String, byte[]> files) {
     MergedExactlyOnce merged = new MergedExactlyOnce(world);
-    merged.checkOutput(name, Lines.ofParts(files), script.lines());
+    merged.checkOutput(name, Lines.ofParts(files), model.lines());
     String total =
         new String(files.getOrDefault(InstrumentedJob.TOTAL, new byte[0]), StandardCharsets.UTF_8);
-    merged.checkOutput(name, List.of(total), List.of(Long.toString(script.total(script.rounds))));
+    merged.checkOutput(name, List.of(total), List.of(Long.toString(model.total(model.rounds))));
   }
 }

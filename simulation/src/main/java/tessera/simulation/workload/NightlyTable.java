@@ -24,9 +24,9 @@ import tessera.simulation.invariant.PublishedRowsAreExact;
  * A job that checks last night's version of its table, and publishes tonight's. Every row says
  * which night it is from, and each night leaves out other keys.
  *
- * @param ruined whether a version has been destroyed by faults, so that the job must do without it
+ * @param unrecoverable whether a version has been destroyed by faults, so that the job must do without it
  */
-record NightlyTable(int keys, boolean text, PublishedRowsAreExact exact, LongPredicate ruined)
+record NightlyTable(int keys, boolean text, PublishedRowsAreExact exact, LongPredicate unrecoverable)
     implements Job {
   /** Rows are written in two rounds, with an ordinary one between them. */
   private static final int WRITING_ROUNDS = 2;
@@ -100,7 +100,7 @@ record NightlyTable(int keys, boolean text, PublishedRowsAreExact exact, LongPre
               .toList(),
           some.stream().map(key -> lineOf(night, key)).toList());
     } catch (PublishedInput.Unavailable e) {
-      if (!ruined.test(table.version())) {
+      if (!unrecoverable.test(table.version())) {
         throw e;
       }
     }

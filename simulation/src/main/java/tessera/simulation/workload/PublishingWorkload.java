@@ -57,7 +57,7 @@ public final class PublishingWorkload implements Workload {
     random = world.random();
     exact = new PublishedRowsAreExact(world);
     latest = new LatestIsNeverStale(world);
-    job = new NightlyTable((int) random.span(2, 300), random.oneIn(2), exact, this::isRuined);
+    job = new NightlyTable((int) random.span(2, 300), random.oneIn(2), exact, this::isUnrecoverable);
     nights = random.between(1, 5);
     output = Optional.of(World.SHARED + "/output/" + name).filter(_ -> random.oneIn(3));
     world.shared().makeDirectory(World.SHARED + "/output");
@@ -171,8 +171,8 @@ public final class PublishingWorkload implements Workload {
     durable = new PublishedMeansDurable(cluster, damage);
   }
 
-  private boolean isRuined(long version) {
-    return Objects.requireNonNull(durable).isRuined(version);
+  private boolean isUnrecoverable(long version) {
+    return Objects.requireNonNull(durable).isUnrecoverable(version);
   }
 
   /** As with an output's store, a job fails if a table's disks stay full or out of reach. */
@@ -219,7 +219,7 @@ public final class PublishingWorkload implements Workload {
     List<String> lines = new ArrayList<>();
     for (int shard = 0; shard < table.shards().size(); shard++) {
       for (int segment = 0; segment < table.shards().get(shard).segments(); segment++) {
-        if (isRuined(table.version())) {
+        if (isUnrecoverable(table.version())) {
           world.reach("faults destroyed every copy of a table's rows");
           return;
         }

@@ -9,17 +9,17 @@ import java.util.stream.IntStream;
 import tessera.jobs.components.Components;
 import tessera.jobs.pagerank.PageRank;
 import tessera.jobs.paths.Paths;
-import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.World;
 
 /** Graph jobs on small inputs with text ids, which use every part of the dictionary. */
 final class TextIdJobs {
-  static final List<SoleJob> ALL = IntStream.range(0, 16).mapToObj(TextIdJobs::numbered).toList();
+  static final List<SingleJobRun> ALL = IntStream.range(0, 16).mapToObj(TextIdJobs::numbered).toList();
 
   private TextIdJobs() {}
 
-  private static SoleJob numbered(int number) {
+  private static SingleJobRun numbered(int number) {
     SeededRandom random = new SeededRandom(number);
     String directory = World.SHARED + "/text-" + number;
     int vertices = (int) random.span(3, 300);
@@ -43,17 +43,17 @@ final class TextIdJobs {
                 "--vertices=" + directory + "/vertices"));
     switch (number % 4) {
       case 0 -> {
-        return new SoleJob(Components::new, options, files);
+        return new SingleJobRun(Components::new, options, files);
       }
       case 1 -> {
         options.add("--source=" + name(0));
-        return new SoleJob(Paths::new, options, files);
+        return new SingleJobRun(Paths::new, options, files);
       }
       case 2 -> options.add("--start=" + directory + "/ranks");
       default -> options.add("--undirected");
     }
     options.add("--iterations=" + random.between(4, 12));
-    return new SoleJob(PageRank::new, options, files);
+    return new SingleJobRun(PageRank::new, options, files);
   }
 
   private static String name(int vertex) {

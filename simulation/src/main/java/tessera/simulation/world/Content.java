@@ -13,7 +13,7 @@ final class Content {
   long version;
 
   /** What its writer wrote, if it was corrupted before it was committed. */
-  byte @Nullable [] unspoiled;
+  byte @Nullable [] asWritten;
 
   Content(boolean directory) {
     this.directory = directory;

@@ -161,9 +161,9 @@ public final class Disk {
   }
 
   /** A file that has just been committed, less any corruption that struck while it was written. */
-  public Optional<byte[]> readUnspoiled(String location) {
+  public Optional<byte[]> readAsWritten(String location) {
     return Optional.ofNullable(entries.get(location))
-        .map(file -> file.unspoiled)
+        .map(file -> file.asWritten)
         .or(() -> read(location));
   }
 

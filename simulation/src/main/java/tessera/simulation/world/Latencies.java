@@ -4,7 +4,7 @@ import static tessera.simulation.world.EventQueue.MICROSECOND;
 import static tessera.simulation.world.EventQueue.MILLISECOND;
 
 /** How long things usually take, in nanoseconds. Which races can happen depends on the ratios. */
-public record Latencies(long loop, long task, long kernel, long network, long disk, long record) {
+public record Latencies(long loop, long task, long kernel, long network, long disk, long metadata) {
   /** A healthy cluster on one network. */
   public static final Latencies USUAL =
       new Latencies(

@@ -23,7 +23,7 @@ public final class SimulatedEnsemble {
   private final World world;
   private final Machine machine;
   private final long sessionNanos;
-  private final Map<String, byte[]> record = new TreeMap<>();
+  private final Map<String, byte[]> metadata = new TreeMap<>();
   private final List<Candidate> candidates = new ArrayList<>();
   private @Nullable Term leader;
   private long terms;
@@ -56,15 +56,15 @@ public final class SimulatedEnsemble {
     return machine;
   }
 
-  public Map<String, byte[]> record() {
-    return record;
+  public Map<String, byte[]> metadata() {
+    return metadata;
   }
 
   /**
    * Loses the metadata store and the count of terms, as empty disks under every controller would.
    */
   public void erase() {
-    record.clear();
+    metadata.clear();
     terms = 0;
   }
 
@@ -77,8 +77,8 @@ public final class SimulatedEnsemble {
       leader.writesDropped = true;
     }
     depose(0);
-    record.clear();
-    record.putAll(backup);
+    metadata.clear();
+    metadata.putAll(backup);
   }
 
   /** The machine of the controller that holds the present term, if its session has not ended. */
@@ -123,7 +123,7 @@ public final class SimulatedEnsemble {
       world.reach("two controllers believed that they led");
     }
     Candidate winner = world.random().among(able);
-    Term term = new Term(winner, ++terms, new LinkedHashMap<>(record));
+    Term term = new Term(winner, ++terms, new LinkedHashMap<>(metadata));
     leader = term;
     leaderHeard = world.eventQueue().now();
     winner.believesItLeads = true;
@@ -172,7 +172,7 @@ public final class SimulatedEnsemble {
       }
       writes.add(new Write(new TreeMap<>(puts), Set.copyOf(deletes), done));
       if (writes.size() == 1) {
-        applyAfter(world.random().around(world.latencies().record()));
+        applyAfter(world.random().around(world.latencies().metadata()));
       }
     }
 
@@ -192,12 +192,12 @@ public final class SimulatedEnsemble {
         return;
       }
       Write write = writes.element();
-      record.keySet().removeAll(write.deletes);
-      record.putAll(write.puts);
+      metadata.keySet().removeAll(write.deletes);
+      metadata.putAll(write.puts);
       for (Observer observer : world.observers()) {
         observer.recorded(holder.process.machine(), write.puts, write.deletes);
       }
-      world.eventQueue().after(world.random().around(world.latencies().record()), this::confirm);
+      world.eventQueue().after(world.random().around(world.latencies().metadata()), this::confirm);
     }
 
     private void confirm() {
@@ -213,7 +213,7 @@ public final class SimulatedEnsemble {
             }
           });
       if (!writes.isEmpty()) {
-        applyAfter(world.random().around(world.latencies().record()));
+        applyAfter(world.random().around(world.latencies().metadata()));
       }
     }
 

@@ -125,7 +125,7 @@ final class SimulatedFiles implements FileStore {
       closed = true;
       disk.requireDirectoryOf(location);
       file.durable = true;
-      file.unspoiled = file.corrupted ? written.toByteArray() : null;
+      file.asWritten = file.corrupted ? written.toByteArray() : null;
       world.observers().forEach(observer -> observer.committed(machine, disk, location));
       returnSlowly();
     }

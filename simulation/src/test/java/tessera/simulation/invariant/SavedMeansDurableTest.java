@@ -8,7 +8,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tessera.jobs.ledger.Ledger;
 import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.SoleJob;
+import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.fault.Damage;
 import tessera.simulation.workload.LedgerWorkload;
 import tessera.simulation.world.Machine;
@@ -19,7 +19,7 @@ class SavedMeansDurableTest {
   @Test
   void destroyedCheckpointDoesNotExcuseTheLossOfALaterOne() {
     List<String> options = new LedgerWorkload.Size(60, 3, 10, 10).options();
-    new SoleJob(Ledger::new, options, Map.of())
+    new SingleJobRun(Ledger::new, options, Map.of())
         .run(
             3,
             3,
@@ -27,7 +27,7 @@ class SavedMeansDurableTest {
             stage -> {
               SavedMeansDurable saved = new SavedMeansDurable(stage.cluster(), new Damage());
               stage.submission().onRound(10, () -> eraseAllOnce(stage.cluster(), saved));
-              stage.submission().onRound(40, () -> excused.add(saved.isRuined("job")));
+              stage.submission().onRound(40, () -> excused.add(saved.isUnrecoverable("job")));
             })
         .requireDone();
 
@@ -41,7 +41,7 @@ class SavedMeansDurableTest {
         worker.disk().erase();
         cluster.start(worker);
       }
-      excused.add(saved.isRuined("job"));
+      excused.add(saved.isUnrecoverable("job"));
     }
   }
 }

@@ -181,7 +181,7 @@ class PlantedBugsTest {
               "_SUCCESS before the parts",
               "core/output/OutputDirectory",
               "files.move(parts);",
-              "files.move(Map.of(stagedMark(publication), location + '/' + SUCCESS)); files.move(parts);",
+              "files.move(Map.of(stagedSuccessFile(publication), location + '/' + SUCCESS)); files.move(parts);",
               "OutputIsWholeAndFinal"),
           new PlantedBug(
               "no resending after a reconnect",

@@ -118,7 +118,7 @@ class WorldTest {
     terms.get(1).write(Map.of("new", new byte[1]), Set.of(), () -> heard.add(1));
     world.eventQueue().runFor(10 * SECOND);
 
-    assertThat(ensemble.record()).containsOnlyKeys("new");
+    assertThat(ensemble.metadata()).containsOnlyKeys("new");
     assertThat(heard).containsExactly(1);
   }
 

@@ -106,18 +106,18 @@ public final class Assignment {
     int[] loads = new int[workers];
     Arrays.stream(owners).filter(owner -> owner >= 0).forEach(owner -> loads[owner]++);
     int[] quotas = evenQuotas(loads, owners.length);
-    int taker = 0;
+    int receiver = 0;
     for (int partition = owners.length - 1; partition >= 0; partition--) {
       int owner = owners[partition];
       if (owner < 0 || loads[owner] > quotas[owner]) {
-        while (loads[taker] >= quotas[taker]) {
-          taker++;
+        while (loads[receiver] >= quotas[receiver]) {
+          receiver++;
         }
         if (owner >= 0) {
           loads[owner]--;
         }
-        loads[taker]++;
-        owners[partition] = taker;
+        loads[receiver]++;
+        owners[partition] = receiver;
       }
     }
   }

@@ -21,20 +21,20 @@ public final class MemberRanks {
    *
    * @param own the job's last members; a new job takes the seats that were last used by any
    */
-  public List<Member> seat(List<Member> members, Optional<List<Member>> own) {
+  public List<Member> rank(List<Member> members, Optional<List<Member>> own) {
     List<Member> before = own.orElse(latest);
     Set<Member> staying = new HashSet<>(before.subList(0, Math.min(before.size(), members.size())));
     staying.retainAll(new HashSet<>(members));
     Iterator<Member> others =
         members.stream().filter(member -> !staying.contains(member)).iterator();
-    List<Member> seated = new ArrayList<>();
-    for (int seat = 0; seat < members.size(); seat++) {
-      seated.add(
-          seat < before.size() && staying.contains(before.get(seat))
-              ? before.get(seat)
+    List<Member> ranked = new ArrayList<>();
+    for (int rank = 0; rank < members.size(); rank++) {
+      ranked.add(
+          rank < before.size() && staying.contains(before.get(rank))
+              ? before.get(rank)
               : others.next());
     }
-    latest = seated;
-    return seated;
+    latest = ranked;
+    return ranked;
   }
 }

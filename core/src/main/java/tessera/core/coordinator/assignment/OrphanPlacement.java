@@ -59,7 +59,7 @@ final class OrphanPlacement {
 
   private void give(int partition) {
     boolean spread = loads.length >= SPREADING_CLUSTER;
-    int taker =
+    int receiver =
         IntStream.range(0, loads.length)
             .boxed()
             .min(
@@ -69,8 +69,8 @@ final class OrphanPlacement {
                         worker -> (loads[worker] + sizes[partition]) * timesEachSize[worker])
                     .thenComparing(Comparator.reverseOrder()))
             .orElseThrow();
-    owners[partition] = taker;
-    loads[taker] += sizes[partition];
-    taken[taker]++;
+    owners[partition] = receiver;
+    loads[receiver] += sizes[partition];
+    taken[receiver]++;
   }
 }

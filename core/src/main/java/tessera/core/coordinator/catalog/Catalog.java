@@ -53,7 +53,7 @@ public final class Catalog {
   private record Names(Map<String, Long> latest, long lastVersion) {}
 
   /** A staged version whose files are durable. The files are those that its program wrote. */
-  public record Draft(
+  public record StagedVersion(
       String name,
       String job,
       long dataset,
@@ -108,17 +108,17 @@ public final class Catalog {
    * Adds to a write the publication of a draft, and returns the new version. {@code afterWrite} is
    * given what to run once that write is durable.
    */
-  public TableInfo publish(Draft draft, Term.Changes changes, List<Runnable> afterWrite) {
-    List<WriteStep.Written> shards = new ArrayList<>(draft.written.shards());
+  public TableInfo publish(StagedVersion stagedVersion, Term.Changes changes, List<Runnable> afterWrite) {
+    List<WriteStep.Written> shards = new ArrayList<>(stagedVersion.written.shards());
     shards.sort(Comparator.comparingInt(shard -> shard.checkpointFile().checkpointFile().writer()));
     Manifest manifest =
-        Manifest.of(draft.dataset, shards.stream().map(WriteStep.Written::checkpointFile).toList());
+        Manifest.of(stagedVersion.dataset, shards.stream().map(WriteStep.Written::checkpointFile).toList());
     TableInfo info =
         new TableInfo(
-            draft.name,
+            stagedVersion.name,
             intended.lastVersion + 1,
-            draft.job,
-            draft.columns,
+            stagedVersion.job,
+            stagedVersion.columns,
             manifest.bytes(),
             shards.stream().mapToInt(WriteStep.Written::maxValueBytes).max().orElseThrow(),
             shards.stream().map(WriteStep.Written::shard).toList(),
@@ -128,16 +128,16 @@ public final class Catalog {
                 .orElseThrow());
     TableVersion version =
         new TableVersion(
-            new TableVersion.Contents(info, draft.files),
+            new TableVersion.Contents(info, stagedVersion.files),
             manifest,
             term,
             failureDetector,
             exclusions);
     version.record(changes);
     versions.put(info.version(), version);
-    staged.remove(draft.dataset);
+    staged.remove(stagedVersion.dataset);
     Map<String, Long> latest = new TreeMap<>(intended.latest);
-    latest.put(draft.name, info.version());
+    latest.put(stagedVersion.name, info.version());
     afterWrite.add(rename(new Names(latest, info.version()), changes));
     return info;
   }

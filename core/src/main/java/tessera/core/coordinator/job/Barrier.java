@@ -79,8 +79,8 @@ public final class Barrier {
   }
 
   /** Has every worker save its frozen version. Only between steps. */
-  public void save(long checkpoint, Map<Integer, List<EpochMessage.SegmentRewrite>> renewals) {
-    streams.send(CommandTree.ROOT, new EpochMessage.Save(checkpoint, renewals));
+  public void save(long checkpoint, Map<Integer, List<EpochMessage.SegmentRewrite>> rewrites) {
+    streams.send(CommandTree.ROOT, new EpochMessage.Save(checkpoint, rewrites));
   }
 
   /**
@@ -142,11 +142,11 @@ public final class Barrier {
     return causes.isEmpty() ? waiting : causes;
   }
 
-  private void issue(LongFunction<EpochMessage> orderOfStep, Consumer<Report> done) {
+  private void issue(LongFunction<EpochMessage> commandOfStep, Consumer<Report> done) {
     step++;
     open = done;
     startedNanos = scope.nowNanos();
-    streams.send(CommandTree.ROOT, orderOfStep.apply(step));
+    streams.send(CommandTree.ROOT, commandOfStep.apply(step));
   }
 
   private void receive(EpochMessage message) {

@@ -36,12 +36,12 @@ final class CheckpointScheduler {
   private final Scope sweeps;
 
   /** Whom the latest epoch to be restored tells to save, and what they are to write again. */
-  private record Savers(Barrier barrier, ChainCompaction compaction) {}
+  private record Participants(Barrier barrier, ChainCompaction compaction) {}
 
-  private Optional<Savers> savers = Optional.empty();
+  private Optional<Participants> participants = Optional.empty();
 
   /** Where the tables stand, if no round is changing them. */
-  private @Nullable ConsistentCut rest;
+  private @Nullable ConsistentCut currentCut;
 
   /** Whether a checkpoint would add something to the last one that was begun. */
   private boolean unsaved;
@@ -79,10 +79,10 @@ final class CheckpointScheduler {
 
   /** The tables are as the recorded checkpoint has them, or empty. */
   void restored(Barrier barrier, ChainCompaction compaction) {
-    savers = Optional.of(new Savers(barrier, compaction));
+    participants = Optional.of(new Participants(barrier, compaction));
     Optional<Manifest> from = metadata.checkpoint.get();
     checkpoints.resumed(from, now());
-    rest = from.map(ConsistentCut::of).orElse(ConsistentCut.START);
+    currentCut = from.map(ConsistentCut::of).orElse(ConsistentCut.START);
     // Holders may have gone with their disks, so it is saved again by those who are here now.
     unsaved = from.isPresent() && metadata.spec().checkpoints().isEmpty();
     wanted = unsaved;
@@ -90,7 +90,7 @@ final class CheckpointScheduler {
   }
 
   void reached(ConsistentCut cut, boolean numbered) {
-    rest = cut;
+    currentCut = cut;
     unsaved = true;
     consider(checkpoints.isDue(cut.round(), numbered, now()));
   }
@@ -100,7 +100,7 @@ final class CheckpointScheduler {
    */
   void suspend() {
     suspended = true;
-    rest = null;
+    currentCut = null;
   }
 
   boolean isSuspended() {
@@ -108,7 +108,7 @@ final class CheckpointScheduler {
   }
 
   void leavingBarrier() {
-    rest = null;
+    currentCut = null;
   }
 
   /** Asks for a checkpoint of the next barrier, or of the present one. */
@@ -121,8 +121,8 @@ final class CheckpointScheduler {
    * Goes on writing an earlier epoch's checkpoint files again, even if nothing else calls for
    * checkpoints.
    */
-  void renew() {
-    if (checkpoints.isIdle() && savers.orElseThrow().compaction.unfinished(checkpoints.base())) {
+  void continueCompaction() {
+    if (checkpoints.isIdle() && participants.orElseThrow().compaction.unfinished(checkpoints.base())) {
       unsaved = true;
       want();
     }
@@ -130,7 +130,7 @@ final class CheckpointScheduler {
 
   /** Whether the tables are at rest and exactly as recorded, so that an epoch can end for free. */
   boolean isAllSaved() {
-    return rest != null && !unsaved && checkpoints.isIdle();
+    return currentCut != null && !unsaved && checkpoints.isIdle();
   }
 
   /**
@@ -167,7 +167,7 @@ final class CheckpointScheduler {
     checkpoints.epochEnded(stamp);
     calls.rewind();
     suspended = false;
-    rest = null;
+    currentCut = null;
   }
 
   /**
@@ -190,14 +190,14 @@ final class CheckpointScheduler {
 
   /** Begins a checkpoint if there is a reason for one, and nothing stands in its way. */
   private void consider(boolean due) {
-    if (rest != null
+    if (currentCut != null
         && unsaved
         && checkpoints.isIdle()
         && (due || wanted || calls.needsCheckpoint())) {
       long id = cluster.term().nextStamp();
-      checkpoints.begin(id, rest.round(), rest.history().encode(), now());
+      checkpoints.begin(id, currentCut.round(), currentCut.history().encode(), now());
       calls.cut();
-      Savers epoch = savers.orElseThrow();
+      Participants epoch = participants.orElseThrow();
       epoch.barrier.save(id, epoch.compaction.choose(checkpoints.base()));
       unsaved = false;
       wanted = false;

@@ -136,10 +136,10 @@ final class DriverProxy implements Launcher.Listener {
     } else {
       allowed.complete(true);
     }
-    var _ = allowed.thenRun(() -> order(step));
+    var _ = allowed.thenRun(() -> runStep(step));
   }
 
-  private void order(DriverMessage.Step step) {
+  private void runStep(DriverMessage.Step step) {
     if (nextIsPass) {
       nextIsPass = false;
       listener.aboutToPass();

@@ -49,7 +49,7 @@ final class Epoch {
     void broken(String cause);
 
     /** All is saved, so the next epoch loses nothing. */
-    void outgrown(String cause);
+    void rebalance(String cause);
 
     /** The driver or an executor has ended. The description says which, where and how. */
     void processExited(String description, ProcessExit exit);

@@ -21,7 +21,7 @@ final class EpochPublishedTables {
   private final JobMetadata metadata;
   private final Set<String> followed = new TreeSet<>();
   private Optional<Long> staged = Optional.empty();
-  private Optional<Catalog.Draft> draft = Optional.empty();
+  private Optional<Catalog.StagedVersion> stagedVersion = Optional.empty();
 
   EpochPublishedTables(LeaderContext cluster, JobMetadata metadata) {
     this.cluster = cluster;
@@ -77,18 +77,18 @@ final class EpochPublishedTables {
   void write(DriverMessage.WriteTable table, Barrier barrier, Consumer<EpochMessage.Report> done) {
     long dataset = cluster.catalog().stage();
     staged = Optional.of(dataset);
-    byte[] order =
-        Wire.encode(WriteStep.Order.class, new WriteStep.Order(dataset, table.columns()));
+    byte[] command =
+        Wire.encode(WriteStep.Command.class, new WriteStep.Command(dataset, table.columns()));
     barrier.run(
         EpochMessage.StepKind.WRITE_TABLE,
         0,
-        order,
+        command,
         Map.of(),
         report -> {
           WriteStep.Report written = Wire.decode(WriteStep.Report.class, report.report());
-          draft =
+          stagedVersion =
               Optional.of(
-                  new Catalog.Draft(
+                  new Catalog.StagedVersion(
                       table.name(),
                       metadata.spec().name(),
                       dataset,
@@ -100,11 +100,11 @@ final class EpochPublishedTables {
   }
 
   /** The table that was written, which the caller must publish at once. */
-  Optional<Catalog.Draft> takeDraft() {
-    if (draft.isPresent()) {
+  Optional<Catalog.StagedVersion> takeStagedVersion() {
+    if (stagedVersion.isPresent()) {
       staged = Optional.empty();
     }
-    return draft;
+    return stagedVersion;
   }
 
   void close() {

@@ -147,7 +147,7 @@ final class ExecutorAllocation {
   Optional<ProcessExit> exitOf(Member worker, Plan.Executor executor) {
     // A later leader may have released it, and this one is then about to learn that it is deposed.
     if (executorOn(worker).filter(executor::equals).isPresent()
-        || Term.of(failureDetector.processes(worker).followed()) > term.mark().term()) {
+        || Term.of(failureDetector.processes(worker).followed()) > term.version().term()) {
       return Optional.empty();
     }
     return reportOf(worker)

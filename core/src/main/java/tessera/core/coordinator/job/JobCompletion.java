@@ -51,10 +51,10 @@ final class JobCompletion {
    * The program has returned. One write publishes its table, and either records which output files
    * won or ends the job. So no later leader runs the job again, and publishes twice.
    */
-  void finish(Optional<Publication> publication, Optional<Catalog.Draft> table) {
+  void finish(Optional<Publication> publication, Optional<Catalog.StagedVersion> table) {
     Term.Changes changes = new Term.Changes();
     List<Runnable> afterWrite = new ArrayList<>();
-    table.ifPresent(draft -> announce(cluster.catalog().publish(draft, changes, afterWrite)));
+    table.ifPresent(stagedVersion -> announce(cluster.catalog().publish(stagedVersion, changes, afterWrite)));
     if (publication.isEmpty()) {
       stop(JobState.DONE, Optional.empty(), changes, afterWrite);
       return;
@@ -82,7 +82,7 @@ final class JobCompletion {
     List<String> directories = new ArrayList<>();
     if (state == JobState.CANCELLED) {
       // First, or a deposed leader could put the mark beside whichever parts were still there.
-      metadata.publication.get().map(output()::stagedMark).ifPresent(directories::add);
+      metadata.publication.get().map(output()::stagedSuccessFile).ifPresent(directories::add);
     }
     boolean resumable = state == JobState.FAILED;
     if (!resumable) {

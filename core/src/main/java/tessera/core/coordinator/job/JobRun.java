@@ -111,7 +111,7 @@ public final class JobRun {
   }
 
   /** Whether it has stopped, and is not on its way from failed to cancelled. */
-  public boolean isAtRest() {
+  public boolean hasStopped() {
     return ended.isPresent() && !isStopping();
   }
 
@@ -163,7 +163,7 @@ public final class JobRun {
   /** Stops the job, unless it is too late for that. A failed job gives up its checkpoint. */
   public void cancel() {
     if (completion == null && mayRunAgain()) {
-      conclude().stop(JobState.CANCELLED, Optional.empty());
+      beginCompletion().stop(JobState.CANCELLED, Optional.empty());
     }
   }
 
@@ -224,7 +224,7 @@ public final class JobRun {
     return status(
         epoch.map(Epoch::delay).orElse(recovery.waitingFor()),
         epoch.map(Epoch::waitingFor).orElse(List.of()),
-        isStopping() ? List.of() : metadata.events.tallies());
+        isStopping() ? List.of() : metadata.events.counts());
   }
 
   /** The status without events, and without anything that takes a look at every worker. */
@@ -233,7 +233,7 @@ public final class JobRun {
   }
 
   private Status.Job status(
-      String detail, List<Status.Waiting> awaited, List<Status.Tally> events) {
+      String detail, List<Status.Waiting> awaited, List<Status.EventCount> events) {
     return new Status.Job(
         name(),
         metadata.id,
@@ -250,7 +250,7 @@ public final class JobRun {
     return ended.isEmpty() || state() == JobState.FAILED;
   }
 
-  private JobCompletion conclude() {
+  private JobCompletion beginCompletion() {
     recovery.end();
     lease.ifPresent(Lease::close);
     calls.refuseAll(notRunning());
@@ -319,14 +319,14 @@ public final class JobRun {
   private final class RecoveryOutcome implements Recovery.Outcome {
     @Override
     public void finished(Optional<Publication> publication) {
-      Optional<Catalog.Draft> table = recovery.epoch().flatMap(epoch -> epoch.tables.takeDraft());
-      conclude().finish(publication, table);
+      Optional<Catalog.StagedVersion> table = recovery.epoch().flatMap(epoch -> epoch.tables.takeStagedVersion());
+      beginCompletion().finish(publication, table);
     }
 
     @Override
     public void failed(Failure failure) {
       LOG.warn("{}: failed: {}", name(), failure.message());
-      conclude().stop(JobState.FAILED, Optional.of(failure));
+      beginCompletion().stop(JobState.FAILED, Optional.of(failure));
     }
   }
 }

@@ -54,7 +54,7 @@ final class MissingCheckpointFiles {
     for (RestoreCoordinator.BadCopy copy : result.bad()) {
       metadata.events.add(
           "bad_copy",
-          Field.of("checkpoint file", copy.checkpointFile().fileName()),
+          Field.of("file", copy.checkpointFile().fileName()),
           Field.of("holder", copy.holder()));
     }
   }

@@ -40,7 +40,7 @@ final class Readiness {
    *
    * @param inherited whether its last epoch was under another leader
    */
-  static Optional<String> lack(
+  static Optional<String> obstacle(
       JobMetadata metadata, FailureDetector failureDetector, int eligible, boolean inherited) {
     Optional<JobMetadata.Owners> before = metadata.owners.get();
     int least = neededWorkers(metadata);

@@ -128,7 +128,7 @@ final class Rebalancing {
     if (!restored) {
       setUpTicks = now() - begunTick;
       // No round has run in this epoch, so there is nothing to save first.
-      slowMember(cluster.exclusions().eligible()).ifPresent(slow -> outcome.outgrown(slow.cause));
+      slowMember(cluster.exclusions().eligible()).ifPresent(slow -> outcome.rebalance(slow.cause));
       return;
     }
     followCheckpoints();
@@ -136,9 +136,9 @@ final class Rebalancing {
       move = reasonToMove(cluster.exclusions().eligible()).orElse(null);
     }
     if (move == null) {
-      checkpointScheduler.renew();
+      checkpointScheduler.continueCompaction();
     } else if (isDrainBlockedByAFailingDisk(now() - move.sinceTick)) {
-      outcome.outgrown(move.cause);
+      outcome.rebalance(move.cause);
     } else if (heldRound != null
         && now() - move.sinceTick > MOVE_PATIENCE_TICKS
         && !epoch.saveProblem().isEmpty()) {
@@ -165,7 +165,7 @@ final class Rebalancing {
   /** Makes the move that was waiting for a checkpoint, if it has that now. */
   void moveIfSaved() {
     if (move != null && checkpointScheduler.isAllSaved()) {
-      outcome.outgrown(move.cause);
+      outcome.rebalance(move.cause);
     }
   }
 

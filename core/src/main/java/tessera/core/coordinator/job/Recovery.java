@@ -131,7 +131,7 @@ final class Recovery implements Epoch.Outcome {
     }
     List<Member> eligible = cluster.exclusions().eligible();
     Optional<String> lack =
-        Readiness.lack(metadata, cluster.failureDetector(), eligible.size(), !hadEpoch)
+        Readiness.obstacle(metadata, cluster.failureDetector(), eligible.size(), !hadEpoch)
             .or(missingCheckpointFiles::awaited)
             .or(() -> allocation.lackOfMemory(eligible));
     if (lack.isPresent()) {
@@ -152,7 +152,7 @@ final class Recovery implements Epoch.Outcome {
     List<Member> members =
         cluster
             .ranks()
-            .seat(
+            .rank(
                 selection.choose(eligible), metadata.owners.get().map(JobMetadata.Owners::members));
     Term.Changes changes = new Term.Changes();
     metadata.owners.set(
@@ -207,7 +207,7 @@ final class Recovery implements Epoch.Outcome {
   }
 
   @Override
-  public void outgrown(String cause) {
+  public void rebalance(String cause) {
     endEpoch();
     downtime.moving(cause);
     state = JobState.RECOVERING;

@@ -70,6 +70,6 @@ public final class BrokenPaths {
     return Collections.max(
         members,
         Comparator.comparingInt((Member member) -> blame.getOrDefault(member.name(), 0))
-            .thenComparingInt(exclusions::strikes));
+            .thenComparingInt(exclusions::suspensions));
   }
 }

@@ -12,13 +12,13 @@ import tessera.core.wire.Member;
 final class DepartedWorkers {
   private static final int REMEMBERED_TICKS = 600 * Ticks.PER_SECOND;
 
-  private record Departure(long beat, long deafUntilTick) {}
+  private record Departure(long beat, long ignoredUntilTick) {}
 
   private final Map<Member, Departure> byWorker = new HashMap<>();
 
   /** Until the given tick, even a later heartbeat is taken to have been sent before it left. */
-  void add(Member worker, long lastBeat, long deafUntilTick) {
-    byWorker.put(worker, new Departure(lastBeat, deafUntilTick));
+  void add(Member worker, long lastBeat, long ignoredUntilTick) {
+    byWorker.put(worker, new Departure(lastBeat, ignoredUntilTick));
   }
 
   void returned(Member worker) {
@@ -26,16 +26,16 @@ final class DepartedWorkers {
   }
 
   /** Whether a carried heartbeat may be an old one. If so, its later copies will be too. */
-  boolean dismisses(Member worker, long beat, long tick) {
+  boolean isStale(Member worker, long beat, long tick) {
     Departure left = byWorker.get(worker);
-    if (left == null || (beat > left.beat && tick >= left.deafUntilTick)) {
+    if (left == null || (beat > left.beat && tick >= left.ignoredUntilTick)) {
       return false;
     }
-    add(worker, Math.max(left.beat, beat), left.deafUntilTick);
+    add(worker, Math.max(left.beat, beat), left.ignoredUntilTick);
     return true;
   }
 
   void expire(long tick) {
-    byWorker.values().removeIf(departure -> tick - departure.deafUntilTick > REMEMBERED_TICKS);
+    byWorker.values().removeIf(departure -> tick - departure.ignoredUntilTick > REMEMBERED_TICKS);
   }
 }

@@ -21,7 +21,7 @@ public final class Exclusions {
   private static final long FORGIVEN_AFTER_TICKS = 900L * Ticks.PER_SECOND;
   private static final long FOR_GOOD = Long.MAX_VALUE / 2;
 
-  private record Exclusion(long incarnation, String reason, long untilTick, int strikes) {}
+  private record Exclusion(long incarnation, String reason, long untilTick, int suspensions) {}
 
   private final FailureDetector failureDetector;
   private final Map<String, Exclusion> byName = new HashMap<>();
@@ -32,12 +32,12 @@ public final class Exclusions {
 
   public void suspend(Member worker, String reason) {
     if (!isDrained(worker)) {
-      int strikes = strikes(worker);
+      int suspensions = suspensions(worker);
       long scale = Math.max(1, failureDetector.names().size() / WORKERS_PER_MULTIPLE);
-      long ticks = (scale * FIRST_SUSPENSION_TICKS) << Math.min(strikes, MOST_DOUBLINGS);
+      long ticks = (scale * FIRST_SUSPENSION_TICKS) << Math.min(suspensions, MOST_DOUBLINGS);
       byName.put(
           worker.name(),
-          new Exclusion(worker.incarnation(), reason, failureDetector.now() + ticks, strikes + 1));
+          new Exclusion(worker.incarnation(), reason, failureDetector.now() + ticks, suspensions + 1));
     }
   }
 
@@ -57,8 +57,8 @@ public final class Exclusions {
   }
 
   /** How often a worker has been suspended lately. */
-  int strikes(Member worker) {
-    return of(worker).map(Exclusion::strikes).orElse(0);
+  int suspensions(Member worker) {
+    return of(worker).map(Exclusion::suspensions).orElse(0);
   }
 
   /** The live workers that are not excluded, in name order. */

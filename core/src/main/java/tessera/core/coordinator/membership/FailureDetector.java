@@ -43,9 +43,9 @@ public final class FailureDetector {
   private static final int OVERDUE_TICKS = Ticks.PER_SECOND;
 
   /** The same, before the way that it was to come by no longer counts as working. */
-  private static final int WAY_OVERDUE_TICKS = 15;
+  private static final int PATH_OVERDUE_TICKS = 15;
 
-  private static final int SUMMONS_TICKS = 5;
+  private static final int PROBE_INTERVAL_TICKS = 5;
 
   /** A worker that has seen its heartbeat relays die calls by itself, and is given time to. */
   private static final int HEAD_START_TICKS = 3;
@@ -55,11 +55,11 @@ public final class FailureDetector {
 
   private static final class Entry {
     final HeartbeatPaths paths = new HeartbeatPaths();
-    final Set<Member> namesakes = new HashSet<>();
+    final Set<Member> duplicateNames = new HashSet<>();
     Heartbeat heartbeat;
     final long joinedTick;
     long heardTick;
-    long nextSummonsTick;
+    long nextProbeTick;
 
     Entry(Heartbeat heartbeat, long tick) {
       this.heartbeat = heartbeat;
@@ -83,7 +83,7 @@ public final class FailureDetector {
     int limit = SILENT_TICKS + heartbeatTicks();
     byName
         .values()
-        .forEach(entry -> entry.paths.expire(tick, WAY_OVERDUE_TICKS + heartbeatTicks()));
+        .forEach(entry -> entry.paths.expire(tick, PATH_OVERDUE_TICKS + heartbeatTicks()));
     departed.expire(tick);
     return remove(entry -> tick - entry.heardTick > limit, 0);
   }
@@ -92,14 +92,14 @@ public final class FailureDetector {
    * The addresses of the workers to summon now, because their heartbeat relays may have failed
    * them.
    */
-  public List<String> summon() {
+  public List<String> workersToProbe() {
     List<String> addresses = new ArrayList<>();
     for (Entry entry : byName.values()) {
       boolean overdue = tick - entry.heardTick > OVERDUE_TICKS + heartbeatTicks();
       if (entry.paths.wasEverIndirect()
           && (overdue || entry.paths.isInDoubt())
-          && tick >= entry.nextSummonsTick) {
-        entry.nextSummonsTick = tick + SUMMONS_TICKS;
+          && tick >= entry.nextProbeTick) {
+        entry.nextProbeTick = tick + PROBE_INTERVAL_TICKS;
         addresses.add(entry.heartbeat.worker().address());
       }
     }
@@ -112,7 +112,7 @@ public final class FailureDetector {
     Entry entry = byName.get(worker.name());
     if (entry == null || entry.heartbeat.worker().incarnation() != worker.incarnation()) {
       if (entry != null && !isAt(entry, worker.address())) {
-        warnOfNamesake(entry, worker);
+        warnOfDuplicateName(entry, worker);
         return false;
       }
       remove(other -> isAt(other, worker.address()), IN_FLIGHT_TICKS);
@@ -221,20 +221,20 @@ public final class FailureDetector {
   /** Whether a carried heartbeat may add its worker. */
   private boolean admits(Heartbeat carried) {
     Member worker = carried.worker();
-    if (departed.dismisses(worker, carried.beat(), tick)) {
+    if (departed.isStale(worker, carried.beat(), tick)) {
       return false;
     }
     return !byName.containsKey(worker.name())
         && byName.values().stream().noneMatch(entry -> isAt(entry, worker.address()));
   }
 
-  private static void warnOfNamesake(Entry entry, Member namesake) {
-    if (entry.namesakes.add(namesake)) {
+  private static void warnOfDuplicateName(Entry entry, Member duplicate) {
+    if (entry.duplicateNames.add(duplicate)) {
       LOG.warn(
           "the worker at {} is ignored for as long as the one at {} answers, because both are named {}",
-          namesake.address(),
+          duplicate.address(),
           entry.heartbeat.worker().address(),
-          namesake.name());
+          duplicate.name());
     }
   }
 
@@ -245,15 +245,15 @@ public final class FailureDetector {
     return entry;
   }
 
-  private List<Member> remove(Predicate<Entry> gone, int deafTicks) {
+  private List<Member> remove(Predicate<Entry> gone, int ignoredTicks) {
     List<Entry> leaving = byName.values().stream().filter(gone).toList();
     for (Entry entry : leaving) {
       Member worker = entry.heartbeat.worker();
       byName.remove(worker.name());
-      departed.add(worker, entry.heartbeat.beat(), tick + deafTicks);
+      departed.add(worker, entry.heartbeat.beat(), tick + ignoredTicks);
       for (Entry other : byName.values()) {
         if (other.paths.drop(worker.address())) {
-          other.nextSummonsTick = tick + HEAD_START_TICKS;
+          other.nextProbeTick = tick + HEAD_START_TICKS;
         }
       }
     }

@@ -10,15 +10,15 @@ final class HeartbeatPaths {
   /** The controller itself, as a way or as a witness. */
   static final String DIRECT = "";
 
-  private static final int TESTIMONY_TICKS = Ticks.PER_SECOND;
+  private static final int REFUSAL_TICKS = Ticks.PER_SECOND;
 
   private final Map<String, Long> carriedTicks = new TreeMap<>();
   private final Map<String, Long> refusedTicks = new TreeMap<>();
   private boolean everIndirect;
 
-  void carried(String way, long tick) {
-    carriedTicks.put(way, tick);
-    everIndirect |= !way.equals(DIRECT);
+  void carried(String path, long tick) {
+    carriedTicks.put(path, tick);
+    everIndirect |= !path.equals(DIRECT);
   }
 
   /** Forgets a heartbeat relay that has gone, and returns whether it was one of these ways. */
@@ -29,20 +29,20 @@ final class HeartbeatPaths {
   /** Forgets the ways that have carried nothing for too long, and old testimony. */
   void expire(long tick, int patienceTicks) {
     carriedTicks.values().removeIf(carried -> tick - carried > patienceTicks);
-    refusedTicks.values().removeIf(refused -> tick - refused > TESTIMONY_TICKS);
+    refusedTicks.values().removeIf(refused -> tick - refused > REFUSAL_TICKS);
   }
 
   /**
    * Notes that a node could not connect to the worker, and returns whether that proves it dead. One
    * witness may only be cut off from it, so where there can be two, it takes two.
    */
-  boolean refused(String witness, long tick) {
-    refusedTicks.put(witness, tick);
-    return refusedTicks.size() > 1 || (witness.equals(DIRECT) && heartbeatRelays().isEmpty());
+  boolean refused(String reporter, long tick) {
+    refusedTicks.put(reporter, tick);
+    return refusedTicks.size() > 1 || (reporter.equals(DIRECT) && heartbeatRelays().isEmpty());
   }
 
   List<String> heartbeatRelays() {
-    return carriedTicks.keySet().stream().filter(way -> !way.equals(DIRECT)).toList();
+    return carriedTicks.keySet().stream().filter(path -> !path.equals(DIRECT)).toList();
   }
 
   boolean isDirect() {
@@ -56,6 +56,6 @@ final class HeartbeatPaths {
 
   boolean isInDoubt() {
     return carriedTicks.isEmpty()
-        || refusedTicks.keySet().stream().anyMatch(witness -> !witness.equals(DIRECT));
+        || refusedTicks.keySet().stream().anyMatch(reporter -> !reporter.equals(DIRECT));
   }
 }

@@ -24,7 +24,7 @@ import tessera.core.wire.Message;
  * appointment lasts until the heartbeat relay is gone, and outlasts the leader that made it.
  */
 public final class HeartbeatRelaySelection {
-  private static final int WAYS_EACH = 3;
+  private static final int RELAYS_PER_WORKER = 3;
   private static final int DIAGONALS = 2;
 
   /** Seats in the grid shift with every newcomer, so an idle cluster first stops growing. */
@@ -35,7 +35,7 @@ public final class HeartbeatRelaySelection {
   private final int mostHeardDirectly;
   private final Set<String> heartbeatRelays = new LinkedHashSet<>();
   private final Map<Member, List<String>> chosen = new HashMap<>();
-  private final Map<String, Integer> seats = new HashMap<>();
+  private final Map<String, Integer> ranks = new HashMap<>();
   private int columns = 1;
 
   public HeartbeatRelaySelection(
@@ -48,9 +48,9 @@ public final class HeartbeatRelaySelection {
   /**
    * Replaces heartbeat relays that have gone, and adds more as the cluster grows.
    *
-   * @param seated the members of the largest job that has not stopped, in order
+   * @param jobMembers the members of the largest job that has not stopped, in order
    */
-  public void review(Optional<List<Member>> seated) {
+  public void review(Optional<List<Member>> jobMembers) {
     List<Member> live = failureDetector.workers();
     chosen.keySet().removeIf(worker -> !failureDetector.isAlive(worker));
     if (live.size() <= mostHeardDirectly) {
@@ -63,12 +63,12 @@ public final class HeartbeatRelaySelection {
     heartbeatRelays.retainAll(live.stream().map(Member::address).collect(Collectors.toSet()));
     boolean settled =
         live.stream().allMatch(each -> failureDetector.ticksAlive(each) >= SETTLING_TICKS);
-    if (settled || seated.isPresent() || !heartbeatRelays.isEmpty()) {
+    if (settled || jobMembers.isPresent() || !heartbeatRelays.isEmpty()) {
       int rows = (int) Math.round(Math.sqrt(live.size()));
       appoint(
-          seated.orElseGet(exclusions::eligible),
+          jobMembers.orElseGet(exclusions::eligible),
           Math.min(
-              DIAGONALS * rows, Math.max(Message.HeartbeatRoute.ENOUGH_WAYS, live.size() / 2)));
+              DIAGONALS * rows, Math.max(Message.HeartbeatRoute.MIN_RELAYS, live.size() / 2)));
     }
   }
 
@@ -81,7 +81,7 @@ public final class HeartbeatRelaySelection {
         wanted.isEmpty()
             ? failureDetector.isHeardDirectly(worker)
             : wanted.stream().filter(working::contains).count()
-                >= Message.HeartbeatRoute.ENOUGH_WAYS;
+                >= Message.HeartbeatRoute.MIN_RELAYS;
     List<String> used =
         proven ? wanted : Stream.concat(wanted.stream(), working.stream()).distinct().toList();
     return new Message.HeartbeatRoute(
@@ -89,14 +89,14 @@ public final class HeartbeatRelaySelection {
   }
 
   private void appoint(List<Member> members, int wanted) {
-    seats.clear();
-    members.forEach(member -> seats.put(member.address(), seats.size()));
+    ranks.clear();
+    members.forEach(member -> ranks.put(member.address(), ranks.size()));
     columns = Math.max(1, (int) Math.ceil(Math.sqrt(members.size())));
     for (int diagonal = 0; diagonal < columns; diagonal++) {
       for (int row = 0; row < columns && heartbeatRelays.size() < wanted; row++) {
-        int seat = row * columns + (row + diagonal) % columns;
-        if (seat < members.size() && isFit(members.get(seat))) {
-          heartbeatRelays.add(members.get(seat).address());
+        int rank = row * columns + (row + diagonal) % columns;
+        if (rank < members.size() && isFit(members.get(rank))) {
+          heartbeatRelays.add(members.get(rank).address());
         }
       }
     }
@@ -107,29 +107,29 @@ public final class HeartbeatRelaySelection {
   }
 
   private List<String> choose(Member worker) {
-    List<String> ways =
+    List<String> relays =
         new ArrayList<>(chosen.getOrDefault(worker, failureDetector.heartbeatRelaysOf(worker)));
-    ways.retainAll(heartbeatRelays);
-    if (ways.size() < WAYS_EACH) {
+    relays.retainAll(heartbeatRelays);
+    if (relays.size() < RELAYS_PER_WORKER) {
       String own = worker.address();
       heartbeatRelays.stream()
-          .filter(other -> !ways.contains(other))
+          .filter(other -> !relays.contains(other))
           .sorted(
               Comparator.comparing((String other) -> !areNeighbours(own, other))
                   .thenComparingLong(other -> Partitioner.mix((own + other).hashCode())))
-          .limit(WAYS_EACH - ways.size())
+          .limit(RELAYS_PER_WORKER - relays.size())
           .toList()
-          .forEach(ways::add);
+          .forEach(relays::add);
     }
-    if (!ways.isEmpty()) {
-      chosen.put(worker, ways);
+    if (!relays.isEmpty()) {
+      chosen.put(worker, relays);
     }
-    return ways;
+    return relays;
   }
 
   private boolean areNeighbours(String one, String other) {
-    Integer first = seats.get(one);
-    Integer second = seats.get(other);
+    Integer first = ranks.get(one);
+    Integer second = ranks.get(other);
     return first != null
         && second != null
         && (first / columns == second / columns || first % columns == second % columns);

@@ -49,7 +49,7 @@ public final class Calls {
   private int handled;
   private int covered;
 
-  private @Nullable CompletableFuture<List<Request.Call>> taker;
+  private @Nullable CompletableFuture<List<Request.Call>> nextRound;
 
   public void add(Request.Call request, Consumer<Reply> client) {
     Call call = new Call(request, client);
@@ -68,7 +68,7 @@ public final class Calls {
 
   /** Completes the future with the next round's calls, as soon as there are any. */
   public void take(CompletableFuture<List<Request.Call>> next) {
-    taker = next;
+    nextRound = next;
     offer();
   }
 
@@ -109,7 +109,7 @@ public final class Calls {
     handled = 0;
     covered = 0;
     heldReplyBytes = 0;
-    taker = null;
+    nextRound = null;
   }
 
   /** Answers every open call, none of which has had any effect. */
@@ -127,15 +127,15 @@ public final class Calls {
   }
 
   private void offer() {
-    if (taker == null || taken == open.size() || heldReplyBytes >= MOST_HELD_REPLY_BYTES) {
+    if (nextRound == null || taken == open.size() || heldReplyBytes >= MOST_HELD_REPLY_BYTES) {
       return;
     }
     int from = taken;
     for (long bytes = 0; taken < open.size() && bytes < MOST_ROUND_BYTES; ) {
       bytes += open.get(taken++).bytes;
     }
-    CompletableFuture<List<Request.Call>> next = taker;
-    taker = null;
+    CompletableFuture<List<Request.Call>> next = nextRound;
+    nextRound = null;
     next.complete(open.subList(from, taken).stream().map(call -> call.request).toList());
   }
 }

@@ -50,12 +50,12 @@ public final class Dispatch {
   }
 
   /** What each worker alone is told. */
-  public Map<Integer, byte[]> orders() {
-    Map<Integer, byte[]> orders = new TreeMap<>();
+  public Map<Integer, byte[]> commands() {
+    Map<Integer, byte[]> commands = new TreeMap<>();
     byOwner.forEach(
         (owner, own) ->
-            orders.put(owner, Wire.encode(RoundCommand.Calls.class, new RoundCommand.Calls(own))));
-    return orders;
+            commands.put(owner, Wire.encode(RoundCommand.Calls.class, new RoundCommand.Calls(own))));
+    return commands;
   }
 
   /** One reply for each call, in order. */

@@ -13,7 +13,7 @@ public final class KernelRun {
   private final OwnedTables tables;
   private final ThreadContext threadContext;
   private final IllegalCall illegalCall;
-  private int unfinishedHandovers;
+  private int unfinishedFlushes;
   private @Nullable RuntimeException inputFailure;
 
   /**
@@ -57,12 +57,12 @@ public final class KernelRun {
    * Begins to pass on values in a way that may throw into the kernel half done. A kernel that
    * caught that would lose some in silence, or send those of the round before.
    */
-  public void beginHandover() {
-    unfinishedHandovers++;
+  public void beginFlush() {
+    unfinishedFlushes++;
   }
 
-  public void endHandover() {
-    unfinishedHandovers--;
+  public void endFlush() {
+    unfinishedFlushes--;
   }
 
   /**
@@ -86,7 +86,7 @@ public final class KernelRun {
     if (inputFailure != null) {
       throw inputFailure;
     }
-    if (unfinishedHandovers > 0) {
+    if (unfinishedFlushes > 0) {
       throw new IllegalStateException(
           "a kernel caught an exception that left its updates half sent, and went on");
     }

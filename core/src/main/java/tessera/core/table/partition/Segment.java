@@ -38,7 +38,7 @@ public record Segment(int dropsOldest, int dropsNewest, Content content, Runnabl
       int table,
       int partition,
       boolean lasting,
-      Optional<Integer> renews,
+      Optional<Integer> rewrites,
       int dropsOldest,
       int dropsNewest,
       Segment segment)

@@ -34,7 +34,7 @@ import tessera.core.wire.Plan;
 public final class WorkerEpoch {
   private final FileStore files;
   private final EpochContext context;
-  private final TaskQueue orders;
+  private final TaskQueue commands;
   private final BarrierNode barrierNode;
   private final QuietRoundVote vote;
   private final WorkerTables tables;
@@ -61,7 +61,7 @@ public final class WorkerEpoch {
     Scope scope = new Scope(environment.scheduler(), onFailure);
     context =
         new EpochContext(scope, new Streams(peers, plan, epoch, self, this::receive), plan, self);
-    orders = new TaskQueue(scope, "step", 1);
+    commands = new TaskQueue(scope, "step", 1);
     barrierNode = new BarrierNode(context);
     vote = new QuietRoundVote(context);
     checkpoints = new CheckpointParticipant(context, store, environment.scheduler(), onFailure);
@@ -92,14 +92,14 @@ public final class WorkerEpoch {
   public CompletableFuture<Optional<CachedInputs>> close() {
     context.scope().abort();
     checkpoints.close();
-    return tables.bequest();
+    return tables.cachedForNextEpoch();
   }
 
   private void receive(int sender, EpochMessage message, Payload payload) {
     switch (message) {
       case EpochMessage.Begin _ -> {
         barrierNode.passDown(message);
-        orders.add(_ -> begin());
+        commands.add(_ -> begin());
       }
       case EpochMessage.Command command -> {
         barrierNode.passDown(command);
@@ -108,11 +108,11 @@ public final class WorkerEpoch {
           shuffle.warm();
           checkpoints.warm();
         }
-        orders.add(_ -> carryOut(command));
+        commands.add(_ -> runStep(command));
       }
       case EpochMessage.Save save -> {
         barrierNode.passDown(save);
-        orders.add(_ -> save(save));
+        commands.add(_ -> save(save));
       }
       case EpochMessage.Probe probe -> progressReporter.received(sender, probe);
       case EpochMessage.Batch batch -> shuffle.received(sender, batch, payload);
@@ -136,7 +136,7 @@ public final class WorkerEpoch {
   }
 
   /** One step, such as a round: send, wait for every message, finish, and report. */
-  private void carryOut(EpochMessage.Command command) throws IOException {
+  private void runStep(EpochMessage.Command command) throws IOException {
     long startNanos = nowNanos();
     Activity activity = tables.activityFor(command);
     progressReporter.began(command.step(), activity);

@@ -70,7 +70,7 @@ final class WorkerTables {
   }
 
   /** What the next epoch may inherit, once no task of this one or an earlier can touch it. */
-  CompletableFuture<Optional<CachedInputs>> bequest() {
+  CompletableFuture<Optional<CachedInputs>> cachedForNextEpoch() {
     return context
         .scope()
         .ended()
@@ -82,7 +82,7 @@ final class WorkerTables {
     return switch (command.kind()) {
       case LOAD ->
           inputs().get(command.input()).step(placement, context.self(), command.common(), own);
-      case RESTORE -> new RestoreStep(context, store, emptyShare(), own);
+      case RESTORE -> new RestoreStep(context, store, newTableState(), own);
       case ROUND, QUIET_ROUND -> tableState().round(command.common(), own);
       case FIND_SCHEMA -> published.orElseThrow().schemaStep();
       case WRITE_TABLE -> published.orElseThrow().writeStep(command.common(), checkpoints);
@@ -100,8 +100,8 @@ final class WorkerTables {
         });
   }
 
-  byte[] answer(byte[] question) {
-    return tableState().answer(question);
+  byte[] answer(byte[] request) {
+    return tableState().answer(request);
   }
 
   /** Renewals go first: their positions are in the chains as the last checkpoint left them. */
@@ -109,7 +109,7 @@ final class WorkerTables {
     List<Snapshot> snapshots = new ArrayList<>();
     for (EpochMessage.SegmentRewrite rewrite :
         save.rewrites().getOrDefault(context.self(), List.of())) {
-      snapshots.add(tableState().renew(rewrite.table(), rewrite.partition(), rewrite.position()));
+      snapshots.add(tableState().rewrite(rewrite.table(), rewrite.partition(), rewrite.position()));
     }
     snapshots.addAll(tableState().snapshot());
     return snapshots;
@@ -135,7 +135,7 @@ final class WorkerTables {
         inputs().stream().flatMap(input -> input.hotKeys().stream()));
   }
 
-  private TableState emptyShare() {
+  private TableState newTableState() {
     CachedInputs held = Objects.requireNonNull(cached);
     if (!held.inputs().isEmpty()) {
       // Loading is over.

@@ -35,9 +35,9 @@ final class ExecutorJob {
   private long epoch;
 
   private @Nullable WorkerEpoch current;
-  private CompletableFuture<Optional<CachedInputs>> holdings =
+  private CompletableFuture<Optional<CachedInputs>> cached =
       CompletableFuture.completedFuture(Optional.empty());
-  private CompletableFuture<?> tasksEnded = holdings.thenRun(() -> {});
+  private CompletableFuture<?> tasksEnded = cached.thenRun(() -> {});
   private Optional<Failure> failure = Optional.empty();
 
   ExecutorJob(
@@ -69,7 +69,7 @@ final class ExecutorJob {
     failure = failure.filter(Failure::isViolation);
     current =
         new WorkerEpoch(
-            environment, peers, requests, store, plan, epoch, self, holdings, this::failed);
+            environment, peers, requests, store, plan, epoch, self, cached, this::failed);
   }
 
   /** Stops work that the leader has given up, and frees the job's memory if it is not wanted. */
@@ -78,7 +78,7 @@ final class ExecutorJob {
     if (directive.epoch() > epoch) {
       leave();
       if (!directive.member()) {
-        holdings = CompletableFuture.completedFuture(Optional.empty());
+        cached = CompletableFuture.completedFuture(Optional.empty());
       }
     }
   }
@@ -91,8 +91,8 @@ final class ExecutorJob {
 
   private void leave() {
     if (current != null) {
-      holdings = current.close();
-      tasksEnded = CompletableFuture.allOf(tasksEnded, holdings);
+      cached = current.close();
+      tasksEnded = CompletableFuture.allOf(tasksEnded, cached);
       current = null;
     }
   }

@@ -46,7 +46,7 @@ class AssignmentTest {
     List<Member> before = workers(0, 6);
     List<Member> alive = before.stream().filter(worker -> worker.incarnation() != 1).toList();
 
-    assertThat(new MemberRanks().seat(alive, Optional.of(before)))
+    assertThat(new MemberRanks().rank(alive, Optional.of(before)))
         .extracting(Member::name)
         .containsExactly("w0", "w5", "w2", "w3", "w4");
   }
@@ -55,9 +55,9 @@ class AssignmentTest {
   void aNewJobTakesTheSeatsThatTheLastOneLeft() {
     MemberRanks ranks = new MemberRanks();
     List<Member> alive = workers(1, 6);
-    List<Member> last = ranks.seat(alive, Optional.of(workers(0, 6)));
+    List<Member> last = ranks.rank(alive, Optional.of(workers(0, 6)));
 
-    assertThat(ranks.seat(alive, Optional.empty())).isEqualTo(last).isNotEqualTo(alive);
+    assertThat(ranks.rank(alive, Optional.empty())).isEqualTo(last).isNotEqualTo(alive);
   }
 
   @Test

@@ -6,7 +6,7 @@ import org.apache.zookeeper.server.ZooKeeperServer;
 import tessera.server.metadata.Ensemble;
 
 /** The server of a cluster with one controller, which leads whenever its disk works. */
-final class LoneMember extends ZooKeeperServer implements EnsembleMember {
+final class StandaloneMember extends ZooKeeperServer implements EnsembleMember {
   @Override
   public void begin(DataDirectory data) throws IOException, InterruptedException {
     data.awaitWritable();
@@ -27,8 +27,8 @@ final class LoneMember extends ZooKeeperServer implements EnsembleMember {
   protected void registerJMX() {}
 
   @Override
-  public Ensemble.Seat seat() {
-    return isRunning() ? Ensemble.Seat.MINE : Ensemble.Seat.UNKNOWN;
+  public Ensemble.Role role() {
+    return isRunning() ? Ensemble.Role.LEADER : Ensemble.Role.UNKNOWN;
   }
 
   @Override

@@ -12,7 +12,7 @@ import tessera.simulation.world.SeededRandom;
  * What {@link InstrumentedJob} does in each round, and what every barrier must leave, in plain
  * Java.
  */
-final class Script {
+final class ReferenceModel {
   /** The witness's tables: kept longs, longs of one round, vectors and objects. */
   static final List<String> TABLES = List.of("kept", "fresh", "vectors", "objects");
 
@@ -31,7 +31,7 @@ final class Script {
   /** An update, or with a value of 0 a removal. */
   record Change(int table, long key, long value) {}
 
-  Script(SeededRandom random, int partitions) {
+  ReferenceModel(SeededRandom random, int partitions) {
     this.partitions = partitions;
     // Long vectors fill batches and windows, and make a checkpoint file of many appends. They are
     // costly.

@@ -18,7 +18,7 @@ import tessera.simulation.workload.Workload;
 import tessera.simulation.world.World;
 
 /** Decides which stops the documents allow, and does what an operator would about those. */
-final class StopJudge {
+final class FailureChecker {
   private final Cluster cluster;
   private final World world;
   private final List<Workload> workloads;
@@ -29,7 +29,7 @@ final class StopJudge {
   private Runnable whenServiceLeftFailed = () -> {};
   private boolean faultsOver;
 
-  StopJudge(Cluster cluster, List<Workload> workloads, Damage damage) {
+  FailureChecker(Cluster cluster, List<Workload> workloads, Damage damage) {
     this.cluster = cluster;
     this.workloads = workloads;
     this.damage = damage;
@@ -84,7 +84,7 @@ final class StopJudge {
   }
 
   private boolean isBeyondRepair(Workload workload) {
-    return workload.serves() && saved.isRuined(workload.submission().spec().name());
+    return workload.serves() && saved.isUnrecoverable(workload.submission().spec().name());
   }
 
   /** Once the faults have ended: lets time pass until every job has. */
@@ -103,8 +103,8 @@ final class StopJudge {
         new LostCopiesAreMadeAgain(world).await(saved, job.spec().name(), usableWorkers());
       }
       workload.windDown();
-      world.eventQueue().poll(() -> hasEnded(job) || waitsInVain(workload), JobsFinish.PATIENCE);
-      if (!hasEnded(job) && waitsInVain(workload)) {
+      world.eventQueue().poll(() -> hasEnded(job) || waitsForLostDisks(workload), JobsFinish.PATIENCE);
+      if (!hasEnded(job) && waitsForLostDisks(workload)) {
         world.reach("a serving job waited for disks that were gone");
         job.cancel();
         world.eventQueue().poll(() -> hasEnded(job), JobsFinish.PATIENCE);
@@ -117,7 +117,7 @@ final class StopJudge {
   }
 
   /** No engine can tell a holder that is gone from one that is late, so it may wait for ever. */
-  private boolean waitsInVain(Workload workload) {
+  private boolean waitsForLostDisks(Workload workload) {
     return workload.submission().state() != JobState.RUNNING && isBeyondRepair(workload);
   }
 

@@ -23,7 +23,7 @@ import tessera.simulation.world.World;
  * @param options all but {@code --output}; relative paths start from {@link World#SHARED}
  * @param inputs files by their locations under {@link World#SHARED}
  */
-public record SoleJob(Supplier<Job> job, List<String> options, Map<String, byte[]> inputs) {
+public record SingleJobRun(Supplier<Job> job, List<String> options, Map<String, byte[]> inputs) {
   public static final String OUTPUT = World.SHARED + "/output";
 
   /** How long the job may go without an event. */
