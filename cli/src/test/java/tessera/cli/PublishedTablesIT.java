@@ -58,7 +58,7 @@ class PublishedTablesIT {
     cluster.killEverything();
     eventually().until(() -> Results.processesUsing(work).isEmpty());
     for (Status.Worker worker : workers.subList(0, 2)) {
-      try (Stream<Path> files = Files.walk(Path.of(worker.stateDirectory(), "checkpoint files"))) {
+      try (Stream<Path> files = Files.walk(Path.of(worker.stateDirectory(), "checkpoint-files"))) {
         for (Path file : files.filter(Files::isRegularFile).toList()) {
           Files.delete(file);
         }

@@ -49,7 +49,7 @@ class StateDirectoryTest {
   @Test
   void withNoOwnerLeftItIsStampedAsNewAndKeepsItsFiles() throws IOException {
     Files.writeString(directory.resolve("node.properties"), "what a failing disk returns");
-    Path checkpointFiles = Files.createDirectory(directory.resolve("checkpoint files"));
+    Path checkpointFiles = Files.createDirectory(directory.resolve("checkpoint-files"));
     try (StateDirectory state = StateDirectory.lock(directory)) {
       assertThat(state.claim("ours", "worker", "given", () -> "")).isEqualTo("given");
     }

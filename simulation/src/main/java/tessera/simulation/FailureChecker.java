@@ -103,7 +103,9 @@ final class FailureChecker {
         new LostCopiesAreMadeAgain(world).await(saved, job.spec().name(), usableWorkers());
       }
       workload.windDown();
-      world.eventQueue().poll(() -> hasEnded(job) || waitsForLostDisks(workload), JobsFinish.PATIENCE);
+      world
+          .eventQueue()
+          .poll(() -> hasEnded(job) || waitsForLostDisks(workload), JobsFinish.PATIENCE);
       if (!hasEnded(job) && waitsForLostDisks(workload)) {
         world.reach("a serving job waited for disks that were gone");
         job.cancel();

@@ -108,7 +108,8 @@ class OutputFaultsTest {
     return run(squares, lines, seed, faults);
   }
 
-  private SingleJobRun.Ending run(SingleJobRun job, List<String> lines, int seed, Consumer<Cluster> faults) {
+  private SingleJobRun.Ending run(
+      SingleJobRun job, List<String> lines, int seed, Consumer<Cluster> faults) {
     SingleJobRun.Ending ending =
         job.run(
                 WORKERS,

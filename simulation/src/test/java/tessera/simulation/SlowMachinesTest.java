@@ -171,7 +171,8 @@ class SlowMachinesTest {
   }
 
   private SingleJobRun.Ending run(
-      Consumer<SingleJobRun.Stage> prepare, BiConsumer<SingleJobRun.Stage, Partition> beforeEachKernel) {
+      Consumer<SingleJobRun.Stage> prepare,
+      BiConsumer<SingleJobRun.Stage, Partition> beforeEachKernel) {
     AtomicReference<SingleJobRun.Stage> staged = new AtomicReference<>();
     Consumer<Partition> before =
         partition -> {

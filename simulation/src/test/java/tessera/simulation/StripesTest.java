@@ -187,7 +187,10 @@ class StripesTest {
       assertThat(job.events().stream().map(Event::kind)).doesNotContain("checkpoint_lost");
       SingleJobRun.Ending ending =
           new SingleJobRun.Ending(
-              job.state(), job.failure(), job.events(), world.shared().filesIn(SingleJobRun.OUTPUT));
+              job.state(),
+              job.failure(),
+              job.events(),
+              world.shared().filesIn(SingleJobRun.OUTPUT));
       assertThat(ranks(ending)).isEqualTo(CLEAN);
     }
   }

@@ -172,7 +172,8 @@ public final class JobTester {
   private void runWithCrashes(SingleJobRun job, long seed, int tasks, JobResult clean) {
     Crashes crashes = Crashes.within(tasks, seed);
     try {
-      SingleJobRun.Ending ending = job.run(workers, partitions, seed, stage -> prepare(stage, crashes));
+      SingleJobRun.Ending ending =
+          job.run(workers, partitions, seed, stage -> prepare(stage, crashes));
       new JobResult(ending.requireDone()).requireSameAs(clean, tolerance);
     } catch (AssertionError e) {
       throw new AssertionError(

@@ -61,7 +61,8 @@ class TableOperationsTest {
           return controller -> controller.round(read);
         };
     Crashes none = Crashes.none();
-    SingleJobRun.Ending ending = new SingleJobRun(() -> job, List.of(), Map.of()).run(2, 2, 0, none::arm);
+    SingleJobRun.Ending ending =
+        new SingleJobRun(() -> job, List.of(), Map.of()).run(2, 2, 0, none::arm);
 
     // Each worker asks for half of the keys: a table's index, 8 bytes a key, and 9 an answer.
     assertThat(ending.events())

@@ -74,7 +74,9 @@ final class Overview {
     job.events()
         .forEach(
             eventCount ->
-                latest.put(eventCount.last().kind(), Json.of(eventCount.last()).put("count", eventCount.count())));
+                latest.put(
+                    eventCount.last().kind(),
+                    Json.of(eventCount.last()).put("count", eventCount.count())));
     return StatusJson.job(job).put("id", String.valueOf(job.id())).put("latest", latest);
   }
 

@@ -48,7 +48,9 @@ final class ThousandWorkers implements ClusterSource {
     Status.Waiting slow =
         new Status.Waiting("worker-617", new Activity("in kernel spread", List.of(2470)), 4200);
     List<Status.EventCount> tallies =
-        List.of(new Status.EventCount(1, events.getFirst()), new Status.EventCount(30, events.getLast()));
+        List.of(
+            new Status.EventCount(1, events.getFirst()),
+            new Status.EventCount(30, events.getLast()));
     return new Status(
         List.of(
             new Status.Controller(

@@ -97,7 +97,8 @@ final class RoundStep implements Step {
 
   private void runKernel(Consumer<Partition> body, int index, TaskThread thread) {
     Accumulators accumulators =
-        accumulatorsByThread.computeIfAbsent(thread.index(), _ -> new Accumulators(taskContext.job()));
+        accumulatorsByThread.computeIfAbsent(
+            thread.index(), _ -> new Accumulators(taskContext.job()));
     KernelRun run =
         new KernelRun(
             index,

@@ -88,7 +88,9 @@ final class TaskContext {
   }
 
   long bytesInThreads(int table) {
-    return threadContexts.values().stream().mapToLong(threadContext -> threadContext.bytes(table)).sum();
+    return threadContexts.values().stream()
+        .mapToLong(threadContext -> threadContext.bytes(table))
+        .sum();
   }
 
   void setShared(int index, byte[] encoded) {

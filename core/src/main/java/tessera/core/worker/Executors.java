@@ -87,7 +87,9 @@ final class Executors {
       Slot slot = byJob.computeIfAbsent(request.job(), _ -> new Slot(request));
       slot.request = request;
       slot.requested = true;
-      directive.about(request.job()).ifPresent(job -> slot.directed(directive.version().term(), job));
+      directive
+          .about(request.job())
+          .ifPresent(job -> slot.directed(directive.version().term(), job));
     }
     startRequested();
     if (changed) {

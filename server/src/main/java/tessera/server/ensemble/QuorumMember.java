@@ -266,7 +266,10 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
     @Override
     public boolean containsQuorum(Set<Long> members) {
       return super.containsQuorum(members)
-          && guard.constraint().map(constraint -> members.contains((long) constraint.partner())).orElse(true);
+          && guard
+              .constraint()
+              .map(constraint -> members.contains((long) constraint.partner()))
+              .orElse(true);
     }
   }
 }

@@ -7,7 +7,8 @@ import java.util.Optional;
 /** What the members' witnesses send each other. */
 final class RecoveryMessage {
   private static final int MOST_BYTES = 96;
-  private static final List<ConstraintAction> ACTIONS = List.of(ConstraintAction.NOTHING, ConstraintAction.HOLD, ConstraintAction.RELEASE);
+  private static final List<ConstraintAction> ACTIONS =
+      List.of(ConstraintAction.NOTHING, ConstraintAction.HOLD, ConstraintAction.RELEASE);
 
   private RecoveryMessage() {}
 

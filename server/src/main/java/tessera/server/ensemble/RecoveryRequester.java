@@ -67,7 +67,9 @@ final class RecoveryRequester {
     if (guard.constraint().filter(constraint -> constraint.partner() == partner.id).isEmpty()) {
       return RecoveryMessage.ConstraintAction.NOTHING;
     }
-    return third.answering ? RecoveryMessage.ConstraintAction.RELEASE : RecoveryMessage.ConstraintAction.HOLD;
+    return third.answering
+        ? RecoveryMessage.ConstraintAction.RELEASE
+        : RecoveryMessage.ConstraintAction.HOLD;
   }
 
   private boolean olderThan(Duration age, long nanos) {
@@ -105,7 +107,8 @@ final class RecoveryRequester {
       }
       if (asked == null) {
         RecoveryMessage.ConstraintAction action = actionFor(this);
-        LogPosition from = guard.constraint().map(VoteGuard.QuorumConstraint::from).orElse(LogPosition.START);
+        LogPosition from =
+            guard.constraint().map(VoteGuard.QuorumConstraint::from).orElse(LogPosition.START);
         asked = new RecoveryMessage.Request(self, action, token, from);
         askedNanos = scheduler.nowNanos();
         connection.send(asked.encode(), ByteBuffer.allocate(0));
@@ -125,7 +128,9 @@ final class RecoveryRequester {
       refusing = false;
       answering = answer.memberState().isPresent();
       // Before the standing, which may be all that the guard still waits for.
-      answer.held().ifPresent(position -> guard.inherit(new VoteGuard.QuorumConstraint(id, position)));
+      answer
+          .held()
+          .ifPresent(position -> guard.inherit(new VoteGuard.QuorumConstraint(id, position)));
       Optional<MemberState> memberState = answer.memberState();
       if (memberState.isPresent()) {
         heardNanos = scheduler.nowNanos();

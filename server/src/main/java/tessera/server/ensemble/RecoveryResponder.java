@@ -23,8 +23,7 @@ final class RecoveryResponder implements Network.Receiver {
 
   @Override
   public void received(Network.Connection connection, ByteBuffer frame) {
-    connection.send(
-        answer(RecoveryMessage.Request.decode(frame)).encode(), ByteBuffer.allocate(0));
+    connection.send(answer(RecoveryMessage.Request.decode(frame)).encode(), ByteBuffer.allocate(0));
   }
 
   @Override

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>from all the others; or
  *   <li>from a majority that is serving without it; or
- *   <li>of three members, from the one to which it gave a {@link QuorumConstraint} in its earlier life.
+ *   <li>of three members, from the one to which it gave a {@link QuorumConstraint} in its earlier
+ *       life.
  * </ul>
  *
  * {@code faults/model/} checks the rules for three members, and what goes wrong without each.
@@ -91,7 +92,8 @@ final class VoteGuard {
   /** Waits a little for fresh answers, then says whether to act on the outcome of an election. */
   synchronized boolean mayAccept(int elected, Duration patience) throws InterruptedException {
     leader = elected;
-    return await(patience, () -> meetsConstraint() && (caughtUp || (heardEnough() && leaderHasAll())));
+    return await(
+        patience, () -> meetsConstraint() && (caughtUp || (heardEnough() && leaderHasAll())));
   }
 
   /** The highest epoch that this member may have promised to follow and then forgotten. */

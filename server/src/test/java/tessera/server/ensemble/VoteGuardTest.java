@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import tessera.server.ensemble.RecoveryMessage.Request;
 import tessera.server.ensemble.RecoveryMessage.ConstraintAction;
+import tessera.server.ensemble.RecoveryMessage.Request;
 
 class VoteGuardTest {
   private final VoteGuard guard = new VoteGuard(0, 3);
@@ -94,9 +94,9 @@ class VoteGuardTest {
     assertThat(ask(responder, ConstraintAction.HOLD, held.token()).held()).isEmpty();
   }
 
-  private static RecoveryMessage.Reply ask(RecoveryResponder responder, ConstraintAction action, long token) {
-    Request request =
-        Request.decode(new Request(1, action, token, new LogPosition(1, 3)).encode());
+  private static RecoveryMessage.Reply ask(
+      RecoveryResponder responder, ConstraintAction action, long token) {
+    Request request = Request.decode(new Request(1, action, token, new LogPosition(1, 3)).encode());
     return RecoveryMessage.Reply.decode(responder.answer(request).encode());
   }
 

@@ -11,8 +11,7 @@ import tessera.simulation.world.Machine;
 final class DiskFaults {
   static final List<Fault> ALL =
       List.of(
-          new Fault(
-              "full disk", fault -> fault.afterwards(fault.worker().disk().health().fill())),
+          new Fault("full disk", fault -> fault.afterwards(fault.worker().disk().health().fill())),
           new Fault("full store", fault -> failStore(fault, DiskHealth::fill)),
           new Fault("store down", fault -> failStore(fault, DiskHealth::takeDown)),
           new Fault("slow disk", DiskFaults::slowDown),

@@ -31,8 +31,7 @@ final class ProcessFaults {
       List.of(
           new Fault("crash", fault -> fault.restart(fault.victim(), Machine::kill)),
           new Fault("power loss", fault -> fault.restart(fault.victim(), Machine::cutPower)),
-          new Fault(
-              "crash of the leader", fault -> fault.restart(fault.leader(), Machine::kill)),
+          new Fault("crash of the leader", fault -> fault.restart(fault.leader(), Machine::kill)),
           LEADER_PAUSE,
           PAUSE_OF_ALL,
           new Fault("pause", fault -> pause(fault, List.of(fault.victim()))),
@@ -87,8 +86,7 @@ final class ProcessFaults {
 
   /** Picks a driver or an executor, busy or idle. A standby's driver is of little interest. */
   private static void affectChild(FaultInstance fault, Consumer<SimulatedChild> effect) {
-    Machine machine =
-        fault.cluster().isWorker(fault.victim()) ? fault.victim() : fault.leader();
+    Machine machine = fault.cluster().isWorker(fault.victim()) ? fault.victim() : fault.leader();
     List<SimulatedChild> children =
         machine.process().map(SimulatedProcess::children).orElse(List.of());
     if (!children.isEmpty() && fault.damage().childrenAffected++ < MOST_CHILDREN_AFFECTED) {

@@ -15,7 +15,9 @@ public final class LostCopiesAreMadeAgain extends Invariant {
     int due = Math.min(workers, SavedMeansDurable.COPIES);
     if (!world
         .eventQueue()
-        .poll(() -> saved.fewestCopies(job) >= due || saved.isUnrecoverable(job), JobsFinish.PATIENCE)) {
+        .poll(
+            () -> saved.fewestCopies(job) >= due || saved.isUnrecoverable(job),
+            JobsFinish.PATIENCE)) {
       broken(
           "a checkpoint file of %s still has %d copies on %d workers",
           job, saved.fewestCopies(job), workers);

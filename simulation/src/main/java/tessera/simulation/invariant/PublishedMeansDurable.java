@@ -57,7 +57,8 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
     long due = Math.min(SavedMeansDurable.COPIES, usable - (damage.pathBrokenForGood() ? 1 : 0));
     if (!world
         .eventQueue()
-        .poll(() -> isUnrecoverable(version) || fewestCopies(version) >= due, JobsFinish.PATIENCE)) {
+        .poll(
+            () -> isUnrecoverable(version) || fewestCopies(version) >= due, JobsFinish.PATIENCE)) {
       broken(
           "version %d still has %d copies on %d workers", version, fewestCopies(version), usable);
     }

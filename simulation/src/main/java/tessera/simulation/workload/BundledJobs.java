@@ -16,7 +16,8 @@ import tessera.simulation.world.World;
 
 /** PageRank, components and k-means on small inputs. There are few, so each has one clean run. */
 final class BundledJobs {
-  static final List<SingleJobRun> ALL = IntStream.range(0, 18).mapToObj(BundledJobs::numbered).toList();
+  static final List<SingleJobRun> ALL =
+      IntStream.range(0, 18).mapToObj(BundledJobs::numbered).toList();
 
   private BundledJobs() {}
 
@@ -30,7 +31,8 @@ final class BundledJobs {
           new SingleJobRun(
               KMeans::new, List.of("--input", input, "--k=3", iterations), vectors(input, random));
       default ->
-          new SingleJobRun(PageRank::new, List.of("--input", input, iterations), links(input, random));
+          new SingleJobRun(
+              PageRank::new, List.of("--input", input, iterations), links(input, random));
     };
   }
 

@@ -67,8 +67,7 @@ final class InstrumentedJob implements Job {
             Codec.INT,
             (partition, round) -> {
               onRound.accept(round);
-              reads.checkRead(
-                  "the shared value", 0, round, partition.get(salt), model.salt(round));
+              reads.checkRead("the shared value", 0, round, partition.get(salt), model.salt(round));
               partition.update(total, play(partition, columns.apply(partition), round));
               partition.update(kernels, 1L);
             });
@@ -133,7 +132,8 @@ final class InstrumentedJob implements Job {
   /** Returns the sum of what the partition holds. */
   private long play(Partition partition, List<SumColumn> columns, int round) {
     readAnywhere(columns, round);
-    for (ReferenceModel.Change change : model.changes(round, partition.index(), model.salt(round))) {
+    for (ReferenceModel.Change change :
+        model.changes(round, partition.index(), model.salt(round))) {
       if (change.value() == 0) {
         columns.get(change.table()).remove().accept(change.key());
       } else {

@@ -32,7 +32,8 @@ public final class InstrumentedWorkload extends Batch {
 
   public static InstrumentedWorkload random(Cluster cluster, String name, boolean buggy) {
     SeededRandom random = cluster.world().random();
-    ReferenceModel model = new ReferenceModel(random, random.between(1, 2 * cluster.shape().workers()));
+    ReferenceModel model =
+        new ReferenceModel(random, random.between(1, 2 * cluster.shape().workers()));
     Bug bug = new Bug(buggy ? random.between(1, model.rounds) : 0);
     return new InstrumentedWorkload(cluster, name, model, bug);
   }

@@ -24,9 +24,11 @@ import tessera.simulation.invariant.PublishedRowsAreExact;
  * A job that checks last night's version of its table, and publishes tonight's. Every row says
  * which night it is from, and each night leaves out other keys.
  *
- * @param unrecoverable whether a version has been destroyed by faults, so that the job must do without it
+ * @param unrecoverable whether a version has been destroyed by faults, so that the job must do
+ *     without it
  */
-record NightlyTable(int keys, boolean text, PublishedRowsAreExact exact, LongPredicate unrecoverable)
+record NightlyTable(
+    int keys, boolean text, PublishedRowsAreExact exact, LongPredicate unrecoverable)
     implements Job {
   /** Rows are written in two rounds, with an ordinary one between them. */
   private static final int WRITING_ROUNDS = 2;

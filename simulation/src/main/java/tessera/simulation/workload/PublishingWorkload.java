@@ -57,7 +57,8 @@ public final class PublishingWorkload implements Workload {
     random = world.random();
     exact = new PublishedRowsAreExact(world);
     latest = new LatestIsNeverStale(world);
-    job = new NightlyTable((int) random.span(2, 300), random.oneIn(2), exact, this::isUnrecoverable);
+    job =
+        new NightlyTable((int) random.span(2, 300), random.oneIn(2), exact, this::isUnrecoverable);
     nights = random.between(1, 5);
     output = Optional.of(World.SHARED + "/output/" + name).filter(_ -> random.oneIn(3));
     world.shared().makeDirectory(World.SHARED + "/output");

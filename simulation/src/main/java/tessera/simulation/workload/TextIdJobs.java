@@ -15,7 +15,8 @@ import tessera.simulation.world.World;
 
 /** Graph jobs on small inputs with text ids, which use every part of the dictionary. */
 final class TextIdJobs {
-  static final List<SingleJobRun> ALL = IntStream.range(0, 16).mapToObj(TextIdJobs::numbered).toList();
+  static final List<SingleJobRun> ALL =
+      IntStream.range(0, 16).mapToObj(TextIdJobs::numbered).toList();
 
   private TextIdJobs() {}
 

@@ -108,11 +108,13 @@ public final class Catalog {
    * Adds to a write the publication of a draft, and returns the new version. {@code afterWrite} is
    * given what to run once that write is durable.
    */
-  public TableInfo publish(StagedVersion stagedVersion, Term.Changes changes, List<Runnable> afterWrite) {
+  public TableInfo publish(
+      StagedVersion stagedVersion, Term.Changes changes, List<Runnable> afterWrite) {
     List<WriteStep.Written> shards = new ArrayList<>(stagedVersion.written.shards());
     shards.sort(Comparator.comparingInt(shard -> shard.checkpointFile().checkpointFile().writer()));
     Manifest manifest =
-        Manifest.of(stagedVersion.dataset, shards.stream().map(WriteStep.Written::checkpointFile).toList());
+        Manifest.of(
+            stagedVersion.dataset, shards.stream().map(WriteStep.Written::checkpointFile).toList());
     TableInfo info =
         new TableInfo(
             stagedVersion.name,

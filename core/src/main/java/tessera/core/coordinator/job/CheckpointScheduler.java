@@ -122,7 +122,8 @@ final class CheckpointScheduler {
    * checkpoints.
    */
   void continueCompaction() {
-    if (checkpoints.isIdle() && participants.orElseThrow().compaction.unfinished(checkpoints.base())) {
+    if (checkpoints.isIdle()
+        && participants.orElseThrow().compaction.unfinished(checkpoints.base())) {
       unsaved = true;
       want();
     }

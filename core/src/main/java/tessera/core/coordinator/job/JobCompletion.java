@@ -54,7 +54,8 @@ final class JobCompletion {
   void finish(Optional<Publication> publication, Optional<Catalog.StagedVersion> table) {
     Term.Changes changes = new Term.Changes();
     List<Runnable> afterWrite = new ArrayList<>();
-    table.ifPresent(stagedVersion -> announce(cluster.catalog().publish(stagedVersion, changes, afterWrite)));
+    table.ifPresent(
+        stagedVersion -> announce(cluster.catalog().publish(stagedVersion, changes, afterWrite)));
     if (publication.isEmpty()) {
       stop(JobState.DONE, Optional.empty(), changes, afterWrite);
       return;

@@ -319,7 +319,8 @@ public final class JobRun {
   private final class RecoveryOutcome implements Recovery.Outcome {
     @Override
     public void finished(Optional<Publication> publication) {
-      Optional<Catalog.StagedVersion> table = recovery.epoch().flatMap(epoch -> epoch.tables.takeStagedVersion());
+      Optional<Catalog.StagedVersion> table =
+          recovery.epoch().flatMap(epoch -> epoch.tables.takeStagedVersion());
       beginCompletion().finish(publication, table);
     }
 

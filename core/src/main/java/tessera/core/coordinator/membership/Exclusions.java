@@ -37,7 +37,8 @@ public final class Exclusions {
       long ticks = (scale * FIRST_SUSPENSION_TICKS) << Math.min(suspensions, MOST_DOUBLINGS);
       byName.put(
           worker.name(),
-          new Exclusion(worker.incarnation(), reason, failureDetector.now() + ticks, suspensions + 1));
+          new Exclusion(
+              worker.incarnation(), reason, failureDetector.now() + ticks, suspensions + 1));
     }
   }
 

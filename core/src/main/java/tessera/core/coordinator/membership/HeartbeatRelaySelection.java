@@ -67,8 +67,7 @@ public final class HeartbeatRelaySelection {
       int rows = (int) Math.round(Math.sqrt(live.size()));
       appoint(
           jobMembers.orElseGet(exclusions::eligible),
-          Math.min(
-              DIAGONALS * rows, Math.max(Message.HeartbeatRoute.MIN_RELAYS, live.size() / 2)));
+          Math.min(DIAGONALS * rows, Math.max(Message.HeartbeatRoute.MIN_RELAYS, live.size() / 2)));
     }
   }
 

@@ -54,7 +54,8 @@ public final class Dispatch {
     Map<Integer, byte[]> commands = new TreeMap<>();
     byOwner.forEach(
         (owner, own) ->
-            commands.put(owner, Wire.encode(RoundCommand.Calls.class, new RoundCommand.Calls(own))));
+            commands.put(
+                owner, Wire.encode(RoundCommand.Calls.class, new RoundCommand.Calls(own))));
     return commands;
   }
 
