@@ -25,7 +25,7 @@ a glance. The test kit named a merge that was not commutative, with an example. 
 - `cluster up` and `down` take the directory as an argument, and other commands as `--cluster`. It has no default.
 - A dead worker vanishes from `status` and from the dashboard's workers. Only the job's timeline and log name it.
 - Progress shows every aggregate in every round, so a round whose kernel does not update one shows its identity.
-- `new labels` still names its job `HopPolicy`.
+- `new labels` still names its job `Hops`.
 
 # A second try: three jobs on records and published tables
 

@@ -95,6 +95,13 @@ public interface Controller {
    */
   void write(Output output, String fileName, byte[] content);
 
+  /**
+   * Says how many rounds the job will run in all, or at most, so that whoever watches it gets a
+   * progress bar and an estimate. It changes nothing else, and may be called again; 0 means that
+   * the number is not known.
+   */
+  default void expectRounds(long rounds) {}
+
   /** Tells whoever watches the job, as a {@code note} event. A recovery may repeat it. */
   void note(String message);
 }

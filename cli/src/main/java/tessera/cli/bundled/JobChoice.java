@@ -6,10 +6,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
+import tessera.core.job.OptionListing;
 import tessera.core.wire.Frames;
 
 /** How {@code run} and {@code plan} name a job: by its name or its jar, and then its options. */
@@ -24,9 +26,29 @@ public final class JobChoice {
   @Option(names = "--jar", paramLabel = "FILE", description = "The jar that holds CLASS.")
   @Nullable Path jar;
 
+  public boolean isNamed() {
+    return !words.isEmpty() && !words.getFirst().startsWith("-");
+  }
+
+  /** For {@code --help}. It runs the job's declarations in this process. */
+  public String describeOptions() {
+    Map<String, String> options;
+    try {
+      options = OptionListing.of(BundledJobs.loader().load(code(), readJar()));
+    } catch (IOException | BadInputException e) {
+      return "%nThe job's options cannot be listed: %s%n".formatted(e.getMessage());
+    }
+    StringBuilder text = new StringBuilder("%nOptions of %s:%n".formatted(code()));
+    options.forEach(
+        (option, description) ->
+            text.append("      %-26s %s".formatted(option, description).stripTrailing())
+                .append('\n'));
+    return options.isEmpty() ? "%n%s takes no options.%n".formatted(code()) : text.toString();
+  }
+
   /** A bundled job's name, or that of a class in the jar. */
   public String code() {
-    if (words.isEmpty() || words.getFirst().startsWith("-")) {
+    if (!isNamed()) {
       throw new BadInputException(
           jar == null
               ? "name a job before its options: " + String.join(", ", new Names())

@@ -1,12 +1,14 @@
 package tessera.cli.dashboard;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tessera.client.Client;
 import tessera.core.wire.Reply;
 import tessera.core.wire.Request;
 import tessera.core.wire.Status;
+import tessera.core.wire.TableInfo;
 
 /**
  * Asks whichever controller leads, so that a standby shows the same. It asks only while somebody is
@@ -28,6 +30,11 @@ final class LeaderSource implements ClusterSource {
   @Override
   public Status status() {
     return Client.await(fresh());
+  }
+
+  @Override
+  public List<TableInfo> publishedTables() {
+    return client.publishedTables();
   }
 
   @Override

@@ -14,6 +14,7 @@ import tessera.core.wire.Json;
 import tessera.core.wire.Message.JobProgress;
 import tessera.core.wire.Message.Timing;
 import tessera.core.wire.Status;
+import tessera.core.wire.TableInfo;
 
 /** What the page shows of a cluster at this moment, and of one job in detail. */
 final class Overview {
@@ -22,7 +23,7 @@ final class Overview {
   private Overview() {}
 
   /** If no job has the name, takes the newest that is running, or else the newest. */
-  static Json of(Status status, String wanted) {
+  static Json of(Status status, List<TableInfo> published, String wanted) {
     Optional<Status.Job> chosen =
         status.jobs().stream()
             .max(
@@ -41,6 +42,7 @@ final class Overview {
                 .sorted(Comparator.comparingLong(Status.Job::id).reversed())
                 .map(Overview::job)
                 .toList())
+        .put("published", published.stream().map(Overview::published).toList())
         .put("workers", status.workers().stream().map(worker -> worker(worker, id)).toList())
         .put(
             "tables", tableBytes(shares.stream()).entrySet().stream().map(Overview::table).toList())
@@ -77,7 +79,10 @@ final class Overview {
                 latest.put(
                     eventCount.last().kind(),
                     Json.of(eventCount.last()).put("count", eventCount.count())));
-    return StatusJson.job(job).put("id", String.valueOf(job.id())).put("latest", latest);
+    return StatusJson.job(job)
+        .put("id", String.valueOf(job.id()))
+        .put("age", job.ageMillis() / 1000.0)
+        .put("latest", latest);
   }
 
   private static Json worker(Status.Worker worker, long job) {
@@ -107,6 +112,16 @@ final class Overview {
 
   private static Json table(Map.Entry<String, Long> table) {
     return new Json().put("name", table.getKey()).put("bytes", table.getValue());
+  }
+
+  private static Json published(TableInfo table) {
+    return new Json()
+        .put("name", table.name())
+        .put("version", table.version())
+        .put("job", table.job())
+        .put("rows", table.rows())
+        .put("bytes", table.bytes())
+        .put("copies", table.copies());
   }
 
   private static Json hotKey(HotKey key) {

@@ -87,7 +87,8 @@ final class Routes implements HttpHandler {
       case "/" -> asset("/index.html");
       case "/metrics" ->
           new Response(200, "text/plain; version=0.0.4", Metrics.of(source.status()));
-      case "/api/overview" -> Response.json(Overview.of(source.status(), job));
+      case "/api/overview" ->
+          Response.json(Overview.of(source.status(), source.publishedTables(), job));
       case "/api/events" -> events(job, Long.parseLong(query.getOrDefault("after", "0")));
       default -> asset(path);
     };

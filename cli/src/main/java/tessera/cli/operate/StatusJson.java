@@ -87,8 +87,9 @@ public final class StatusJson {
   }
 
   public static Json job(Status.Job job) {
-    return new Json()
-        .put("name", job.name())
+    Json json = new Json();
+    job.step().ifPresent(step -> json.put("step", step(step)));
+    return json.put("name", job.name())
         .put("state", state(job))
         .put("round", job.round())
         .put("saved_round", job.savedRound())
@@ -96,6 +97,13 @@ public final class StatusJson {
         .put("waiting", job.waitingFor().stream().map(StatusJson::waiting).toList())
         .put("code", job.code())
         .put("detail", job.detail());
+  }
+
+  private static Json step(Status.OpenStep step) {
+    return new Json()
+        .put("place", step.place())
+        .put("percent", step.percent())
+        .put("seconds", step.millis() / 1000.0);
   }
 
   private static Json waiting(Status.Waiting waiting) {

@@ -76,6 +76,7 @@ final class JobFollower {
         serial = event.serial();
         newsNanos = System.nanoTime();
       }
+      news.step().ifPresent(progress::show);
       if (news.state().stopped()) {
         conclude(news);
         return;

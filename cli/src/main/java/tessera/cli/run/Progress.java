@@ -2,28 +2,39 @@ package tessera.cli.run;
 
 import java.io.PrintStream;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Pattern;
+import java.util.Optional;
 import tessera.cli.command.Numbers;
 import tessera.core.wire.Event;
+import tessera.core.wire.Status;
 
 /**
- * A job's events for a person to read. Rounds and checkpoints are passing news: a terminal shows
- * the latest in place, and a log gets one a second.
+ * A job's events and progress for a person to read. A terminal shows the current step and the
+ * latest round in place, with a bar and an estimate; a log gets at most one such line a second.
  */
 final class Progress {
   private static final String ERASE_LINE = "\r\033[K";
   private static final String WRAP_OFF = "\033[?7l";
   private static final String WRAP_ON = "\033[?7h";
+  private static final int BAR_WIDTH = 20;
+  private static final int ROUNDS_IN_ESTIMATE = 9;
 
-  /** What the engine reports for a round. Any other field is one of the job's aggregates. */
-  private static final Pattern ROUND_FIELDS =
-      Pattern.compile("round|at|bytes_sent|published_rows|.*seconds");
+  /** Heartbeats say little about a younger step. */
+  private static final long LEAST_STEP_MILLIS = 700;
+
+  private static final long LOGGED_STEP_MILLIS = 10_000;
 
   private final PrintStream out;
   private final boolean terminal;
+  private final Deque<Double> roundSeconds = new ArrayDeque<>();
+  private long round;
+  private long expectedRounds;
+  private long loggedStep = -1;
+  private long loggedPeriods;
   private String saved = "";
   private boolean lineOpen;
   private long nextPassingNanos = System.nanoTime();
@@ -68,15 +79,82 @@ final class Progress {
     }
   }
 
-  private String round(Event event) {
-    String sent = event.get("bytes_sent").map(Long::parseLong).map(Numbers::bytes).orElse("0 B");
-    StringBuilder line = new StringBuilder("Round " + text(event, "round") + ": " + seconds(event));
-    for (Event.Field field : event.fields()) {
-      if (!ROUND_FIELDS.matcher(field.name()).matches() && !field.name().equals("slowest_worker")) {
-        line.append(", ").append(field.name()).append(' ').append(shortened(field.value()));
-      }
+  /** Shows how far a long step has come: loading, a slow round, or the output. */
+  void show(Status.OpenStep step) {
+    if (terminal ? step.millis() < LEAST_STEP_MILLIS : !isDueInLog(step)) {
+      return;
     }
+    double done = step.percent() / 100.0;
+    Optional<Double> left =
+        Optional.of(step.millis() / 1000.0 * (1 - done) / done)
+            .filter(_ -> done >= 0.05 && done < 1);
+    String place = Character.toUpperCase(step.place().charAt(0)) + step.place().substring(1);
+    if (place.startsWith("Round") && round < expectedRounds) {
+      passing(roundsBar(done) + place + ": " + step.percent() + "%" + roundsLeft(done));
+    } else if (place.startsWith("Loading")) {
+      // How many steps loading takes depends on what they find.
+      String line =
+          "%s%s, step %d: %d%%".formatted(bar(done), place, step.number(), step.percent());
+      passing(line + left.map(seconds -> estimate(seconds) + " in this step").orElse(""));
+    } else {
+      passing(
+          bar(done)
+              + place
+              + ": "
+              + step.percent()
+              + "%"
+              + left.map(Progress::estimate).orElse(""));
+    }
+  }
+
+  private boolean isDueInLog(Status.OpenStep step) {
+    long periods = step.millis() / LOGGED_STEP_MILLIS;
+    boolean due = periods > (step.number() == loggedStep ? loggedPeriods : 0);
+    loggedStep = step.number();
+    loggedPeriods = periods;
+    return due;
+  }
+
+  private String round(Event event) {
+    round = event.get("round").map(Long::parseLong).orElse(0L);
+    expectedRounds = event.get("expected_rounds").map(Long::parseLong).orElse(0L);
+    roundSeconds.add(event.get("seconds").map(Double::parseDouble).orElse(0.0));
+    if (roundSeconds.size() > ROUNDS_IN_ESTIMATE) {
+      roundSeconds.remove();
+    }
+    boolean bounded = round <= expectedRounds && expectedRounds > 0;
+    StringBuilder line =
+        new StringBuilder(
+            bounded
+                ? "%sRound %d of %d%s".formatted(roundsBar(0), round, expectedRounds, roundsLeft(0))
+                : "Round " + round);
+    line.append(": ").append(seconds(event));
+    for (Event.Field field : event.aggregates()) {
+      line.append(", ").append(field.name()).append(' ').append(shortened(field.value()));
+    }
+    String sent = event.get("bytes_sent").map(Long::parseLong).map(Numbers::bytes).orElse("0 B");
     return line + ", " + sent + " sent" + saved;
+  }
+
+  private String roundsBar(double doneOfNext) {
+    return bar((round + doneOfNext) / expectedRounds);
+  }
+
+  /** By the median of the latest rounds, so that a stall or a cold start does not distort it. */
+  private String roundsLeft(double doneOfNext) {
+    double median = roundSeconds.stream().sorted().toList().get(roundSeconds.size() / 2);
+    return round == expectedRounds ? "" : estimate(median * (expectedRounds - round - doneOfNext));
+  }
+
+  private String bar(double done) {
+    int full = (int) (done * BAR_WIDTH);
+    return terminal ? "[" + "#".repeat(full) + "-".repeat(BAR_WIDTH - full) + "] " : "";
+  }
+
+  private static String estimate(double seconds) {
+    return seconds < 100
+        ? ", about " + (long) Math.ceil(seconds) + " s left"
+        : ", about " + Math.round(seconds / 60) + " min left";
   }
 
   private static String shortened(String number) {

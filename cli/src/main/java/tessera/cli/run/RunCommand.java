@@ -4,12 +4,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IHelpSectionRenderer;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.UsageMessageSpec;
 import picocli.CommandLine.Option;
 import tessera.api.BadInputException;
 import tessera.cli.bundled.BundledJobs;
@@ -83,6 +86,17 @@ public final class RunCommand implements Action {
             "  tessera run pagerank --input hdfs://nn/links --output hdfs://nn/ranks --cluster prod",
             "  tessera run --jar labels.jar org.example.Labels --input links --output labels"));
     parser.getCommandSpec().usageMessage().footer(footer.toArray(String[]::new));
+    // With a job named, its own options take the place of the list of jobs.
+    IHelpSectionRenderer general =
+        Objects.requireNonNull(parser.getHelpSectionMap().get(UsageMessageSpec.SECTION_KEY_FOOTER));
+    parser
+        .getHelpSectionMap()
+        .put(
+            UsageMessageSpec.SECTION_KEY_FOOTER,
+            help ->
+                command.job.choice.isNamed()
+                    ? command.job.choice.describeOptions()
+                    : general.render(help));
     return parser.setUnmatchedOptionsArePositionalParams(true);
   }
 

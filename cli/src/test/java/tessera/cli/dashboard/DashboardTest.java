@@ -18,6 +18,7 @@ import tessera.cli.Browser;
 import tessera.core.wire.JobState;
 import tessera.core.wire.Reply;
 import tessera.core.wire.Status;
+import tessera.core.wire.TableInfo;
 import tessera.net.cluster.Address;
 
 /** The server and the page, on a made-up cluster. */
@@ -38,6 +39,11 @@ class DashboardTest {
       browser.awaitText("workers", "most: worker-617");
       browser.awaitText("hot-keys", ThousandWorkers.MARKUP, "9M");
       browser.awaitText("tables", "links", "400 GB");
+      browser.awaitText("step", "round 31, kernel spread", "93% after 4.2 s");
+      // The last event was at 53 s: the clock must go on during a long round.
+      browser.awaitText("figures", "30 of 40", "57.2 s");
+      browser.awaitText("aggregates", "change", "log scale", "dangling");
+      browser.awaitText("published", "ranks", "2,900,000,000");
       browser.photograph("dashboard-1000");
 
       assertThat(browser.evaluate("location.search").asText()).isEmpty();
@@ -51,6 +57,9 @@ class DashboardTest {
           .isEqualTo(1000);
       browser.evaluate("document.querySelector('[data-measure=memory]').click()");
       browser.awaitText("workers", "median 472 MB");
+      browser.evaluate(
+          "Object.assign(document.getElementById('filter'), {value: 'failed'}).dispatchEvent(new Event('input'))");
+      browser.awaitText("jobs", "No job matches");
       assertThat(browser.errors()).isEmpty();
     }
   }
@@ -104,6 +113,11 @@ class DashboardTest {
           }
 
           @Override
+          public List<TableInfo> publishedTables() {
+            return List.of();
+          }
+
+          @Override
           public Reply.Progress events(String job, long afterSerial) {
             waiting.incrementAndGet();
             return news.join();
@@ -123,7 +137,8 @@ class DashboardTest {
     assertThat(statusLine("GET /api/events", "localhost")).contains("429");
     assertThat(statusLine("GET /metrics", "localhost")).contains("200");
     assertThat(statusLine("GET /health", "localhost")).contains("200");
-    news.complete(new Reply.Progress(List.of(), JobState.RUNNING, Optional.empty()));
+    news.complete(
+        new Reply.Progress(List.of(), JobState.RUNNING, Optional.empty(), Optional.empty()));
     await().until(() -> statusLine("GET /api/events", "localhost").contains("200"));
   }
 

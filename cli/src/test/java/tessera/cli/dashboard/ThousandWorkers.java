@@ -19,6 +19,7 @@ import tessera.core.wire.Message;
 import tessera.core.wire.Processes;
 import tessera.core.wire.Reply;
 import tessera.core.wire.Status;
+import tessera.core.wire.TableInfo;
 
 /** A made-up cluster: one worker is slow, one is drained, and one key is out to do harm. */
 final class ThousandWorkers implements ClusterSource {
@@ -30,12 +31,16 @@ final class ThousandWorkers implements ClusterSource {
   private double at;
 
   ThousandWorkers() {
-    add("loaded", 20, Field.of("pages", 3_000_000_000L), Field.of("links", 40_000_000_000L));
+    add("loaded", 20, Field.of("vertices", 3_000_000_000L), Field.of("edges", 40_000_000_000L));
     for (int round = 1; round <= 30; round++) {
       add(
           "round",
           1.1,
           Field.of("round", round),
+          Field.of("kernel", "spread"),
+          Field.of("expected_rounds", 40),
+          Field.of("change", Math.pow(0.6, round)),
+          Field.of("dangling", 0.1 + 0.1 / round),
           Field.of("bytes_sent", 9_000_000_000L),
           Field.of("compute_seconds", 0.6),
           Field.of("exchange_seconds", 0.3));
@@ -46,8 +51,8 @@ final class ThousandWorkers implements ClusterSource {
   @Override
   public Status status() {
     Status.Waiting slow =
-        new Status.Waiting("worker-617", new Activity("in kernel spread", List.of(2470)), 4200);
-    List<Status.EventCount> tallies =
+        new Status.Waiting("worker-617", new Activity("in kernel spread", List.of(2470), 50), 4200);
+    List<Status.EventCount> counts =
         List.of(
             new Status.EventCount(1, events.getFirst()),
             new Status.EventCount(30, events.getLast()));
@@ -58,13 +63,32 @@ final class ThousandWorkers implements ClusterSource {
         workers,
         List.of(
             new Status.Job(
-                "nightly", 1, "pagerank", JobState.RUNNING, 30, 0, "", List.of(slow), tallies)));
+                "nightly",
+                1,
+                "pagerank",
+                JobState.RUNNING,
+                30,
+                0,
+                "",
+                57_200,
+                Optional.of(new Status.OpenStep("round 31, kernel spread", 36, 93, 4200)),
+                List.of(slow),
+                counts)));
+  }
+
+  @Override
+  public List<TableInfo> publishedTables() {
+    List<TableInfo.Shard> shards = List.of(new TableInfo.Shard(2_900_000_000L, 1, 1));
+    return List.of(new TableInfo("ranks", 12, "last-night", List.of(), 46L << 30, 8, shards, 3));
   }
 
   @Override
   public Reply.Progress events(String job, long afterSerial) {
     return new Reply.Progress(
-        events.subList((int) afterSerial, events.size()), JobState.RUNNING, Optional.empty());
+        events.subList((int) afterSerial, events.size()),
+        JobState.RUNNING,
+        Optional.empty(),
+        Optional.empty());
   }
 
   @Override

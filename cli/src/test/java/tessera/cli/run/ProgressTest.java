@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import tessera.core.wire.Event;
 import tessera.core.wire.Event.Field;
+import tessera.core.wire.Status;
 
 class ProgressTest {
   @Test
@@ -31,6 +33,35 @@ class ProgressTest {
     assertThat(shown("round", Field.of("published_rows", 0), Field.of("changed", 2)))
         .contains("changed 2")
         .doesNotContain("published_rows");
+  }
+
+  @Test
+  void roundsHaveABarAndAnEstimateIfTheirNumberIsKnown() {
+    Event round =
+        new Event(
+            1,
+            "round",
+            List.of(
+                Field.of("round", 10), Field.of("seconds", 2.0), Field.of("expected_rounds", 40)));
+    assertThat(inTerminal(progress -> progress.show(round)))
+        .contains("[#####---------------] Round 10 of 40, about 60 s left: 2.0 s, 0 B sent");
+    assertThat(shown("round", Field.of("round", 10))).startsWith("Round 10: ");
+  }
+
+  @Test
+  void longStepHasABarAndAnEstimate() {
+    assertThat(inTerminal(progress -> progress.show(new Status.OpenStep("loading", 1, 25, 5000))))
+        .contains("[#####---------------] Loading, step 1: 25%, about 15 s left in this step");
+    Status.OpenStep output = new Status.OpenStep("pass after round 30, kernel write", 40, 0, 5000);
+    assertThat(inTerminal(progress -> progress.show(output)))
+        .contains("kernel write: 0%")
+        .doesNotContain("left");
+  }
+
+  private static String inTerminal(Consumer<Progress> action) {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    action.accept(new Progress(new PrintStream(out, true, UTF_8), true));
+    return out.toString(UTF_8);
   }
 
   private static String shown(String kind, Field... fields) {

@@ -160,7 +160,18 @@ final class Admissions {
     }
 
     private Status.Job status(JobState state, String detail) {
-      return new Status.Job(spec.name(), 0, spec.code(), state, 0, 0, detail, List.of(), List.of());
+      return new Status.Job(
+          spec.name(),
+          0,
+          spec.code(),
+          state,
+          0,
+          0,
+          detail,
+          0,
+          Optional.empty(),
+          List.of(),
+          List.of());
     }
   }
 }

@@ -43,12 +43,15 @@ final class EventSubscribers {
     boolean over =
         job.hasStopped() && (events.isEmpty() || log.after(events.getLast().serial()).isEmpty());
     if (over) {
-      client.accept(new Reply.Progress(events, job.state(), job.failure()));
+      client.accept(new Reply.Progress(events, job.state(), job.failure(), Optional.empty()));
     } else if (!events.isEmpty() || left == 0) {
       // A final state would end the watch before the client has had the last events.
       client.accept(
           new Reply.Progress(
-              events, job.state().stopped() ? JobState.RUNNING : job.state(), Optional.empty()));
+              events,
+              job.state().stopped() ? JobState.RUNNING : job.state(),
+              Optional.empty(),
+              job.openStep()));
     } else {
       scheduler.schedule(POLL, () -> poll(job, afterSerial, client, left - 1));
     }

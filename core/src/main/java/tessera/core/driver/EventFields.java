@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import tessera.api.DoubleAggregate;
 import tessera.core.job.Declarations;
+import tessera.core.job.RoundCommand;
 import tessera.core.job.RoundReport;
 import tessera.core.kernel.RoundResults;
 import tessera.core.step.InputTable;
@@ -40,27 +42,47 @@ public final class EventFields {
     return fields;
   }
 
-  /** The costs of a round or a pass, and then those of its aggregates whose names are free. */
-  public static List<Field> ofRound(
-      Declarations job, long round, long nanos, Report step, RoundReport.Outcome outcome) {
+  /**
+   * The costs of a round or a pass, and then the aggregates that it updated, if their names are
+   * free.
+   *
+   * @param expectedRounds 0 if the program has not said
+   */
+  static List<Field> ofRound(
+      Declarations job,
+      RoundCommand command,
+      long expectedRounds,
+      long nanos,
+      Report step,
+      RoundReport report) {
+    RoundReport.Outcome outcome = report.outcome();
     Map<String, Field> fields = new LinkedHashMap<>();
     Consumer<Field> add = field -> fields.putIfAbsent(field.name(), field);
-    add.accept(Field.of("round", round));
+    add.accept(Field.of("round", command.round()));
     add.accept(Field.seconds("seconds", nanos));
     add.accept(Field.of("bytes_sent", step.bytesSent() + step.remoteReadBytes()));
     add.accept(Field.seconds("compute_seconds", 1000 * step.computeMicros()));
     add.accept(Field.seconds("exchange_seconds", 1000 * step.exchangeMicros()));
+    if (command.kernel() != RoundCommand.SERVE) {
+      add.accept(Field.of("kernel", job.allKernels().get(command.kernel()).name()));
+    }
+    if (expectedRounds > 0) {
+      add.accept(Field.of("expected_rounds", expectedRounds));
+    }
     if (!outcome.keptParts().isEmpty()) {
       add.accept(Field.of("kept_parts", outcome.keptParts().size()));
     }
-    job.allLongAggregates()
-        .forEach(each -> add.accept(Field.of(each.name(), outcome.longs()[each.index()])));
-    job.allDoubleAggregates()
-        .forEach(
-            each ->
-                add.accept(
-                    Field.of(
-                        each.name(), RoundResults.value(each, outcome.doubles()[each.index()]))));
+    int longs = job.allLongAggregates().size();
+    for (int index : report.updated()) {
+      if (index < longs) {
+        add.accept(Field.of(job.allLongAggregates().get(index).name(), outcome.longs()[index]));
+      } else {
+        DoubleAggregate aggregate = job.allDoubleAggregates().get(index - longs);
+        add.accept(
+            Field.of(
+                aggregate.name(), RoundResults.value(aggregate, outcome.doubles()[index - longs])));
+      }
+    }
     fields.keySet().removeAll(List.of("event", "at", SLOWEST));
     return List.copyOf(fields.values());
   }

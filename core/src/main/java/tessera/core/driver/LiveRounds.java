@@ -66,6 +66,7 @@ public final class LiveRounds implements Rounds {
 
   private Results latest = new Results(List.of(), List.of(), false);
   private long partSuffixes;
+  private long expectedRounds;
 
   /** The staging directory is empty if the job has no output. */
   public LiveRounds(
@@ -101,7 +102,7 @@ public final class LiveRounds implements Rounds {
     if (!numbered && !staging.isEmpty()) {
       scope.post(listener::aboutToPass);
     }
-    Report step = runOnWorkers(command, own);
+    Report step = runOnWorkers(command, numbered, own);
     RoundReport report = Wire.decode(RoundReport.class, step.report());
     try {
       RoundResults.check(job, report);
@@ -116,7 +117,7 @@ public final class LiveRounds implements Rounds {
             .isPresent();
     latest =
         new Results(
-            EventFields.ofRound(job, command.round(), nanos, step, report.outcome()),
+            EventFields.ofRound(job, command, expectedRounds, nanos, step, report),
             replies,
             latest.hasRows || wroteRows);
     return report.outcome();
@@ -131,6 +132,11 @@ public final class LiveRounds implements Rounds {
   @Override
   public void note(String message) {
     scope.post(() -> listener.note(message));
+  }
+
+  @Override
+  public void expectRounds(long rounds) {
+    expectedRounds = rounds;
   }
 
   @Override
@@ -153,10 +159,10 @@ public final class LiveRounds implements Rounds {
     return staging;
   }
 
-  private Report runOnWorkers(RoundCommand command, Map<Integer, byte[]> own) {
+  private Report runOnWorkers(RoundCommand command, boolean numbered, Map<Integer, byte[]> own) {
     StepKind kind = quietKernels.remove(command.kernel()) ? StepKind.QUIET_ROUND : StepKind.ROUND;
     String place =
-        "round "
+        (numbered ? "round " : "pass after round ")
             + command.round()
             + (command.kernel() == RoundCommand.SERVE
                 ? ", serving"

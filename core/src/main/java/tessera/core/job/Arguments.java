@@ -3,17 +3,36 @@ package tessera.core.job;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.Options;
 
 /** A job's options, which remember what was asked of them so that the rest can be refused. */
 public final class Arguments implements Options {
+  /**
+   * The command line passes on what it does not know, so misspellings of its options end up here.
+   */
+  public static final List<String> RUN_OPTIONS =
+      List.of(
+          "--attach",
+          "--checkpoint-every",
+          "--checkpoints",
+          "--cluster",
+          "--detach",
+          "--events",
+          "--help",
+          "--jar",
+          "--memory",
+          "--min-workers",
+          "--name",
+          "--partitions",
+          "--threads",
+          "--workers");
+
   private final List<String> words;
   private final String directory;
   private final BitSet used = new BitSet();
@@ -37,6 +56,18 @@ public final class Arguments implements Options {
   @Override
   public Optional<String> optionalText(String name) {
     return values(name, 1).stream().findFirst();
+  }
+
+  @Override
+  public String text(String name) {
+    refuseMisspelling(name);
+    return Options.super.text(name);
+  }
+
+  @Override
+  public String location(String name) {
+    refuseMisspelling(name);
+    return Options.super.location(name);
   }
 
   private List<String> values(String name, int most) {
@@ -99,25 +130,27 @@ public final class Arguments implements Options {
       throw new BadInputException(word + " is given twice, or with a value that it does not take");
     }
     String advice =
-        known.stream()
-            .filter(name -> distance(name, word) <= 2)
-            .min(Comparator.comparingInt(name -> distance(name, word)))
-            .map(name -> "did you mean " + name + "?")
+        Spelling.nearest(word, Stream.concat(known.stream(), RUN_OPTIONS.stream()).toList())
+            .map(
+                name ->
+                    name.equals(word)
+                        ? "it is an option of \"tessera run\""
+                        : "did you mean " + name + "?")
             .orElse("this job takes " + (known.isEmpty() ? "none" : String.join(", ", known)));
     throw new BadInputException("unknown option " + word + "; " + advice);
   }
 
-  /** How many single-letter edits turn one word into the other. */
-  private static int distance(String from, String to) {
-    int[] row = IntStream.rangeClosed(0, to.length()).toArray();
-    for (int i = 0; i < from.length(); i++) {
-      int diagonal = row[0]++;
-      for (int j = 0; j < to.length(); j++) {
-        int replaced = diagonal + (from.charAt(i) == to.charAt(j) ? 0 : 1);
-        diagonal = row[j + 1];
-        row[j + 1] = Math.min(replaced, Math.min(row[j], diagonal) + 1);
-      }
+  /** Before a required option is reported as missing, looks for a misspelling of it. */
+  private void refuseMisspelling(String name) {
+    List<String> unknown =
+        words.stream()
+            .map(word -> word.replaceFirst("=.*", ""))
+            .filter(word -> word.startsWith("-") && (word.equals(name) || !known.contains(word)))
+            .toList();
+    Optional<String> near = Spelling.nearest(name, unknown).filter(word -> !word.equals(name));
+    if (near.isPresent()) {
+      throw new BadInputException(
+          "this job needs the option %s; did you mean that by %s?".formatted(name, near.get()));
     }
-    return row[to.length()];
   }
 }

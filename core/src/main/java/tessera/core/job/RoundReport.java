@@ -8,8 +8,11 @@ import java.util.Map;
  * @param replies encoded, by {@link RoundCommand.Call#id}; without the last ones if they do not all
  *     fit
  * @param magnitudes whatever the tables need to check exact sums against their bounds
+ * @param updated the aggregates of numbers that had an update: the long ones by index, and the
+ *     double ones counting on from those
  */
-public record RoundReport(Outcome outcome, Map<Integer, byte[]> replies, long[] magnitudes) {
+public record RoundReport(
+    Outcome outcome, Map<Integer, byte[]> replies, long[] magnitudes, int[] updated) {
   /**
    * The part that the program can observe, which is recorded.
    *

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import tessera.api.Aggregate;
 import tessera.api.DoubleAggregate;
 import tessera.api.LongAggregate;
@@ -30,6 +31,7 @@ final class Accumulators {
   private final long[] longs;
   private final long[] doubles;
   private final long[] magnitudes;
+  private final boolean[] updated;
   private final Map<Integer, Object> objects = new TreeMap<>();
   private final Map<Integer, byte[]> replies = new HashMap<>();
   private final TreeSet<Integer> parts = new TreeSet<>();
@@ -42,6 +44,7 @@ final class Accumulators {
     magnitudeCount = doubleFolds.length + job.allTables().size();
     longs = identities(longFolds);
     doubles = identities(doubleFolds);
+    updated = new boolean[longFolds.length + doubleFolds.length + PADDING * Long.BYTES];
     magnitudes = new long[magnitudeCount + PADDING];
   }
 
@@ -54,6 +57,7 @@ final class Accumulators {
   void update(LongAggregate aggregate, long value) {
     int index = aggregate.index();
     longs[index] = longFolds[index].apply(longs[index], value);
+    updated[index] = true;
   }
 
   void update(DoubleAggregate aggregate, double value) {
@@ -61,6 +65,7 @@ final class Accumulators {
     Fold fold = doubleFolds[index];
     long bits = fold.toBits(value);
     doubles[index] = fold.apply(doubles[index], bits);
+    updated[longFolds.length + index] = true;
     if (fold.isExact()) {
       addMagnitude(index, Math.abs(bits));
     }
@@ -98,6 +103,7 @@ final class Accumulators {
   /** Takes in a thread's tally, and its objects with it. */
   void add(Accumulators other) {
     addNumbers(other.longs, other.doubles, other.magnitudes);
+    other.updatedIndexes().forEach(index -> updated[index] = true);
     other.objects.keySet().forEach(index -> addObject(job.allAggregates().get(index), other));
     parts.addAll(other.parts);
     keptParts.putAll(other.keptParts);
@@ -111,6 +117,7 @@ final class Accumulators {
       throw new WireException("a report does not fit this job's declarations");
     }
     addNumbers(outcome.longs(), outcome.doubles(), report.magnitudes());
+    Arrays.stream(report.updated()).forEach(index -> updated[index] = true);
     outcome.objects().forEach((index, bytes) -> addEncoded(job.allAggregates().get(index), bytes));
     Arrays.stream(outcome.parts()).forEach(parts::add);
     keptParts.putAll(outcome.keptParts());
@@ -148,7 +155,13 @@ final class Accumulators {
             parts.stream().mapToInt(Integer::intValue).toArray(),
             keptParts),
         repliesThatFit(),
-        Arrays.copyOf(magnitudes, magnitudeCount));
+        Arrays.copyOf(magnitudes, magnitudeCount),
+        updatedIndexes().toArray());
+  }
+
+  private IntStream updatedIndexes() {
+    return IntStream.range(0, longFolds.length + doubleFolds.length)
+        .filter(index -> updated[index]);
   }
 
   /**

@@ -230,7 +230,7 @@ final class RoundStep implements Step {
 
   @Override
   public Optional<Activity> activity() {
-    return Optional.of(new Activity(phase, List.copyOf(busy)));
+    return Optional.of(new Activity(phase, List.copyOf(busy), Activity.UNKNOWN));
   }
 
   @Override

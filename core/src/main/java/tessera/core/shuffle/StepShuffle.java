@@ -3,6 +3,8 @@ package tessera.core.shuffle;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import tessera.core.step.Activity;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThreads;
 import tessera.core.wire.Payload;
@@ -25,6 +27,7 @@ public final class StepShuffle {
   private final StepThreads threads;
   private final long number;
   private final Step step;
+  private final AtomicInteger batchesInHand = new AtomicInteger();
   private final CompletableFuture<InputChannel.Whole> relayed = new CompletableFuture<>();
   private final CompletableFuture<InputChannel.Whole> merged = new CompletableFuture<>();
 
@@ -57,6 +60,19 @@ public final class StepShuffle {
   /** How long the step has so far stood waiting for remote reads. */
   public long readNanos() {
     return threads.waitedNanos();
+  }
+
+  /** The step's own account of its work, completed from what its threads have done. */
+  public Activity activity(Activity otherwise) {
+    Activity activity = step.activity().orElse(otherwise);
+    return activity.percent() == Activity.UNKNOWN
+        ? activity.withPercent(threads.percentDone())
+        : activity;
+  }
+
+  /** After the step's sending: whether this worker waits for others, or is itself busy. */
+  public Activity receivingActivity() {
+    return batchesInHand.get() > 0 ? Activity.MERGING : Activity.EXCHANGING;
   }
 
   /** Waits until the step has received every message, and returns the bytes of all that came in. */
@@ -95,6 +111,7 @@ public final class StepShuffle {
    * Hands the step the messages that are for this worker, and relays those that it does not hold.
    */
   private void unpack(Payload batch, int slot) {
+    batchesInHand.incrementAndGet();
     int self = context.self();
     OpenBatches onward = channels.relayBatches(slot);
     ByteBuffer message = batch.contents();
@@ -111,5 +128,6 @@ public final class StepShuffle {
         onward.end();
       }
     }
+    batchesInHand.decrementAndGet();
   }
 }

@@ -26,6 +26,7 @@ final class StepThreads implements TaskThreads {
   private final AtomicReference<@Nullable Throwable> firstThrown = new AtomicReference<>();
   private Consumer<ByteBuffer> local = _ -> {};
   private List<OpenBatches> batches = List.of();
+  private volatile @Nullable Loop firstLoop;
   private long step;
 
   StepThreads(EpochContext context, RemoteReads remoteReads) {
@@ -39,6 +40,7 @@ final class StepThreads implements TaskThreads {
   /** Turns to the next step, whose messages for this worker go straight to {@code receiver}. */
   void begin(long nextStep, List<OpenBatches> byThread, Consumer<ByteBuffer> receiver) {
     step = nextStep;
+    firstLoop = null;
     batches = byThread;
     local = receiver;
     for (StepThread thread : threads) {
@@ -49,6 +51,12 @@ final class StepThreads implements TaskThreads {
 
   long bytesSent() {
     return threads.stream().mapToLong(thread -> thread.bytesSent).sum();
+  }
+
+  /** How much is done of the step's first loop, which is its main work. From any thread. */
+  int percentDone() {
+    Loop loop = firstLoop;
+    return loop == null ? 0 : (int) (100 - 100L * loop.unfinished.get() / Math.max(1, loop.items));
   }
 
   /** The longest that any thread has spent on answers from other workers. */
@@ -63,7 +71,11 @@ final class StepThreads implements TaskThreads {
 
   @Override
   public void forEach(int items, Work work) throws IOException {
-    new Loop(items, work).run();
+    Loop loop = new Loop(items, work);
+    if (firstLoop == null) {
+      firstLoop = loop;
+    }
+    loop.run();
     switch (firstThrown.getAndSet(null)) {
       case null -> {}
       case IOException thrown -> throw thrown;

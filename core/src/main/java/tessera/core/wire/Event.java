@@ -3,6 +3,7 @@ package tessera.core.wire;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Something that happened to a job.
@@ -28,6 +29,28 @@ public record Event(long serial, String kind, List<Field> fields) {
     public static Field seconds(String name, long nanos) {
       return new Field(name, BigDecimal.valueOf(nanos / 1000, 6).toPlainString(), false);
     }
+  }
+
+  /**
+   * The fields that a round or a pass has whatever its job. The others are the job's aggregates.
+   */
+  private static final Set<String> ROUND_FIELDS =
+      Set.of(
+          "round",
+          "seconds",
+          "at",
+          "bytes_sent",
+          "compute_seconds",
+          "exchange_seconds",
+          "kernel",
+          "expected_rounds",
+          "kept_parts",
+          "published_rows",
+          "slowest_worker");
+
+  /** Of a round or a pass: the job's aggregates that it updated. */
+  public List<Field> aggregates() {
+    return fields.stream().filter(field -> !ROUND_FIELDS.contains(field.name)).toList();
   }
 
   public Optional<String> get(String name) {

@@ -23,7 +23,9 @@ public sealed interface Reply {
   record Accepted() implements Reply {}
 
   /** A job's next events. A state that is final comes only with its last event. */
-  record Progress(List<Event> events, JobState state, Optional<Failure> failure) implements Reply {}
+  record Progress(
+      List<Event> events, JobState state, Optional<Failure> failure, Optional<Status.OpenStep> step)
+      implements Reply {}
 
   /** The whole cluster. */
   record Described(Status status) implements Reply {}

@@ -3,6 +3,7 @@ package tessera.core.wire;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import tessera.core.step.Activity;
 
 /** The cluster as its leader sees it. Only workers that are answering are listed. */
@@ -62,6 +63,7 @@ public record Status(List<Controller> controllers, List<Worker> workers, List<Jo
    *
    * @param round the last to reach its barrier
    * @param detail what holds the job up or what stopped it, or empty
+   * @param ageMillis since it was submitted, not counting time without a leader
    */
   public record Job(
       String name,
@@ -71,8 +73,20 @@ public record Status(List<Controller> controllers, List<Worker> workers, List<Jo
       long round,
       long savedRound,
       String detail,
+      long ageMillis,
+      Optional<OpenStep> step,
       List<Waiting> waitingFor,
       List<EventCount> events) {}
+
+  /**
+   * The step that a job's workers are in.
+   *
+   * @param place such as "loading", or "round 7, kernel spread"
+   * @param number counts the epoch's steps
+   * @param percent how much of it the average worker has done
+   * @param millis its age
+   */
+  public record OpenStep(String place, long number, int percent, long millis) {}
 
   /** How many events of one kind a job's record has had, and the last of them. */
   public record EventCount(long count, Event last) {}

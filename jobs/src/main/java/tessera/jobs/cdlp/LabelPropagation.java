@@ -64,6 +64,7 @@ public final class LabelPropagation implements Job {
 
     return controller -> {
       controller.pass(seed);
+      controller.expectRounds(iterations);
       for (long done = 0; done < iterations; done++) {
         controller.round(propagate);
         if (controller.get(changed) == 0) {

@@ -76,6 +76,7 @@ public final class KMeans implements Job {
       controller.pass(survey);
       Scale found = controller.get(range).orElseThrow();
       controller.set(scale, found);
+      controller.expectRounds(iterations);
       Progress last =
           controller.loop(
               Progress.CODEC,

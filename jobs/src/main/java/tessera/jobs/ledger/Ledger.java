@@ -76,6 +76,7 @@ public final class Ledger implements Job {
     return controller -> {
       long[] keys = Audit.chooseKeys(workload, controller.partitions());
       controller.set(watched, keys);
+      controller.expectRounds(workload.rounds());
       State last =
           controller.loop(
               State.CODEC,

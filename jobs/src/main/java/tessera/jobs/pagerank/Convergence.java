@@ -28,6 +28,9 @@ sealed interface Convergence {
   /** The most rounds to run if {@code --iterations} is not given. */
   long defaultIterations();
 
+  /** For the progress bar: 0 if the number cannot be foreseen. */
+  long expectedRounds(long iterations);
+
   /** Notes the rank with which a page begins a round. */
   void observe(Partition partition, Graph.Vertex page, double rank);
 
@@ -38,6 +41,11 @@ sealed interface Convergence {
     @Override
     public long defaultIterations() {
       return 30;
+    }
+
+    @Override
+    public long expectedRounds(long iterations) {
+      return iterations;
     }
 
     @Override
@@ -55,6 +63,11 @@ sealed interface Convergence {
     @Override
     public long defaultIterations() {
       return 1000;
+    }
+
+    @Override
+    public long expectedRounds(long iterations) {
+      return 0;
     }
 
     @Override

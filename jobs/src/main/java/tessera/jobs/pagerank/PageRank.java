@@ -71,6 +71,7 @@ public final class PageRank implements Job {
       long pages = links.vertexCount(controller);
       Ranks ranks =
           start.flatMap(earlier -> earlier.load(controller)).orElse(new Ranks(1.0 / pages, 0));
+      controller.expectRounds(convergence.expectedRounds(iterations));
       for (long done = 0; done < iterations; done++) {
         controller.round(spread, ranks);
         ranks = new Ranks((1 - damping + damping * controller.get(dangling)) / pages, damping);

@@ -22,6 +22,8 @@ export function show(id, ...children) {
   if (byId(id).innerHTML !== next.innerHTML) byId(id).replaceChildren(...next.childNodes);
 }
 
+export const hasStopped = job => ['done', 'failed', 'cancelled'].includes(job?.state);
+
 export const colour = name => `var(--${name})`;
 export const faint = (...text) => html('span', { class: 'faint' }, text);
 export const badge = word => html('span', { class: `badge ${word}` }, word.replace('_', ' '));

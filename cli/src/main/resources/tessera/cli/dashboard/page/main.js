@@ -1,16 +1,16 @@
 // Asks the controller for news about once a second, and redraws the page.
 
-import { byId } from './dom.js';
-import { showBarrier, showFigures, showNavigation, showTitle } from './summary.js';
+import { byId, hasStopped } from './dom.js';
+import { elapsed, showBarrier, showFigures, showNavigation, showStep, showTitle } from './summary.js';
+import { showAggregates } from './aggregates.js';
 import { showRounds } from './rounds.js';
 import { showTimeline } from './timeline.js';
 import { showWorkers } from './workers.js';
-import { showCheckpoints, showHotKeys, showTables } from './tables.js';
+import { showCheckpoints, showHotKeys, showPublished, showTables } from './tables.js';
 
 const PAUSE_MILLIS = 1000;
 const MOST_EVENTS = 20000;
 const ROUTINE = new Set(['round', 'pass', 'checkpoint', 'note']);
-const STOPPED = new Set(['done', 'failed', 'cancelled']);
 
 let overview;
 let history = { events: [] };
@@ -39,16 +39,19 @@ async function catchUp(job) {
 
 function draw() {
   const job = chosenJob();
-  const stopped = STOPPED.has(job?.state);
+  const stopped = hasStopped(job);
   document.body.classList.toggle('no-job', !job);
   showNavigation(overview);
   showTitle(job);
   showWorkers(overview.workers, job);
+  showPublished(overview.published);
   if (job && history.id === job.id) {
     showFigures(job, history.events, overview);
+    showStep(job);
+    showAggregates(history.events);
     showBarrier(job, history);
     showRounds(history.events);
-    showTimeline(history.events);
+    showTimeline(history.events, elapsed(job, history.events));
     showTables(overview.tables, stopped);
     showHotKeys(overview.hot_keys, stopped);
     showCheckpoints(history.events);
@@ -56,6 +59,7 @@ function draw() {
 }
 
 addEventListener('hashchange', () => wake());
+byId('filter').addEventListener('input', () => overview && draw());
 addEventListener('resize', () => overview && draw());
 document.addEventListener('visibilitychange', () => wake());
 

@@ -5,6 +5,7 @@ import { byId, bytes, colour, faint, legend, seconds, show, svg, ticks } from '.
 const HEIGHT = 224;
 const MARGIN = { left: 52, top: 14, bottom: 20 };
 const LEAST_BAR_PIXELS = 4;
+const LABELS = { compute: 'compute', exchange: 'exchange and merge', waiting: 'barrier' };
 
 function parts({ seconds: whole, compute_seconds: compute, exchange_seconds: exchange }) {
   return { compute, exchange, waiting: Math.max(0, whole - compute - exchange) };
@@ -34,8 +35,8 @@ function column(round, x, width, y) {
   let below = 0;
   return svg('g', { class: 'column' },
     svg('title', {}, [
-      `Round ${round.round}: ${seconds(round.seconds)}, ${bytes(round.bytes_sent)} sent`,
-      ...split.map(([name, time]) => `${name} ${seconds(time)}`)].join('\n')),
+      `Round ${round.round}${round.kernel ? `, kernel ${round.kernel}` : ''}: ${seconds(round.seconds)}, ${bytes(round.bytes_sent)} sent`,
+      ...split.map(([name, time]) => `${LABELS[name]} ${seconds(time)}`)].join('\n')),
     split.map(([name, time]) =>
       svg('rect', { x, width, height: y(below) - y(below + time), y: y(below += time), style: fill(name) })),
     round.saved && svg('circle', { cx: x + width / 2, cy: y(below) - 6, r: 2.5, style: fill('checkpoint') }),
@@ -43,7 +44,7 @@ function column(round, x, width, y) {
 }
 
 export function showRounds(events) {
-  show('rounds-legend', legend({ compute: 'compute', exchange: 'exchange', waiting: 'waiting', checkpoint: 'saved', fault: 'recovery' }));
+  show('rounds-legend', legend({ ...LABELS, checkpoint: 'saved', fault: 'recovery' }));
   const width = byId('rounds').clientWidth;
   const rounds = roundsOf(events).slice(-Math.floor((width - MARGIN.left) / LEAST_BAR_PIXELS));
   if (rounds.length === 0) return show('rounds', faint('No round has ended yet.'));

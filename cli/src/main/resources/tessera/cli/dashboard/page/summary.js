@@ -1,14 +1,16 @@
 // The side bar, a job's main figures, and what its barrier waits for.
 
-import { badge, byId, bytes, count, faint, html, median, roughly, seconds, show, sum } from './dom.js';
+import { badge, byId, bytes, count, colour, faint, hasStopped, html, median, seconds, show, sum } from './dom.js';
 
 const MOST_NAMED = 4;
-const ROUND_FIELDS = /^(event|count|round|at|bytes_sent|.*seconds)$/;
+const NOT_SIZES = new Set(['event', 'count', 'at', 'slowest_worker', 'pages', 'links']);
 
 const row = (...cells) => html('div', { class: 'row' }, cells);
 
 export function showNavigation({ jobs, chosen, controllers, workers }) {
-  show('jobs', jobs.length === 0 ? faint('None yet') : jobs.map(job =>
+  const wanted = byId('filter').value.trim().toLowerCase();
+  const matching = jobs.filter(job => `${job.name} ${job.code} ${job.state}`.toLowerCase().includes(wanted));
+  show('jobs', matching.length === 0 ? faint(jobs.length ? 'No job matches' : 'None yet') : matching.map(job =>
     html('a', { href: `#${job.name}`, 'aria-current': job.name === chosen ? 'page' : undefined },
       row(html('b', {}, job.name), badge(job.state)),
       html('small', {}, `${job.code.split('.').pop()}, round ${count(job.round)}`))));
@@ -24,10 +26,12 @@ export function showTitle(job) {
   document.title = job ? `${job.name}: ${job.state} · Tessera` : 'Tessera';
   if (!job) return show('title', html('b', {}, 'No jobs yet'), faint('Start one with "tessera run --cluster DIR".'));
   const { seconds: took, ...loaded } = job.latest.loaded ?? {};
-  const sizes = Object.entries(loaded).filter(([name]) => !ROUND_FIELDS.test(name));
+  const sizes = Object.entries(loaded).filter(([name]) => !NOT_SIZES.has(name));
   const input = sizes.map(([name, size]) => `${count(size)} ${name}`).join(', ');
   show('title', html('b', {}, job.name), badge(job.state), faint(job.code, input && ` · ${input}, loaded in ${seconds(took)}`));
 }
+
+export const elapsed = (job, events) => Math.max(events.at(-1)?.at ?? 0, hasStopped(job) ? 0 : job.age);
 
 export function showFigures(job, events, { tables, workers }) {
   const figure = (name, value, note) => html('div', {}, faint(name), html('b', {}, value), faint(note));
@@ -36,15 +40,25 @@ export function showFigures(job, events, { tables, workers }) {
   const recoveries = events.filter(event => event.event === 'recovery');
   const held = sum(tables.map(table => table.bytes));
   const fullest = Math.max(0, ...workers.map(worker => (worker.memory ?? 0) / worker.heap));
-  const aggregates = Object.entries(job.latest.round ?? {}).filter(([name, value]) => !ROUND_FIELDS.test(name) && value !== 0);
-  const number = value => Number.isInteger(value) ? roughly(value) : typeof value === 'number' ? value.toPrecision(3) : value;
+  const expected = job.latest.round?.expected_rounds;
   show('figures',
-    figure('Round', count(job.round), job.latest.checkpoint ? `saved up to ${count(job.saved_round)}` : 'nothing saved yet'),
+    figure('Round', expected ? `${count(job.round)} of ${count(expected)}` : count(job.round), job.latest.checkpoint ? `saved up to ${count(job.saved_round)}` : 'nothing saved yet'),
     figure('A round takes', rounds.length ? seconds(typical('seconds')) : '–', rounds.length ? `and sends ${bytes(typical('bytes_sent'))}` : ''),
-    figure('Elapsed', seconds(events.at(-1)?.at ?? 0), 'at the last event'),
+    figure('Elapsed', seconds(elapsed(job, events)),
+      job.round < expected && !hasStopped(job) ? `about ${seconds((expected - job.round) * typical('seconds'))} of rounds left` : ''),
     figure('In memory', held ? bytes(held) : '–', held ? `at most ${Math.ceil(100 * fullest)}% of a heap` : ''),
-    figure('Recoveries', count(recoveries.length), recoveries.length ? `${seconds(sum(recoveries.map(each => each.seconds)))} in all` : 'none needed'),
-    aggregates.slice(0, 3).map(([name, value]) => figure(name, number(value), 'in the last round')));
+    figure('Recoveries', count(recoveries.length), recoveries.length ? `${seconds(sum(recoveries.map(each => each.seconds)))} in all` : 'none needed'));
+}
+
+/** Only a step that lasts a second has progress worth showing, but the row stays so that the page does not jump. */
+export function showStep(job) {
+  const step = job.step?.seconds >= 1 ? job.step : undefined;
+  const kernel = job.latest.round?.kernel;
+  byId('step').hidden = hasStopped(job);
+  show('step',
+    row(html('b', {}, step?.place ?? (kernel ? `kernel ${kernel}` : job.state)), faint(step ? `${step.percent}% after ${seconds(step.seconds)}` : '')),
+    html('div', { class: 'track' },
+      html('div', { class: 'bar', style: { width: `${step?.percent ?? 0}%`, background: colour(step ? 'compute' : 'page') } })));
 }
 
 /** Workers report a few times a second, so in a shorter step their word is about an earlier one. */

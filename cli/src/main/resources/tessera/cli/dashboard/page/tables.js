@@ -1,4 +1,4 @@
-// The three lists at the foot of the page.
+// The lists at the foot of the page.
 
 import { bytes, colour, count, faint, html, roughly, seconds, show } from './dom.js';
 
@@ -31,4 +31,12 @@ export function showCheckpoints(events) {
   const rows = latest.map(each => [cell(count(each.round)), number(seconds(each.at)), number(bytes(each.bytes)), number(seconds(each.seconds))]);
   list('checkpoints', rows, 'None yet.',
     html('tr', {}, html('th', {}, 'Round'), ['At', 'Size', 'Took'].map(name => number(name, 'th'))));
+}
+
+export function showPublished(tables) {
+  const rows = tables.map(each => [
+    cell(each.name), cell(each.job), number(count(each.version)), number(count(each.rows)), number(bytes(each.bytes)),
+    number(each.copies || 'unreadable')]);
+  list('published', rows, 'None. A job publishes its result with --publish NAME.',
+    html('tr', {}, ['Name', 'From job'].map(name => html('th', {}, name)), ['Version', 'Rows', 'Size', 'Copies'].map(name => number(name, 'th'))));
 }

@@ -15,7 +15,9 @@ function story(event) {
     case 'slow_machine':
       return `${event.worker} has a slow ${event.resource}: ${event.message}`;
     case 'bad_copy':
-      return `Skipped a corrupt copy of ${event.checkpointFile} on ${event.holder}`;
+      return `Skipped a corrupt copy of ${event.file} on ${event.holder}`;
+    case 'published':
+      return `Published version ${event.version} of ${event.table}`;
     case 'done':
       return `Finished in ${seconds(event.seconds)}`;
     default:
@@ -35,18 +37,18 @@ function spansOf(events, x) {
   return spans;
 }
 
-export function showTimeline(events) {
+export function showTimeline(events, elapsed) {
   show('timeline-legend', legend({
     loading: 'loading', compute: 'rounds', exchange: 'set-up and output', checkpoint: 'checkpoint', waiting: 'move', fault: 'fault and recovery' }));
   const width = byId('timeline').clientWidth;
-  const end = Math.max(0.1, events.at(-1)?.at ?? 0);
+  const end = Math.max(0.1, elapsed);
   const x = at => at / end * (width - 2);
   const marks = kind => [...new Set(events.filter(each => each.event === kind).map(each => Math.round(x(each.at))))];
   show('timeline', svg('svg', { width, height: 56, role: 'img', 'aria-label': 'The job over time' },
     svg('rect', { y: 11, width, height: 18, style: { fill: colour('page') } }),
     spansOf(events, x).map(({ event, from, to }) =>
       svg('rect', { x: from, y: 11, width: Math.max(2, to - from), height: 18, style: { fill: colour(SPANS[event.event]) } },
-        svg('title', {}, story(event) || event.event))),
+        svg('title', {}, story(event) || (event.kernel ? `kernel ${event.kernel}` : event.event)))),
     marks('checkpoint').map(at => svg('rect', { x: at, y: 31, width: 2, height: 6, style: { fill: colour('checkpoint') } })),
     marks('fault').map(at => svg('path', { d: `M${at - 5} 0h10l-5 9z`, style: { fill: colour('fault') } })),
     ticks(end, 10).filter(at => x(at) < width - 40).map(at =>

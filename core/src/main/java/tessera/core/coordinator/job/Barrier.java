@@ -127,12 +127,7 @@ public final class Barrier {
     long millis = (scope.nowNanos() - startedNanos) / 1_000_000;
     List<Status.Waiting> waiting = new ArrayList<>();
     for (Member member : plan.members()) {
-      Activity activity =
-          progress
-              .apply(member)
-              .filter(job -> job.step() == step)
-              .map(Message.JobProgress::activity)
-              .orElse(Activity.of("not heard from"));
+      Activity activity = activityIn(progress.apply(member));
       if (!activity.equals(Activity.NONE)) {
         waiting.add(new Status.Waiting(member.name(), activity, millis));
       }
@@ -140,6 +135,28 @@ public final class Barrier {
     List<Status.Waiting> causes =
         waiting.stream().filter(each -> !each.activity().equals(Activity.EXCHANGING)).toList();
     return causes.isEmpty() ? waiting : causes;
+  }
+
+  /** How far the open step has come, on average over the workers. */
+  public Optional<Status.OpenStep> openStep(
+      String place, Function<Member, Optional<Message.JobProgress>> progress) {
+    if (open == null) {
+      return Optional.empty();
+    }
+    double percent =
+        plan.members().stream()
+            .mapToInt(member -> Math.max(0, activityIn(progress.apply(member)).percent()))
+            .average()
+            .orElse(0);
+    long millis = (scope.nowNanos() - startedNanos) / 1_000_000;
+    return Optional.of(new Status.OpenStep(place, step, (int) percent, millis));
+  }
+
+  private Activity activityIn(Optional<Message.JobProgress> progress) {
+    return progress
+        .filter(job -> job.step() == step)
+        .map(Message.JobProgress::activity)
+        .orElse(Activity.of("not heard from"));
   }
 
   private void issue(LongFunction<EpochMessage> commandOfStep, Consumer<Report> done) {

@@ -220,6 +220,11 @@ final class Epoch {
     return barrier.waitingFor(member -> cluster.failureDetector().progress(member, stamp));
   }
 
+  Optional<Status.OpenStep> openStep() {
+    return barrier.openStep(
+        driver.stepPlace(), member -> cluster.failureDetector().progress(member, stamp));
+  }
+
   /** Why the checkpoint in flight is delayed, or empty. */
   String saveProblem() {
     return plan.members().stream()

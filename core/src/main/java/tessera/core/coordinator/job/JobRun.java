@@ -223,17 +223,25 @@ public final class JobRun {
     Optional<Epoch> epoch = recovery.epoch();
     return status(
         epoch.map(Epoch::delay).orElse(recovery.waitingFor()),
+        openStep(),
         epoch.map(Epoch::waitingFor).orElse(List.of()),
         isStopping() ? List.of() : metadata.events.counts());
   }
 
   /** The status without events, and without anything that takes a look at every worker. */
   public Status.Job summary() {
-    return status(recovery.waitingFor(), List.of(), List.of());
+    return status(recovery.waitingFor(), Optional.empty(), List.of(), List.of());
+  }
+
+  public Optional<Status.OpenStep> openStep() {
+    return recovery.epoch().flatMap(Epoch::openStep);
   }
 
   private Status.Job status(
-      String detail, List<Status.Waiting> awaited, List<Status.EventCount> events) {
+      String detail,
+      Optional<Status.OpenStep> step,
+      List<Status.Waiting> awaited,
+      List<Status.EventCount> events) {
     return new Status.Job(
         name(),
         metadata.id,
@@ -242,6 +250,8 @@ public final class JobRun {
         recovery.round(),
         recovery.checkpoints().recorded().map(Manifest::round).orElse(0L),
         failure().map(Failure::message).orElse(detail),
+        metadata.events.elapsedNanos() / 1_000_000,
+        step,
         awaited,
         events);
   }

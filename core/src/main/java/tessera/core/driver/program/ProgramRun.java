@@ -172,6 +172,12 @@ public final class ProgramRun implements Controller {
     }
   }
 
+  @Override
+  public void expectRounds(long expected) {
+    checkThread();
+    rounds.expectRounds(expected);
+  }
+
   /** Calls from several threads would race, and a replay could not repeat their order. */
   private void checkThread() {
     if (!Thread.currentThread().equals(thread)) {

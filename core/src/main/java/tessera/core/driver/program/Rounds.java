@@ -23,4 +23,6 @@ public interface Rounds {
   void reached(long round, boolean numbered, History history);
 
   void note(String message);
+
+  void expectRounds(long rounds);
 }

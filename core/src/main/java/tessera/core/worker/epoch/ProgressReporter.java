@@ -9,7 +9,6 @@ import tessera.core.shuffle.EpochContext;
 import tessera.core.spi.Scheduler;
 import tessera.core.step.Activity;
 import tessera.core.step.HotKey;
-import tessera.core.step.Step;
 import tessera.core.task.Ticks;
 import tessera.core.wire.EpochMessage;
 import tessera.core.wire.Message;
@@ -51,8 +50,8 @@ final class ProgressReporter {
     activity = () -> now;
   }
 
-  void doing(Step work, Activity otherwise) {
-    activity = () -> work.activity().orElse(otherwise);
+  void doing(Supplier<Activity> changing) {
+    activity = changing;
   }
 
   /** From the step's task. */

@@ -142,20 +142,20 @@ public final class WorkerEpoch {
     progressReporter.began(command.step(), activity);
     Step step = tables.stepFor(command);
 
-    progressReporter.doing(step, activity);
     StepShuffle stepShuffle = shuffle.begin(command, step);
+    progressReporter.doing(() -> stepShuffle.activity(activity));
     step.send(stepShuffle.threads());
     // Taken now, before the step sends on what it held as a relay.
     long bytesSent = stepShuffle.bytesSent();
     long sentNanos = nowNanos();
 
-    progressReporter.doing(Activity.EXCHANGING);
+    progressReporter.doing(stepShuffle::receivingActivity);
     long bytesReceived = awaitMessages(command, stepShuffle);
     long readBytes = shuffle.takeReadBytes();
     // Waiting for others' answers is not computing: it must not make this worker a straggler.
     long exchangeMicros = (nowNanos() - sentNanos + stepShuffle.readNanos()) / 1000;
 
-    progressReporter.doing(step, activity);
+    progressReporter.doing(() -> stepShuffle.activity(activity));
     byte[] result = step.finish(stepShuffle.threads());
     long computeMicros = (nowNanos() - startNanos) / 1000 - exchangeMicros;
 
