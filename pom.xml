@@ -8,6 +8,7 @@
 
   <modules>
     <module>api</module>
+    <module>protocol</module>
     <module>core</module>
     <module>formats</module>
     <module>graph</module>
@@ -28,6 +29,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <maven.compiler.testRelease>25</maven.compiler.testRelease>
     <hadoop.version>3.5.0</hadoop.version>
     <slf4j.version>2.0.17</slf4j.version>
     <build.folder>target</build.folder>
@@ -53,6 +55,11 @@
       <dependency>
         <groupId>dev.tessera</groupId>
         <artifactId>tessera-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tessera</groupId>
+        <artifactId>tessera-protocol</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

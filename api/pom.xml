@@ -7,6 +7,10 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tessera-api</artifactId>
+  <properties>
+    <!-- Applications on Java 17 depend on this module. -->
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
   <build>
     <plugins>
       <!-- The API's Javadoc is its contract, so "tessera new" gives a project these sources. -->

@@ -7,6 +7,10 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tessera-client</artifactId>
+  <properties>
+    <!-- Applications on Java 17 depend on this module. -->
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.tessera</groupId>

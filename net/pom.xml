@@ -7,10 +7,14 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tessera-net</artifactId>
+  <properties>
+    <!-- Applications on Java 17 depend on this module. -->
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.tessera</groupId>
-      <artifactId>tessera-core</artifactId>
+      <artifactId>tessera-protocol</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

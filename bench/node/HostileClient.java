@@ -2,12 +2,12 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import tessera.client.Client;
-import tessera.core.wire.Frames;
-import tessera.core.wire.Message;
-import tessera.core.wire.Request;
 import tessera.net.ClusterKey;
 import tessera.net.ClusterTrust;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.Frames;
+import tessera.protocol.Message;
+import tessera.protocol.Request;
 
 /**
  * Times one client's updates to the job "counters" on a cluster with one controller: alone, and

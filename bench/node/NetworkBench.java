@@ -1,10 +1,10 @@
 import java.util.concurrent.Semaphore;
-import tessera.core.spi.Network;
 import tessera.net.LoopScheduler;
 import tessera.net.NettyNetwork;
 import tessera.net.Tls;
 import tessera.net.cluster.Address;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.spi.Network;
 
 /**
  * Both ends of the network in one process, over loopback: NetworkBench CLUSTER THREADS. Pin it to

@@ -38,15 +38,16 @@ class ArchitectureTest {
   @CsvSource({
     "api, api",
     "jobs, api graph",
-    "graph, api core formats",
-    "core, api",
-    "formats, api core",
-    "net, api core",
-    "server, api core formats net",
-    "client, api core net",
-    "simulation, api core formats graph jobs",
-    "testkit, api core simulation",
-    "frontier, api core net server client",
+    "graph, api protocol core formats",
+    "protocol, api",
+    "core, api protocol",
+    "formats, api protocol core",
+    "net, api protocol",
+    "server, api protocol core formats net",
+    "client, api protocol net",
+    "simulation, api protocol core formats graph jobs",
+    "testkit, api protocol core simulation",
+    "frontier, api protocol core net server client",
   })
   void importsPointDownwards(String layer, String below) {
     String[] allowed =
@@ -85,7 +86,8 @@ class ArchitectureTest {
         .resideInAnyPackage("tessera.frontier", "tessera.frontier.protocol")
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage("tessera.core..", "tessera.client..", "tessera.frontier.grpc..")
+        .resideInAnyPackage(
+            "tessera.protocol..", "tessera.core..", "tessera.client..", "tessera.frontier.grpc..")
         .check(PRODUCT);
   }
 
@@ -120,7 +122,7 @@ class ArchitectureTest {
   void theCoreHasNoThreadsSocketsOrDisksOfItsOwn() {
     noClasses()
         .that()
-        .resideInAnyPackage("tessera.core..", "tessera.graph..")
+        .resideInAnyPackage("tessera.protocol..", "tessera.core..", "tessera.graph..")
         .should()
         .dependOnClassesThat()
         .haveNameMatching(
@@ -136,7 +138,7 @@ class ArchitectureTest {
   void theCoreDoesNothingWithAThreadButIdentifyIt() {
     noClasses()
         .that()
-        .resideInAnyPackage("tessera.core..", "tessera.graph..")
+        .resideInAnyPackage("tessera.protocol..", "tessera.core..", "tessera.graph..")
         .should()
         .accessTargetWhere(
             describe(
@@ -152,7 +154,7 @@ class ArchitectureTest {
   void theCoreHasNoClockOrChanceOfItsOwn() {
     noClasses()
         .that()
-        .resideInAnyPackage("tessera.core..", "tessera.graph..")
+        .resideInAnyPackage("tessera.protocol..", "tessera.core..", "tessera.graph..")
         .should()
         .accessTargetWhere(
             describe(

@@ -12,7 +12,7 @@ import java.util.function.Function;
 
 /** Turns values into bytes and back. Equal values must give equal bytes. */
 public interface Codec<T> {
-  Codec<Nothing> NOTHING = of((_, _) -> {}, _ -> Nothing.NOTHING);
+  Codec<Nothing> NOTHING = of((nothing, out) -> {}, in -> Nothing.NOTHING);
   Codec<Boolean> BOOLEAN = of((value, out) -> out.writeBoolean(value), DataInput::readBoolean);
   Codec<Integer> INT = of((value, out) -> out.writeInt(value), DataInput::readInt);
   Codec<Long> LONG = of((value, out) -> out.writeLong(value), DataInput::readLong);

@@ -37,7 +37,7 @@ public interface Controller {
     loop(
         Codec.NOTHING,
         Codec.Nothing.NOTHING,
-        _ -> true,
+        any -> true,
         state -> {
           serve();
           return state;

@@ -38,11 +38,11 @@ public interface Options {
     try {
       int power = text.isEmpty() ? 0 : "KMB".indexOf(text.charAt(text.length() - 1)) + 1;
       long digits = Long.parseLong(power == 0 ? text : text.substring(0, text.length() - 1));
-      long value = Math.multiplyExact(digits, Math.powExact(1000L, power));
+      long value = Math.multiplyExact(digits, (long) Math.pow(1000, power));
       if (value >= least && value <= most) {
         return value;
       }
-    } catch (NumberFormatException | ArithmeticException _) {
+    } catch (NumberFormatException | ArithmeticException e) {
       // Reported below, as one out of bounds is.
     }
     throw expected(name, "a whole number from " + least + " to " + most, text);
@@ -61,7 +61,7 @@ public interface Options {
       if (text.isEmpty() || (value >= least && value <= most)) {
         return value;
       }
-    } catch (NumberFormatException _) {
+    } catch (NumberFormatException e) {
       // Reported below, as one out of bounds is.
     }
     throw expected(name, "a number from " + least + " to " + most, text.orElseThrow());
@@ -71,7 +71,7 @@ public interface Options {
   default long id(String name) {
     try {
       return Long.parseUnsignedLong(text(name));
-    } catch (NumberFormatException _) {
+    } catch (NumberFormatException e) {
       throw expected(name, "an unsigned 64-bit id", text(name));
     }
   }

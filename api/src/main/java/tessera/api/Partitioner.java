@@ -8,7 +8,11 @@ public non-sealed interface Partitioner extends Keys {
 
   /** Spreads any keys evenly. */
   static Partitioner hash() {
-    return (key, partitions) -> (int) Math.unsignedMultiplyHigh(mix(key), partitions);
+    return (key, partitions) -> {
+      // The high half of the unsigned product.
+      long hash = mix(key);
+      return (int) (Math.multiplyHigh(hash, partitions) + (hash >> 63 & partitions));
+    };
   }
 
   /**
@@ -21,7 +25,7 @@ public non-sealed interface Partitioner extends Keys {
     }
     return (key, partitions) -> {
       long width = Long.divideUnsigned(to - from - 1, partitions) + 1;
-      return (int) Long.divideUnsigned(Math.clamp(key, from, to - 1) - from, width);
+      return (int) Long.divideUnsigned(Math.max(from, Math.min(key, to - 1)) - from, width);
     };
   }
 

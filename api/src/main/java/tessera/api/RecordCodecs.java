@@ -48,19 +48,21 @@ final class RecordCodecs {
   @SuppressWarnings("unchecked")
   private <T> Codec<T> codecOf(Type type) {
     Codec<?> simple = SIMPLE.get(unboxed(type));
-    if (simple != null) {
-      return (Codec<T>) simple;
+    return (Codec<T>) (simple != null ? simple : compositeOf(type));
+  }
+
+  private Codec<?> compositeOf(Type type) {
+    if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
+      return Codec.listOf(codecOf(list.getActualTypeArguments()[0]));
+    } else if (type instanceof ParameterizedType optional
+        && optional.getRawType() == Optional.class) {
+      return optionalOf(codecOf(optional.getActualTypeArguments()[0]));
+    } else if (type instanceof Class<?> record && record.isRecord()) {
+      return fieldsOf(record);
+    } else if (type instanceof Class<?> sealed && sealed.isSealed()) {
+      return choiceOf(sealed);
     }
-    return (Codec<T>)
-        switch (type) {
-          case ParameterizedType list when list.getRawType() == List.class ->
-              Codec.listOf(codecOf(list.getActualTypeArguments()[0]));
-          case ParameterizedType optional when optional.getRawType() == Optional.class ->
-              optionalOf(codecOf(optional.getActualTypeArguments()[0]));
-          case Class<?> record when record.isRecord() -> fieldsOf(record);
-          case Class<?> sealed when sealed.isSealed() -> choiceOf(sealed);
-          default -> throw unsupported("no codec is known for " + type);
-        };
+    throw unsupported("no codec is known for " + type);
   }
 
   private static Type unboxed(Type type) {

@@ -9,7 +9,6 @@ import java.util.stream.LongStream;
 import tessera.api.Codec.Nothing;
 import tessera.api.TableReply.Stamp;
 import tessera.api.TableRequest.Get;
-import tessera.api.TableRequest.GetStamp;
 import tessera.api.TableRequest.NamedId;
 import tessera.api.TableRequest.StampedId;
 import tessera.api.TableRequest.Update;
@@ -50,7 +49,7 @@ public final class ServedTable {
     this.maxStampedIds = maxStampedIds;
     named = ids(tables, table.name() + ".named-ids", Codec.STRING.as(NamedId::new, NamedId::name));
     stamped = ids(tables, table.name() + ".stamped-ids", STAMPED);
-    Partitioner byIndex = (partition, _) -> (int) partition;
+    Partitioner byIndex = (partition, count) -> (int) partition;
     forgotten = tables.longs(table.name() + ".forgotten", byIndex, Merge.max());
   }
 
@@ -66,12 +65,7 @@ public final class ServedTable {
         serviceName(table.name()),
         TableRequest.CODEC,
         TableReply.CODEC,
-        request ->
-            switch (request) {
-              case Get get -> get.key();
-              case GetStamp _ -> 0;
-              case Update update -> placeOf(update.id());
-            },
+        ServedTable::placeOfRequest,
         Partitioner.hash(),
         new ServedTable(tables, table, maxStampedIds)::handle);
   }
@@ -89,15 +83,19 @@ public final class ServedTable {
         Codec.NOTHING,
         ServedTable::placeOf,
         Partitioner.hash(),
-        (one, _) -> one,
+        (one, other) -> one,
         Lifetime.JOB);
   }
 
+  private static long placeOfRequest(TableRequest request) {
+    if (request instanceof Update update) {
+      return placeOf(update.id());
+    }
+    return request instanceof Get get ? get.key() : 0;
+  }
+
   private static long placeOf(TableRequest.Id id) {
-    return switch (id) {
-      case NamedId named -> Codec.STRING.hash(named.name());
-      case StampedId stamped -> stamped.nonce();
-    };
+    return id instanceof NamedId named ? Codec.STRING.hash(named.name()) : ((StampedId) id).nonce();
   }
 
   private List<TableReply> handle(Partition partition, List<TableRequest> requests) {
@@ -111,15 +109,16 @@ public final class ServedTable {
     Set<TableRequest.Id> merged = new HashSet<>();
     List<TableReply> replies = new ArrayList<>();
     for (TableRequest request : requests) {
-      replies.add(
-          switch (request) {
-            case Get(long key) ->
-                values.contains(key)
-                    ? new TableReply.Value(values.get(key))
-                    : new TableReply.Absent();
-            case GetStamp _ -> Stamp.ofRound(partition.round());
-            case Update update -> merge(partition, update, merged);
-          });
+      if (request instanceof Update update) {
+        replies.add(merge(partition, update, merged));
+      } else if (request instanceof Get get) {
+        replies.add(
+            values.contains(get.key())
+                ? new TableReply.Value(values.get(get.key()))
+                : new TableReply.Absent());
+      } else {
+        replies.add(Stamp.ofRound(partition.round()));
+      }
     }
     if (partition.of(stamped).size() > maxStampedIds) {
       forgetOlderHalf(partition);
@@ -133,10 +132,9 @@ public final class ServedTable {
     }
     boolean first =
         merged.add(update.id())
-            && switch (update.id()) {
-              case NamedId id -> remember(partition.of(named), id);
-              case StampedId id -> remember(partition.of(stamped), id);
-            };
+            && (update.id() instanceof NamedId name
+                ? remember(partition.of(named), name)
+                : remember(partition.of(stamped), (StampedId) update.id()));
     if (first) {
       partition.of(table).update(update.key(), update.value());
     }
@@ -160,12 +158,12 @@ public final class ServedTable {
   private void forgetOlderHalf(Partition partition) {
     ObjectTable.View<StampedId, Nothing> ids = partition.of(stamped);
     LongStream.Builder all = LongStream.builder();
-    ids.forEach((id, _) -> all.add(id.stamp()));
+    ids.forEach((id, nothing) -> all.add(id.stamp()));
     long[] stamps = all.build().toArray();
     Arrays.sort(stamps);
     long latest = stamps[stamps.length - 1 - maxStampedIds / 2];
     ids.forEach(
-        (id, _) -> {
+        (id, nothing) -> {
           if (id.stamp() <= latest) {
             ids.remove(id);
           }

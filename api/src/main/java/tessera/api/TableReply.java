@@ -36,23 +36,23 @@ public sealed interface TableReply {
 
     /** The stamp for an id made this much later, so that a burst is forgotten in its order. */
     public long after(long millis) {
-      return value + Math.clamp(millis, 0, (1 << ROUND_SHIFT) - 1);
+      return value + Math.max(0, Math.min(millis, (1 << ROUND_SHIFT) - 1));
     }
   }
 
   private static void write(TableReply reply, DataOutput out) throws IOException {
-    switch (reply) {
-      case Value(long value) -> {
-        out.writeByte(0);
-        out.writeLong(value);
-      }
-      case Absent _ -> out.writeByte(1);
-      case Saved _ -> out.writeByte(2);
-      case Expired _ -> out.writeByte(3);
-      case Stamp(long value) -> {
-        out.writeByte(4);
-        out.writeLong(value);
-      }
+    if (reply instanceof Value found) {
+      out.writeByte(0);
+      out.writeLong(found.value());
+    } else if (reply instanceof Absent) {
+      out.writeByte(1);
+    } else if (reply instanceof Saved) {
+      out.writeByte(2);
+    } else if (reply instanceof Expired) {
+      out.writeByte(3);
+    } else {
+      out.writeByte(4);
+      out.writeLong(((Stamp) reply).value());
     }
   }
 

@@ -36,24 +36,21 @@ public sealed interface TableRequest {
   record StampedId(long stamp, long nonce) implements Id {}
 
   private static void write(TableRequest request, DataOutput out) throws IOException {
-    switch (request) {
-      case Get(long key) -> {
-        out.writeByte(0);
-        out.writeLong(key);
+    if (request instanceof Get get) {
+      out.writeByte(0);
+      out.writeLong(get.key());
+    } else if (request instanceof Update update) {
+      out.writeByte(update.id() instanceof NamedId ? 1 : 2);
+      out.writeLong(update.key());
+      out.writeLong(update.value());
+      if (update.id() instanceof StampedId stamped) {
+        out.writeLong(stamped.stamp());
+        out.writeLong(stamped.nonce());
+      } else {
+        Codec.STRING.write(((NamedId) update.id()).name(), out);
       }
-      case GetStamp _ -> out.writeByte(3);
-      case Update(long key, long value, Id id) -> {
-        out.writeByte(id instanceof NamedId ? 1 : 2);
-        out.writeLong(key);
-        out.writeLong(value);
-        switch (id) {
-          case NamedId(String name) -> Codec.STRING.write(name, out);
-          case StampedId(long stamp, long nonce) -> {
-            out.writeLong(stamp);
-            out.writeLong(nonce);
-          }
-        }
-      }
+    } else {
+      out.writeByte(3);
     }
   }
 

@@ -116,7 +116,7 @@ public interface Tables {
 
   /** A kernel that takes no argument. */
   default Kernel<Codec.Nothing> kernel(String name, Consumer<Partition> body) {
-    return kernel(name, Codec.NOTHING, (partition, _) -> body.accept(partition));
+    return kernel(name, Codec.NOTHING, (partition, nothing) -> body.accept(partition));
   }
 
   /**

@@ -29,10 +29,10 @@ public record TopK<T>(Aggregate<List<T>> aggregate) {
     List<T> merged = kept instanceof ArrayList ? kept : new ArrayList<>(kept);
     for (T value : more) {
       if (merged.size() == k) {
-        if (order.compare(value, merged.getLast()) >= 0) {
+        if (order.compare(value, merged.get(k - 1)) >= 0) {
           break;
         }
-        merged.removeLast();
+        merged.remove(k - 1);
       }
       int found = Collections.binarySearch(merged, value, order);
       merged.add(found < 0 ? ~found : found, value);

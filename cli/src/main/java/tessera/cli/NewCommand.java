@@ -36,6 +36,7 @@ final class NewCommand implements Action {
           "tessera-simulation",
           "tessera-formats",
           "tessera-core",
+          "tessera-protocol",
           "slf4j-api");
 
   @Parameters(paramLabel = "DIR", description = "A new or empty directory. It names the project.")

@@ -21,7 +21,7 @@ import tessera.cli.run.ResumeCommand;
 import tessera.cli.run.RunCommand;
 import tessera.cli.run.TrainCommand;
 import tessera.core.metadata.Term;
-import tessera.core.wire.Frames;
+import tessera.protocol.Frames;
 
 /** The root command, and the list of those beneath it. */
 @Command(

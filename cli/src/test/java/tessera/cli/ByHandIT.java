@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.client.Client;
 import tessera.client.TableClient;
-import tessera.core.wire.Status;
 import tessera.net.cluster.FreePorts;
+import tessera.protocol.Status;
 
 /**
  * A cluster put together as on many machines: {@code cluster init}, and a command for each node.

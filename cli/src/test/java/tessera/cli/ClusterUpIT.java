@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.core.wire.Status;
+import tessera.protocol.Status;
 
 /** {@code cluster up} brings back a cluster of three controllers, with all that it had saved. */
 class ClusterUpIT {

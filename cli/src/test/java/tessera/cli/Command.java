@@ -47,6 +47,11 @@ record Command(Process process, Path outFile, Path errFile) {
         line.add(word.toString());
       }
     }
+    return startProgram(directory, line);
+  }
+
+  /** Starts any program in the directory. */
+  static Command startProgram(Path directory, List<String> line) {
     try {
       Path out = Files.createTempFile(directory, "stdout", "");
       Path err = Files.createTempFile(directory, "stderr", "");

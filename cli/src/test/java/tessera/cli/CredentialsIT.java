@@ -16,9 +16,9 @@ import org.junit.jupiter.api.io.TempDir;
 import tessera.client.Client;
 import tessera.client.RequestException;
 import tessera.client.TableClient;
-import tessera.core.wire.Identity;
-import tessera.core.wire.Status;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.Identity;
+import tessera.protocol.Status;
 
 /** Roles, revocation and renewal, on one cluster of real processes that serves throughout. */
 class CredentialsIT {

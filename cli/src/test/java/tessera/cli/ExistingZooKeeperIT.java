@@ -13,8 +13,8 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.core.wire.Status;
 import tessera.net.cluster.FreePorts;
+import tessera.protocol.Status;
 
 /** {@code --zookeeper}, against a stock ZooKeeper server in a process of its own. */
 class ExistingZooKeeperIT {

@@ -33,8 +33,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tessera.core.wire.Status;
 import tessera.net.cluster.FreePorts;
+import tessera.protocol.Status;
 
 /** The URLFrontier API's own stubs against real processes. */
 class FrontierIT {

@@ -24,8 +24,8 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tessera.core.wire.JobState;
-import tessera.core.wire.Status;
+import tessera.protocol.JobState;
+import tessera.protocol.Status;
 
 /**
  * Jobs exit, crash, fill their memory and hang, beside a job that serves. After each, that job must

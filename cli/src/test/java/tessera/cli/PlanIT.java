@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tessera.core.wire.Status;
+import tessera.protocol.Status;
 
 /** What {@code plan} foresees against what workers report while a job is held in a round. */
 class PlanIT {

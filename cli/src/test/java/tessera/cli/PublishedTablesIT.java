@@ -22,7 +22,7 @@ import tessera.client.Client;
 import tessera.client.PublishedTable;
 import tessera.client.RequestException;
 import tessera.client.TableSnapshot;
-import tessera.core.wire.Status;
+import tessera.protocol.Status;
 
 /**
  * Published tables, through the command line and the Java client, on one cluster of real processes.

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import tessera.core.wire.Status;
+import tessera.protocol.Status;
 
 /** Real processes die at known points, and the results are those of an undisturbed run. */
 class RecoveryIT {

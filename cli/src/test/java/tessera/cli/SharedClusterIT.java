@@ -20,9 +20,9 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tessera.core.wire.JobState;
-import tessera.core.wire.Status;
 import tessera.jobs.pagerank.PageRank;
+import tessera.protocol.JobState;
+import tessera.protocol.Status;
 
 /** Many jobs, some of them broken, on one cluster that outlasts them all. */
 class SharedClusterIT {

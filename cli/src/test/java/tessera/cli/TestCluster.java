@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import tessera.client.Client;
-import tessera.core.wire.Status;
+import tessera.protocol.Status;
 
 /** A cluster of real processes, from {@code cluster up} to {@code cluster down}. */
 final class TestCluster implements AutoCloseable {

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import tessera.core.wire.Frames;
+import tessera.protocol.Frames;
 
 /** This release beside another one, which is made by changing one file in its engine. */
 class VersionsIT {
@@ -30,7 +30,7 @@ class VersionsIT {
   @Test
   void nodesOfDifferentBuildsRefuseEachOtherAndBothSayWhy() throws Exception {
     Path changes = work.resolve("changes");
-    Path checksum = Files.createDirectories(changes.resolve("tessera/core/wire")).resolve("build");
+    Path checksum = Files.createDirectories(changes.resolve("tessera/protocol")).resolve("build");
     Files.writeString(checksum, Integer.toHexString(OTHER_BUILD).substring(1));
     Path other = releaseWith(changes);
     String refusal = "build %x of Tessera and this process runs %x; use one release";
@@ -81,7 +81,7 @@ class VersionsIT {
     try (Stream<Path> files = Files.list(Command.HOME.resolve("lib"))) {
       for (Path file : files.filter(each -> !each.toString().endsWith(".aot")).toList()) {
         Path copy = Files.copy(file, lib.resolve(file.getFileName()));
-        if (copy.getFileName().toString().startsWith("tessera-core")) {
+        if (copy.getFileName().toString().matches("tessera-(core|protocol).*")) {
           Tools.run("jar", "uf", copy, "-C", changes, ".");
         }
       }

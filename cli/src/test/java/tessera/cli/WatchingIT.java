@@ -12,7 +12,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import tessera.core.wire.Status;
+import tessera.protocol.Status;
 
 /** What an operator can see of a real cluster, in which a job is held up inside a kernel. */
 class WatchingIT {

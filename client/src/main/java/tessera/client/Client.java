@@ -1,5 +1,6 @@
 package tessera.client;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,15 +15,15 @@ import tessera.api.Codec;
 import tessera.api.ServedTable;
 import tessera.api.TableReply;
 import tessera.api.TableRequest;
-import tessera.core.spi.Network;
-import tessera.core.spi.Scheduler;
-import tessera.core.wire.JobSpec;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
-import tessera.core.wire.Status;
-import tessera.core.wire.TableInfo;
 import tessera.net.ClientProcess;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Status;
+import tessera.protocol.TableInfo;
+import tessera.protocol.spi.Network;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * A connection to a cluster. Safe for any number of threads.
@@ -76,7 +77,7 @@ public final class Client implements AutoCloseable {
             10,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("tessera-client").daemon().factory());
+            new DefaultThreadFactory("tessera-client", true));
     LeaderConnection leader = new LeaderConnection(cluster.controllers(), scheduler, network);
     return new Client(leader, callbacks, release, DEFAULT_TIMEOUT);
   }
@@ -184,7 +185,7 @@ public final class Client implements AutoCloseable {
 
   /** Any request, without waiting for its reply. */
   public CompletableFuture<Reply> send(Request request) {
-    return leader.ask(request, timeout).whenCompleteAsync((_, _) -> {}, callbacks);
+    return leader.ask(request, timeout).whenCompleteAsync((result, failure) -> {}, callbacks);
   }
 
   private Reply ask(Request request) {

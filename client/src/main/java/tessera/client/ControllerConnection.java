@@ -3,13 +3,13 @@ package tessera.client;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-import tessera.core.spi.Network;
-import tessera.core.spi.Scheduler;
-import tessera.core.wire.Frames;
-import tessera.core.wire.Message;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
-import tessera.core.wire.WireException;
+import tessera.protocol.Frames;
+import tessera.protocol.Message;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.WireException;
+import tessera.protocol.spi.Network;
+import tessera.protocol.spi.Scheduler;
 
 /** The connection to one controller, made again whenever it is needed. Belongs to the loop. */
 final class ControllerConnection implements Network.Receiver {

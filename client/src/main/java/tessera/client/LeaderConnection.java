@@ -12,10 +12,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import tessera.client.RequestException.Reason;
-import tessera.core.spi.Network;
-import tessera.core.spi.Scheduler;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.spi.Network;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * Whichever controller leads, for as long as anything is asked of it.
@@ -149,9 +149,9 @@ final class LeaderConnection implements ControllerConnection.Listener {
     strangers.remove(connection);
     PendingRequest pendingRequest = open.get(id);
     problems.remove(connection);
-    if (reply instanceof Reply.NotLeader(String problem)) {
-      if (!problem.isEmpty()) {
-        problems.put(connection, problem);
+    if (reply instanceof Reply.NotLeader standby) {
+      if (!standby.problem().isEmpty()) {
+        problems.put(connection, standby.problem());
       }
       broke(connection);
     } else if (id == ControllerConnection.PROBE) {

@@ -6,11 +6,11 @@ import java.util.Collection;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import tessera.client.RequestException.Reason;
-import tessera.core.wire.Failure;
-import tessera.core.wire.Frames;
-import tessera.core.wire.Message;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
+import tessera.protocol.Failure;
+import tessera.protocol.Frames;
+import tessera.protocol.Message;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
 
 /** One request, from when it is asked until it is settled, through however many copies. */
 final class PendingRequest {

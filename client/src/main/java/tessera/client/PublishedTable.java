@@ -6,8 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Row;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
 
 /**
  * A published table by its name. Each call reads a version that was the latest at some moment

@@ -8,8 +8,8 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Codec;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
 
 /**
  * Calls one {@link tessera.api.Service} of a running job. Safe for any number of threads.
@@ -52,7 +52,7 @@ public final class ServiceClient<Q, R> {
   }
 
   public CompletableFuture<R> call(Q request) {
-    return callAll(List.of(request)).thenApply(List::getFirst);
+    return callAll(List.of(request)).thenApply(replies -> replies.get(0));
   }
 
   /**
@@ -68,7 +68,7 @@ public final class ServiceClient<Q, R> {
     long bytes = 0;
     for (Q request : requests) {
       encoded.add(requestCodec.encode(request));
-      bytes += Request.Call.bytesOf(encoded.getLast());
+      bytes += Request.Call.bytesOf(encoded.get(encoded.size() - 1));
     }
     if (bytes > MAX_CALL_BYTES) {
       throw new IllegalArgumentException("a call of " + bytes + " bytes is over 8 MiB; split it");
@@ -105,7 +105,7 @@ public final class ServiceClient<Q, R> {
       return;
     }
     filling = null;
-    var _ =
+    var unused =
         leader
             .apply(new Request.Call(job, service, batch.requests))
             .whenComplete(

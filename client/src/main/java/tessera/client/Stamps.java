@@ -48,7 +48,7 @@ final class Stamps {
       if (latest != null) {
         long stamp = aged(latest);
         if (ageNanos > RENEWAL_NANOS) {
-          var _ = renew();
+          var unused = renew();
         }
         return CompletableFuture.completedFuture(stamp);
       }
@@ -56,8 +56,8 @@ final class Stamps {
     }
     waiting.acquireUninterruptibly();
     return awaited
-        .whenComplete((_, _) -> waiting.release())
-        .whenCompleteAsync((_, _) -> {}, callbacks)
+        .whenComplete((result, failure) -> waiting.release())
+        .whenCompleteAsync((result, failure) -> {}, callbacks)
         .thenApply(this::aged);
   }
 
@@ -67,14 +67,14 @@ final class Stamps {
     }
     CompletableFuture<TableReply.Stamp> answered = new CompletableFuture<>();
     renewal = answered;
-    var _ =
+    var unused =
         table
             .get()
             .thenApply(TableReply.Stamp.class::cast)
             .whenComplete(
                 (stamp, failure) -> {
                   renewed(stamp);
-                  var _ =
+                  var unusedRetry =
                       stamp != null
                           ? answered.complete(stamp)
                           : answered.completeExceptionally(failure);

@@ -40,8 +40,8 @@ public final class TableClient {
         .call(new TableRequest.Get(key))
         .thenApply(
             reply ->
-                reply instanceof TableReply.Value(long value)
-                    ? OptionalLong.of(value)
+                reply instanceof TableReply.Value found
+                    ? OptionalLong.of(found.value())
                     : OptionalLong.empty());
   }
 

@@ -11,12 +11,12 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tessera.api.Row;
-import tessera.core.published.EncodedRow;
-import tessera.core.published.KeyList;
-import tessera.core.published.TopRows;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
-import tessera.core.wire.TableInfo;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.TableInfo;
+import tessera.protocol.rows.EncodedRow;
+import tessera.protocol.rows.KeyList;
+import tessera.protocol.rows.TopRows;
 
 /**
  * One version of a published table. Once it is replaced or dropped, it stays readable for as long

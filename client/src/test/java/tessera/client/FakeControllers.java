@@ -11,13 +11,13 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import tessera.core.spi.Network;
-import tessera.core.spi.Scheduler;
-import tessera.core.wire.Frames;
-import tessera.core.wire.Identity;
-import tessera.core.wire.Message;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
+import tessera.protocol.Frames;
+import tessera.protocol.Identity;
+import tessera.protocol.Message;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.spi.Network;
+import tessera.protocol.spi.Scheduler;
 
 /** Scripted controllers on a clock that moves only when told to. One with no script is down. */
 final class FakeControllers implements Scheduler, Network {

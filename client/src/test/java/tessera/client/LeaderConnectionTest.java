@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Codec;
 import tessera.client.RequestException.Reason;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
 
 class LeaderConnectionTest {
   private static final Request CALL = new Request.Call("job", "service", List.of());

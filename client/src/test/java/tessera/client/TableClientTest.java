@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import tessera.api.TableReply;
 import tessera.api.TableRequest;
 import tessera.client.RequestException.Reason;
-import tessera.core.wire.Reply;
+import tessera.protocol.Reply;
 
 class TableClientTest {
   private final CompletableFuture<TableReply> stamp = new CompletableFuture<>();

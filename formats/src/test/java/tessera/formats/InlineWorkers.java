@@ -12,11 +12,11 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.core.step.InputTable;
 import tessera.core.step.InputTable.Loaded;
-import tessera.core.step.Placement;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
+import tessera.protocol.Placement;
 
 /** Some workers' shares of an input table, which take their steps in turn on the calling thread. */
 class InlineWorkers<T extends InputTable> implements Steps, TaskThreads, TaskThread {

@@ -5,10 +5,9 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tessera.core.spi.Scheduler;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * Frames from clients, waiting for the loop. Each is handed over only once the loop has dealt with
@@ -21,7 +20,7 @@ final class ClientInbox {
   private static final int OVERHEAD_BYTES = 32;
 
   private final Scheduler scheduler;
-  private final SequencedMap<Long, Deque<Queue>> turns = new LinkedHashMap<>();
+  private final Map<Long, Deque<Queue>> turns = new LinkedHashMap<>();
   private boolean delivering;
 
   ClientInbox(Scheduler scheduler) {
@@ -42,7 +41,7 @@ final class ClientInbox {
   }
 
   private synchronized @Nullable Runnable takeNext() {
-    Map.Entry<Long, Deque<Queue>> turn = turns.pollFirstEntry();
+    Map.Entry<Long, Deque<Queue>> turn = pollFirstTurn();
     delivering = turn != null;
     if (turn == null) {
       return null;
@@ -57,6 +56,14 @@ final class ClientInbox {
       turns.put(turn.getKey(), turn.getValue());
     }
     return () -> queue.receiver.accept(frame);
+  }
+
+  private Map.@Nullable Entry<Long, Deque<Queue>> pollFirstTurn() {
+    if (turns.isEmpty()) {
+      return null;
+    }
+    Long first = turns.keySet().iterator().next();
+    return Map.entry(first, Objects.requireNonNull(turns.remove(first)));
   }
 
   /** It has a place in the turns exactly while it has frames. */
@@ -80,7 +87,7 @@ final class ClientInbox {
     void add(byte[] frame) {
       synchronized (ClientInbox.this) {
         if (frames.isEmpty()) {
-          turns.computeIfAbsent(serial, _ -> new ArrayDeque<>()).add(this);
+          turns.computeIfAbsent(serial, absent -> new ArrayDeque<>()).add(this);
         }
         frames.add(frame);
         bytes += OVERHEAD_BYTES + frame.length;

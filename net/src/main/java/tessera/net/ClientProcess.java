@@ -2,9 +2,9 @@ package tessera.net;
 
 import java.io.IOException;
 import org.slf4j.LoggerFactory;
-import tessera.core.spi.Network;
-import tessera.core.spi.Scheduler;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.spi.Network;
+import tessera.protocol.spi.Scheduler;
 
 /** What a client needs to talk to a cluster: one daemon thread, and no port of its own. */
 public final class ClientProcess implements AutoCloseable {

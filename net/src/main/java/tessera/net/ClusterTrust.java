@@ -7,8 +7,8 @@ import java.time.Instant;
 import java.util.function.BiConsumer;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
-import tessera.core.wire.Identity;
 import tessera.net.cluster.Credentials;
+import tessera.protocol.Identity;
 
 /**
  * Trusts certificates that the cluster's authority signed. A server must be a node, and so must a
@@ -27,7 +27,7 @@ public final class ClusterTrust extends X509ExtendedTrustManager {
   }
 
   public static ClusterTrust ofNodes(Credentials credentials) {
-    return ofNodes(credentials, (_, _) -> {});
+    return ofNodes(credentials, (identity, problem) -> {});
   }
 
   /** Also tells of each blocking socket that it admits, so that it can be closed later. */
@@ -38,7 +38,7 @@ public final class ClusterTrust extends X509ExtendedTrustManager {
 
   /** Lets a revoked certificate finish the handshake, so that its holder can be told why not. */
   static ClusterTrust ofNodesAndClients(Credentials credentials) {
-    return new ClusterTrust(credentials, true, (_, _) -> {});
+    return new ClusterTrust(credentials, true, (identity, problem) -> {});
   }
 
   private Identity check(X509Certificate[] chain, boolean mustBeNode) throws CertificateException {

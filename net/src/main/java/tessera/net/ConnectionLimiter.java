@@ -75,7 +75,7 @@ public final class ConnectionLimiter {
     if (open.size() > maxConnections) {
       long now = nanoTime.getAsLong();
       evict(
-          worst(_ -> 1, usage -> now - usage.connection.lastUsedNanos()),
+          worst(usage -> 1, usage -> now - usage.connection.lastUsedNanos()),
           "there are over " + maxConnections + " connections, and it has the most");
     }
   }

@@ -50,7 +50,7 @@ final class DiskStatistics {
         busyMillis += fields[BUSY_MILLIS];
       }
       latest = devices.isEmpty() ? latest : new Totals(waitNanos(1_000_000 * busyMillis), bytes);
-    } catch (IOException | NumberFormatException | IndexOutOfBoundsException _) {
+    } catch (IOException | NumberFormatException | IndexOutOfBoundsException e) {
       // A device was removed, or this is not Linux as we know it. Disks then look idle.
     }
     return latest;
@@ -59,9 +59,9 @@ final class DiskStatistics {
   /** Unlike a device's own counter, pressure stall information includes a cgroup's throttling. */
   private long waitNanos(long busyNanos) {
     try {
-      String some = Files.readAllLines(pressure).getFirst();
+      String some = Files.readAllLines(pressure).get(0);
       return 1000 * Long.parseLong(some.substring(some.lastIndexOf('=') + 1));
-    } catch (IOException _) {
+    } catch (IOException e) {
       return busyNanos;
     }
   }
@@ -72,7 +72,7 @@ final class DiskStatistics {
       return all.filter(device -> Files.exists(device.resolve("device")))
           .map(device -> device.resolve("stat"))
           .toList();
-    } catch (IOException _) {
+    } catch (IOException e) {
       return List.of();
     }
   }

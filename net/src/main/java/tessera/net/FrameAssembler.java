@@ -5,7 +5,7 @@ import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
-import tessera.core.spi.Network;
+import tessera.protocol.spi.Network;
 
 /**
  * Cuts a stream into frames. A frame that arrives whole is handed over in place, and any other is

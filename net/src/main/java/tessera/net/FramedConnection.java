@@ -21,10 +21,10 @@ import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.spi.Network;
-import tessera.core.wire.Identity;
-import tessera.core.wire.Request;
-import tessera.core.wire.Role;
+import tessera.protocol.Identity;
+import tessera.protocol.Request;
+import tessera.protocol.Role;
+import tessera.protocol.spi.Network;
 
 /**
  * One end of a connection: opening, then open once the peer's certificate is accepted, then closed.
@@ -169,7 +169,7 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
         () -> {
           Channel socket = channel;
           if (socket != null && socket.isOpen()) {
-            var _ = socket.pipeline().firstContext().close();
+            var unused = socket.pipeline().firstContext().close();
           }
           end();
         });
@@ -188,7 +188,7 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
   public void handlerAdded(ChannelHandlerContext context) {
     channel = context.channel();
     if (closed) {
-      var _ = context.close();
+      var unused = context.close();
     } else if (!dialled) {
       client = ((InetSocketAddress) context.channel().remoteAddress()).getHostString();
       all.handshakes.add(this);
@@ -360,7 +360,7 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
     long bytes = 0;
     for (ByteBuf segment; bytes < limitBytes && (segment = outgoing.poll()) != null; ) {
       bytes += segment.readableBytes();
-      var _ = socket.write(segment, socket.voidPromise());
+      var unused = socket.write(segment, socket.voidPromise());
     }
     socket.flush();
     return bytes >= limitBytes;
@@ -375,7 +375,7 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
     all.remove(this);
     Channel socket = channel;
     if (socket != null) {
-      var _ = socket.close();
+      var unused = socket.close();
     }
     // Later, because a failed write can bring us here from within the receiver's own call.
     onLoop(

@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.spi.MachineCounters;
-import tessera.core.spi.Scheduler;
+import tessera.protocol.spi.MachineCounters;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * Real time and threads. The loop is a Netty event loop, so on a machine with one core a frame is
@@ -56,7 +56,7 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
 
   /** Netty's own code can run out of memory too, and its thread then ends with only a warning. */
   void watch(EventExecutor thread) {
-    var _ =
+    var unused =
         thread
             .terminationFuture()
             .addListener(
@@ -88,7 +88,7 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   @Override
   public void schedule(Duration delay, Runnable action) {
     try {
-      var _ = loop.schedule(() -> run(action), delay.toNanos(), TimeUnit.NANOSECONDS);
+      var unused = loop.schedule(() -> run(action), delay.toNanos(), TimeUnit.NANOSECONDS);
     } catch (RejectedExecutionException e) {
       LOG.debug("dropped an action scheduled after closing");
     }
@@ -149,7 +149,7 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   @Override
   public void close() {
     tasks.shutdown();
-    var _ = loop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    var unused = loop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 
   private static final class TaskThread extends Thread {

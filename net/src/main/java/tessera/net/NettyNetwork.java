@@ -19,9 +19,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
-import tessera.core.spi.Network;
-import tessera.core.wire.Identity;
 import tessera.net.cluster.Address;
+import tessera.protocol.Identity;
+import tessera.protocol.spi.Network;
 
 /** Frames over TCP and mutual TLS. */
 public final class NettyNetwork implements Network, AutoCloseable {
@@ -51,7 +51,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   public void admitClients() {
     admitsClients = true;
     long period = ConnectionLimiter.PERIOD_MILLIS;
-    var _ =
+    var unused =
         loops.scheduleWithFixedDelay(
             connections.clients::enforce, period, period, TimeUnit.MILLISECONDS);
   }
@@ -130,9 +130,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private void dial(EventLoop loop, FramedConnection connection, InetSocketAddress remote) {
     connection.onLoop(
         () -> {
-          var _ =
+          var unused =
               Transport.dialler(loop)
-                  .handler(pipeline(tls.client(), _ -> connection))
+                  .handler(pipeline(tls.client(), socket -> connection))
                   .connect(remote)
                   .addListener(
                       attempt -> {
@@ -168,10 +168,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
     connections.close();
     Channel bound = listener;
     if (bound != null) {
-      var _ = bound.close();
+      var unused = bound.close();
     }
     if (!loops.equals(scheduler.loop())) {
-      var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+      var unused = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
   }
 }

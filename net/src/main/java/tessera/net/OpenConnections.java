@@ -12,9 +12,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.spi.Scheduler;
-import tessera.core.wire.Identity;
 import tessera.net.cluster.Credentials;
+import tessera.protocol.Identity;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * What applies to all of one network's connections: the limits on those that are not from nodes,
@@ -129,7 +129,7 @@ final class OpenConnections {
         nextWarning = now.plus(WARNING_GAP);
         LOG.warn(refusal.orElse("the credentials in use expire at " + own.expiry()));
       }
-    } catch (OutOfMemoryError _) {
+    } catch (OutOfMemoryError e) {
       // In an executor, the job may have filled the heap. The next check tries again.
     } finally {
       reloading.set(false);

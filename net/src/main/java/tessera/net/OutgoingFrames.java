@@ -75,7 +75,7 @@ final class OutgoingFrames {
     if (last != null && last.writableBytes() >= neededBytes) {
       return last;
     }
-    int size = Math.clamp(wantedBytes, SMALLEST_SEGMENT_BYTES, LARGEST_SEGMENT_BYTES);
+    int size = (int) Math.max(SMALLEST_SEGMENT_BYTES, Math.min(wantedBytes, LARGEST_SEGMENT_BYTES));
     ByteBuf segment = Transport.BUFFERS.directBuffer(size, size);
     bytes += size;
     segments.add(segment);

@@ -7,7 +7,7 @@ import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Set;
-import tessera.core.spi.Scheduler;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * Compares the processor time that a process's tasks ask for with what it gets. Lives on the loop.
@@ -75,7 +75,7 @@ final class ProcessorDemand {
     long[] ids =
         taskThreads.stream()
             .filter(thread -> thread.getState() == Thread.State.RUNNABLE)
-            .mapToLong(Thread::threadId)
+            .mapToLong(Thread::getId)
             .toArray();
     if (ids.length == 0) {
       return 0;

@@ -27,13 +27,13 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.core.spi.Network;
-import tessera.core.wire.Role;
 import tessera.net.cluster.Address;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.Credentials;
 import tessera.net.cluster.FreePorts;
 import tessera.net.cluster.KeyMaterial;
+import tessera.protocol.Role;
+import tessera.protocol.spi.Network;
 
 @Timeout(120)
 class NettyNetworkTest {

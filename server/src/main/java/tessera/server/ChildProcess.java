@@ -11,9 +11,6 @@ import tessera.core.process.ChildEndpoint;
 import tessera.core.spi.Environment;
 import tessera.core.spi.JobLoader;
 import tessera.core.spi.Launcher;
-import tessera.core.spi.Network;
-import tessera.core.wire.JobSpec;
-import tessera.core.wire.Wire;
 import tessera.core.worker.executor.ExecutorNode;
 import tessera.formats.Storage;
 import tessera.net.LoopScheduler;
@@ -22,6 +19,9 @@ import tessera.net.Tls;
 import tessera.net.cluster.Address;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.PortRange;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Wire;
+import tessera.protocol.spi.Network;
 import tessera.server.child.ParentPipe;
 
 /** A driver, an executor or a sidecar on real threads, sockets and disks. */

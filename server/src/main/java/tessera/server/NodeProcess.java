@@ -7,14 +7,14 @@ import org.slf4j.LoggerFactory;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.Launcher;
-import tessera.core.spi.Network;
-import tessera.core.spi.Scheduler;
 import tessera.formats.Storage;
 import tessera.net.LoopScheduler;
 import tessera.net.NettyNetwork;
 import tessera.net.Tls;
 import tessera.net.cluster.Address;
 import tessera.net.cluster.Credentials;
+import tessera.protocol.spi.Network;
+import tessera.protocol.spi.Scheduler;
 import tessera.server.child.JvmLauncher;
 
 /**

@@ -1,7 +1,7 @@
 package tessera.server;
 
-import tessera.core.wire.JobSpec;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.JobSpec;
 
 /**
  * Serves a job's outside clients in a protocol of its own, in a process beside each controller. It

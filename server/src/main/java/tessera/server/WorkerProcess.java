@@ -12,13 +12,13 @@ import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
 import tessera.core.spi.Environment;
 import tessera.core.spi.Launcher;
-import tessera.core.wire.Member;
 import tessera.core.worker.WorkerNode;
 import tessera.core.worker.WorkerSettings;
 import tessera.net.cluster.Address;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.ControllerPorts;
 import tessera.net.cluster.PortRange;
+import tessera.protocol.Member;
 
 /** A worker on real threads, sockets and disks. */
 public final class WorkerProcess extends NodeProcess {

@@ -19,13 +19,13 @@ import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tessera.core.wire.Role;
 import tessera.net.ClusterKey;
 import tessera.net.ClusterTrust;
 import tessera.net.cluster.Address;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.ControllerPorts;
 import tessera.net.cluster.Credentials;
+import tessera.protocol.Role;
 import tessera.server.Keepers.Keeper;
 
 /** The metadata store in real processes that are killed, paused, and given back old disks. */

@@ -4,8 +4,8 @@ import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
-import tessera.core.wire.Failure;
-import tessera.core.wire.JobState;
+import tessera.protocol.Failure;
+import tessera.protocol.JobState;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.Submission;
 import tessera.simulation.fault.Damage;

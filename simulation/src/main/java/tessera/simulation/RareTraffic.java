@@ -1,9 +1,9 @@
 package tessera.simulation;
 
 import java.nio.ByteBuffer;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.Frames;
-import tessera.core.wire.Message;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.Frames;
+import tessera.protocol.Message;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;

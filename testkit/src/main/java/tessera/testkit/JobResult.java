@@ -9,7 +9,7 @@ import java.util.NoSuchElementException;
 import java.util.SortedMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import tessera.core.wire.Event;
+import tessera.protocol.Event;
 import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.invariant.Lines;
 

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.Job;
 import tessera.api.PublishedInput;
-import tessera.core.wire.Failure;
+import tessera.protocol.Failure;
 import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.world.World;
 

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import tessera.api.Job;
 import tessera.api.Output;
-import tessera.core.wire.JobSpec;
+import tessera.protocol.JobSpec;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.cluster.Submission;

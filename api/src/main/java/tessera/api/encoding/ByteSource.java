@@ -62,7 +62,7 @@ public final class ByteSource extends InputStream implements DataInput {
 
   @Override
   public int skipBytes(int most) {
-    int count = Math.clamp(most, 0, available());
+    int count = (int) Math.max(0, Math.min(most, available()));
     at += count;
     return count;
   }

@@ -26,11 +26,11 @@ import tessera.core.kernel.output.WrittenParts;
 import tessera.core.kernel.view.IllegalCall;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.spi.FileStore;
-import tessera.core.step.Placement;
 import tessera.core.step.TaskThread;
 import tessera.core.table.OwnedTables;
 import tessera.core.table.access.ThreadContext;
 import tessera.formats.Storage;
+import tessera.protocol.Placement;
 
 /**
  * The time to write one line of PageRank's output, with ids and ranks as among three billion

@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.core.job.OptionListing;
-import tessera.core.wire.Frames;
+import tessera.protocol.Frames;
 
 /** How {@code run} and {@code plan} name a job: by its name or its jar, and then its options. */
 public final class JobChoice {

@@ -13,8 +13,8 @@ import java.util.concurrent.locks.LockSupport;
 import tessera.cli.command.CommandFailure;
 import tessera.client.Client;
 import tessera.client.RequestException;
-import tessera.core.wire.Status;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.Status;
 
 /** Starts whichever processes of a local cluster are missing, until the leader lists them all. */
 final class ClusterStartup {

@@ -14,10 +14,10 @@ import tessera.cli.operate.StatusJson;
 import tessera.cli.operate.StatusText;
 import tessera.client.Client;
 import tessera.client.RequestException;
-import tessera.core.wire.Identity;
-import tessera.core.wire.Json;
 import tessera.net.cluster.Authority.Grant;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.Identity;
+import tessera.protocol.Json;
 
 /** {@code tessera cluster credentials}. */
 @Command(

@@ -10,9 +10,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.TypeConversionException;
 import tessera.cli.command.Action;
-import tessera.core.wire.Identity;
-import tessera.core.wire.Role;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.Identity;
+import tessera.protocol.Role;
 
 /** {@code tessera cluster grant}. */
 @Command(

@@ -6,9 +6,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import tessera.cli.command.Action;
-import tessera.core.wire.Identity;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.KeyMaterial;
+import tessera.protocol.Identity;
 
 /** {@code tessera cluster renew}. */
 @Command(

@@ -15,9 +15,9 @@ import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.client.Client;
 import tessera.client.RequestException;
-import tessera.core.wire.JobState;
 import tessera.formats.Storage;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.JobState;
 
 /**
  * Local processes for one job, removed afterwards with all their state.

@@ -11,8 +11,8 @@ import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
-import tessera.core.wire.Status;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.Status;
 
 /** {@code tessera cluster up}. */
 @Command(

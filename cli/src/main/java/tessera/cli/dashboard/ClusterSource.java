@@ -1,9 +1,9 @@
 package tessera.cli.dashboard;
 
 import java.util.List;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Status;
-import tessera.core.wire.TableInfo;
+import tessera.protocol.Reply;
+import tessera.protocol.Status;
+import tessera.protocol.TableInfo;
 
 /** Where a dashboard learns of the cluster. Each method throws if no leader answers. */
 interface ClusterSource {

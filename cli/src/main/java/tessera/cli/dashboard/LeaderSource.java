@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tessera.client.Client;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
-import tessera.core.wire.Status;
-import tessera.core.wire.TableInfo;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Status;
+import tessera.protocol.TableInfo;
 
 /**
  * Asks whichever controller leads, so that a standby shows the same. It asks only while somebody is

@@ -7,12 +7,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import tessera.cli.operate.StatusJson;
-import tessera.core.wire.Event;
-import tessera.core.wire.Identity;
-import tessera.core.wire.JobState;
-import tessera.core.wire.Message.JobProgress;
-import tessera.core.wire.Message.Timing;
-import tessera.core.wire.Status;
+import tessera.protocol.Event;
+import tessera.protocol.Identity;
+import tessera.protocol.JobState;
+import tessera.protocol.Message.JobProgress;
+import tessera.protocol.Message.Timing;
+import tessera.protocol.Status;
 
 /** A cluster's status in Prometheus' text format. Every controller gives the whole cluster's. */
 final class Metrics {

@@ -9,12 +9,12 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import tessera.cli.operate.StatusJson;
 import tessera.cli.operate.StatusText;
-import tessera.core.step.HotKey;
-import tessera.core.wire.Json;
-import tessera.core.wire.Message.JobProgress;
-import tessera.core.wire.Message.Timing;
-import tessera.core.wire.Status;
-import tessera.core.wire.TableInfo;
+import tessera.protocol.HotKey;
+import tessera.protocol.Json;
+import tessera.protocol.Message.JobProgress;
+import tessera.protocol.Message.Timing;
+import tessera.protocol.Status;
+import tessera.protocol.TableInfo;
 
 /** What the page shows of a cluster at this moment, and of one job in detail. */
 final class Overview {

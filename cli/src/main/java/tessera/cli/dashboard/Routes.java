@@ -13,10 +13,10 @@ import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.client.RequestException;
 import tessera.core.task.FairQuota;
-import tessera.core.wire.Event;
-import tessera.core.wire.Failure;
-import tessera.core.wire.Json;
-import tessera.core.wire.Reply;
+import tessera.protocol.Event;
+import tessera.protocol.Failure;
+import tessera.protocol.Json;
+import tessera.protocol.Reply;
 
 /** What is at each of the dashboard's paths. Nothing here changes anything. */
 final class Routes implements HttpHandler {

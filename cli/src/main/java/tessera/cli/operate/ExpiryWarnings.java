@@ -9,10 +9,10 @@ import java.util.Map;
 import java.util.Optional;
 import tessera.client.Client;
 import tessera.client.RequestException;
-import tessera.core.wire.Identity;
-import tessera.core.wire.Status;
 import tessera.net.cluster.Authority;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.Identity;
+import tessera.protocol.Status;
 
 /** What {@code status} says of credentials that will expire within a month. */
 final class ExpiryWarnings {

@@ -16,9 +16,9 @@ import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
 import tessera.cli.command.Numbers;
 import tessera.client.Client;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
-import tessera.core.wire.Status;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Status;
 
 /** {@code tessera logs}. */
 @Command(

@@ -20,8 +20,8 @@ import tessera.cli.operate.TableCommand.Connection;
 import tessera.client.Client;
 import tessera.client.TableSnapshot;
 import tessera.core.job.Arguments;
-import tessera.core.wire.Json;
-import tessera.core.wire.TableInfo;
+import tessera.protocol.Json;
+import tessera.protocol.TableInfo;
 
 /** The subcommands of {@code tessera table} for published tables. */
 final class PublishedTableCommands {

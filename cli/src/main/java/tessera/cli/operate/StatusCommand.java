@@ -12,8 +12,8 @@ import tessera.cli.command.ClusterOption;
 import tessera.cli.command.Numbers;
 import tessera.cli.command.Token;
 import tessera.client.Client;
-import tessera.core.wire.Status;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.Status;
 
 /** {@code tessera status}. */
 @Command(

@@ -3,9 +3,9 @@ package tessera.cli.operate;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
-import tessera.core.wire.Identity;
-import tessera.core.wire.Json;
-import tessera.core.wire.Status;
+import tessera.protocol.Identity;
+import tessera.protocol.Json;
+import tessera.protocol.Status;
 
 /** A cluster's status for scripts. Fields may be added, but none may change. */
 public final class StatusJson {

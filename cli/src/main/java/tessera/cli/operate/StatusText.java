@@ -7,8 +7,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tessera.cli.command.Numbers;
-import tessera.core.step.Activity;
-import tessera.core.wire.Status;
+import tessera.protocol.Activity;
+import tessera.protocol.Status;
 
 /** A cluster's status for people. */
 public final class StatusText {

@@ -4,7 +4,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.StringJoiner;
 import tessera.cli.command.Numbers;
-import tessera.core.wire.Json;
+import tessera.protocol.Json;
 
 /** What {@code plan} prints about so many workers, each with a heap of this size. */
 record PlanText(Sizing sizing, int workers, long heapBytes) {

@@ -14,8 +14,8 @@ import picocli.CommandLine.Option;
 import tessera.cli.cluster.ThrowawayCluster;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
-import tessera.core.wire.Event;
-import tessera.core.wire.JobSpec;
+import tessera.protocol.Event;
+import tessera.protocol.JobSpec;
 
 /** {@code tessera demo}. */
 @Command(

@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tessera.api.BadInputException;
-import tessera.core.wire.Event;
+import tessera.protocol.Event;
 
 /** The {@code --events} option, and the file that it names. */
 final class EventsFile {

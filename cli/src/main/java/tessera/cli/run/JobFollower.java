@@ -12,11 +12,11 @@ import tessera.cli.command.Exit;
 import tessera.cli.operate.StatusText;
 import tessera.client.Client;
 import tessera.client.RequestException;
-import tessera.core.wire.Event;
-import tessera.core.wire.Failure;
-import tessera.core.wire.JobSpec;
-import tessera.core.wire.Reply;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.Event;
+import tessera.protocol.Failure;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Reply;
 
 /** Follows a job to its end, through changes of leader and restarts of the whole cluster. */
 final class JobFollower {

@@ -9,7 +9,7 @@ import tessera.cli.bundled.JobChoice;
 import tessera.cli.command.Numbers;
 import tessera.core.job.Arguments;
 import tessera.core.job.Declarations;
-import tessera.core.wire.JobSpec;
+import tessera.protocol.JobSpec;
 import tessera.server.WorkerMemory;
 
 /** The options that say what a job is, wherever it runs. */

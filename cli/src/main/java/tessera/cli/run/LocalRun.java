@@ -12,11 +12,11 @@ import tessera.cli.command.CommandFailure;
 import tessera.cli.command.Exit;
 import tessera.client.Client;
 import tessera.client.RequestException;
-import tessera.core.wire.Event;
-import tessera.core.wire.JobSpec;
-import tessera.core.wire.JobState;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
+import tessera.protocol.Event;
+import tessera.protocol.JobSpec;
+import tessera.protocol.JobState;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
 
 /** One job on a throw-away cluster, which is gone afterwards however the job or command ends. */
 final class LocalRun {

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import tessera.cli.command.Numbers;
-import tessera.core.wire.Event;
-import tessera.core.wire.Status;
+import tessera.protocol.Event;
+import tessera.protocol.Status;
 
 /**
  * A job's events and progress for a person to read. A terminal shows the current step and the

@@ -10,10 +10,10 @@ import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
 import tessera.cli.command.CommandFailure;
 import tessera.client.Client;
-import tessera.core.wire.Failure;
-import tessera.core.wire.JobState;
-import tessera.core.wire.Reply;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.Failure;
+import tessera.protocol.JobState;
+import tessera.protocol.Reply;
 
 /** {@code tessera resume}. */
 @Command(

@@ -21,10 +21,10 @@ import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
 import tessera.client.Client;
 import tessera.client.RequestException;
-import tessera.core.wire.JobSpec;
-import tessera.core.wire.Status;
 import tessera.frontier.grpc.FrontierPort;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Status;
 
 /** {@code tessera run}. */
 @Command(

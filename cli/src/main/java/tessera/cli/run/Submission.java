@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 import tessera.core.job.Arguments;
-import tessera.core.wire.JobSpec;
 import tessera.frontier.Endpoint;
 import tessera.frontier.Frontier;
+import tessera.protocol.JobSpec;
 
 /** A {@link JobSpec} but for what depends on the cluster. */
 record Submission(

@@ -78,6 +78,7 @@
             <element>${tessera.lib}/tessera-simulation.jar</element>
             <element>${tessera.lib}/tessera-formats.jar</element>
             <element>${tessera.lib}/tessera-core.jar</element>
+            <element>${tessera.lib}/tessera-protocol.jar</element>
             <element>${tessera.lib}/slf4j-api.jar</element>
           </additionalClasspathElements>
         </configuration>

@@ -15,11 +15,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import tessera.cli.Browser;
-import tessera.core.wire.JobState;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Status;
-import tessera.core.wire.TableInfo;
 import tessera.net.cluster.Address;
+import tessera.protocol.JobState;
+import tessera.protocol.Reply;
+import tessera.protocol.Status;
+import tessera.protocol.TableInfo;
 
 /** The server and the page, on a made-up cluster. */
 class DashboardTest {

@@ -7,19 +7,19 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import tessera.core.step.Activity;
-import tessera.core.step.HotKey;
-import tessera.core.wire.Event;
-import tessera.core.wire.Event.Field;
-import tessera.core.wire.Health;
-import tessera.core.wire.Identity;
-import tessera.core.wire.JobState;
-import tessera.core.wire.Member;
-import tessera.core.wire.Message;
-import tessera.core.wire.Processes;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Status;
-import tessera.core.wire.TableInfo;
+import tessera.protocol.Activity;
+import tessera.protocol.Event;
+import tessera.protocol.Event.Field;
+import tessera.protocol.Health;
+import tessera.protocol.HotKey;
+import tessera.protocol.Identity;
+import tessera.protocol.JobState;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
+import tessera.protocol.Processes;
+import tessera.protocol.Reply;
+import tessera.protocol.Status;
+import tessera.protocol.TableInfo;
 
 /** A made-up cluster: one worker is slow, one is drained, and one key is out to do harm. */
 final class ThousandWorkers implements ClusterSource {

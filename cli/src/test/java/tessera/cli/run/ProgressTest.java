@@ -8,9 +8,9 @@ import java.io.PrintStream;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import tessera.core.wire.Event;
-import tessera.core.wire.Event.Field;
-import tessera.core.wire.Status;
+import tessera.protocol.Event;
+import tessera.protocol.Event.Field;
+import tessera.protocol.Status;
 
 class ProgressTest {
   @Test

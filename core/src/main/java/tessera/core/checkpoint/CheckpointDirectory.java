@@ -7,9 +7,9 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import tessera.core.spi.FileStore;
-import tessera.core.wire.CheckpointFileName;
-import tessera.core.wire.JobSpec;
-import tessera.core.wire.Payload;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Payload;
 
 /** One job's checkpoint files, on a worker's disk or in shared storage. Methods block. */
 public record CheckpointDirectory(FileStore files, String location) {

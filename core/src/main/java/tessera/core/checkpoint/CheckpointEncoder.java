@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 import tessera.core.step.Snapshot;
-import tessera.core.wire.EpochMessage.ChainChange;
-import tessera.core.wire.Payload;
+import tessera.protocol.EpochMessage.ChainChange;
+import tessera.protocol.Payload;
 
 /**
  * Lays snapshots end to end as the segments of a checkpoint file, and cuts that into rows of

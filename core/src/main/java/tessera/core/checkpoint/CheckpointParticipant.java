@@ -9,16 +9,16 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tessera.core.shuffle.EpochContext;
-import tessera.core.spi.Scheduler;
 import tessera.core.step.Snapshot;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
-import tessera.core.wire.CheckpointFileName;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.EpochMessage.CheckpointFileReport;
-import tessera.core.wire.Failure;
-import tessera.core.wire.Payload;
-import tessera.core.wire.Wire;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.EpochMessage.CheckpointFileReport;
+import tessera.protocol.Failure;
+import tessera.protocol.Payload;
+import tessera.protocol.Wire;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * One worker's part in an epoch's checkpoints: it writes its checkpoint file in the background, and

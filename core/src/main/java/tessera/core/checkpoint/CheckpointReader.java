@@ -19,9 +19,9 @@ import tessera.core.shuffle.EpochContext;
 import tessera.core.shuffle.Grid;
 import tessera.core.spi.FileStore;
 import tessera.core.task.Scope;
-import tessera.core.wire.Member;
-import tessera.core.wire.Payload;
-import tessera.core.wire.Plan;
+import tessera.protocol.Member;
+import tessera.protocol.Payload;
+import tessera.protocol.Plan;
 
 /**
  * Reads checkpoint files wherever they are, for one worker: on its own disk, in shared storage or

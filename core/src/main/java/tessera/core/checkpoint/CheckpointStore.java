@@ -9,13 +9,13 @@ import org.slf4j.LoggerFactory;
 import tessera.core.rpc.Peers;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
-import tessera.core.spi.Network.Connection;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
-import tessera.core.wire.CheckpointFileName;
-import tessera.core.wire.Message;
-import tessera.core.wire.Payload;
-import tessera.core.wire.Plan;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.Message;
+import tessera.protocol.Payload;
+import tessera.protocol.Plan;
+import tessera.protocol.spi.Network.Connection;
 
 /**
  * The checkpoint files on one worker's disk. It hands them to whoever asks, in or out of an epoch,

@@ -10,14 +10,14 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.spi.Scheduler;
 import tessera.core.step.Snapshot;
 import tessera.core.task.Scope;
-import tessera.core.wire.CheckpointFileName;
-import tessera.core.wire.EpochMessage.ChainChange;
-import tessera.core.wire.EpochMessage.CheckpointFileReport;
-import tessera.core.wire.Payload;
-import tessera.core.wire.Plan;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.EpochMessage.ChainChange;
+import tessera.protocol.EpochMessage.CheckpointFileReport;
+import tessera.protocol.Payload;
+import tessera.protocol.Plan;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * One attempt at making a checkpoint file durable, on the saving task. The checkpoint file has a

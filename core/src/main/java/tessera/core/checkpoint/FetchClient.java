@@ -13,11 +13,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import tessera.core.rpc.Peers;
-import tessera.core.spi.Scheduler;
 import tessera.core.task.Ticks;
-import tessera.core.wire.CheckpointFileName;
-import tessera.core.wire.Message;
-import tessera.core.wire.Payload;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.Message;
+import tessera.protocol.Payload;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * One worker's requests for bytes from other workers' disks. They belong to no epoch's streams,

@@ -1,8 +1,8 @@
 package tessera.core.checkpoint;
 
 import java.util.List;
-import tessera.core.wire.CheckpointFileName;
-import tessera.core.wire.Payload;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.Payload;
 
 /** Part of the file that one holder has of a checkpoint file, to be read in chunks of one size. */
 record FileRange(CheckpointFileName checkpointFile, long offset, long bytes, int chunkBytes) {

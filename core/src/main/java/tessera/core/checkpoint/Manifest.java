@@ -12,8 +12,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
-import tessera.core.wire.CheckpointFileName;
-import tessera.core.wire.EpochMessage;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.EpochMessage;
 
 /**
  * A checkpoint: where every partition's bytes are, and where the program stood.

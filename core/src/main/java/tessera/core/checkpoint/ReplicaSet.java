@@ -10,7 +10,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.core.shuffle.Grid;
-import tessera.core.wire.Member;
+import tessera.protocol.Member;
 
 /**
  * The workers on whose disks one worker's checkpoint files go, itself first. They come from small

@@ -13,11 +13,11 @@ import tessera.core.shuffle.EpochContext;
 import tessera.core.spi.FileStore;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
-import tessera.core.wire.CheckpointFileName;
-import tessera.core.wire.EpochMessage.Append;
-import tessera.core.wire.EpochMessage.Appended;
-import tessera.core.wire.Payload;
-import tessera.core.wire.Plan;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.EpochMessage.Append;
+import tessera.protocol.EpochMessage.Appended;
+import tessera.protocol.Payload;
+import tessera.protocol.Plan;
 
 /**
  * Writes copies of checkpoint files for one epoch: this worker's to wherever they go, and its

@@ -11,15 +11,15 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import tessera.core.spi.FileStore;
-import tessera.core.spi.Scheduler;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
-import tessera.core.wire.CheckpointFileName;
-import tessera.core.wire.Message.ReplicaReport;
-import tessera.core.wire.Message.ReplicaReport.Outcome;
-import tessera.core.wire.Message.ReplicaTask;
-import tessera.core.wire.Payload;
-import tessera.core.wire.Wire;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.Message.ReplicaReport;
+import tessera.protocol.Message.ReplicaReport.Outcome;
+import tessera.protocol.Message.ReplicaTask;
+import tessera.protocol.Payload;
+import tessera.protocol.Wire;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * A worker's part in {@link tessera.core.coordinator.checkpoint.Rereplication}: it copies

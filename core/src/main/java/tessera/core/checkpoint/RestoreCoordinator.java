@@ -8,9 +8,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import tessera.core.step.Placement;
-import tessera.core.wire.CheckpointFileName;
-import tessera.core.wire.Wire;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
 
 /** The controller's side of the step that fills every worker's tables from a checkpoint. */
 public final class RestoreCoordinator {

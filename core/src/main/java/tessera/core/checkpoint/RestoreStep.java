@@ -16,8 +16,8 @@ import tessera.core.shuffle.EpochContext;
 import tessera.core.step.Step;
 import tessera.core.step.TableState;
 import tessera.core.step.TaskThreads;
-import tessera.core.wire.CheckpointFileName;
-import tessera.core.wire.Wire;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.Wire;
 
 /**
  * One worker's part in a restore: it finds each segment of its chains, and applies them in order.

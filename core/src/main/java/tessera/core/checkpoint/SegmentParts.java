@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import tessera.core.checkpoint.Manifest.Segment;
-import tessera.core.wire.Payload;
+import tessera.protocol.Payload;
 
 /**
  * Cuts a segment that may not fit a worker's small heap into parts with checksums of their own, so

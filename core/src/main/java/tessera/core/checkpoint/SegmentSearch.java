@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import tessera.core.checkpoint.RestoreCoordinator.BadCopy;
-import tessera.core.wire.Payload;
+import tessera.protocol.Payload;
 
 /**
  * The search for one segment among its checkpoint file's holders. It comes from the first copy that

@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import tessera.core.shuffle.Grid;
-import tessera.core.wire.Member;
-import tessera.core.wire.Plan;
+import tessera.protocol.Member;
+import tessera.protocol.Plan;
 
 /**
  * Who stands in for one worker's usual {@link ReplicaSet}, and for how long. A holder that failed

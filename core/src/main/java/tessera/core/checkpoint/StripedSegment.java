@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
-import tessera.core.wire.Payload;
+import tessera.protocol.Payload;
 
 /**
  * Puts one segment together from its checkpoint file's {@link Stripes}. Stripes have no checksums

@@ -2,8 +2,8 @@ package tessera.core.checkpoint;
 
 import java.util.Arrays;
 import java.util.List;
-import tessera.core.table.primitive.Bytes;
-import tessera.core.wire.Payload;
+import tessera.protocol.Payload;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * How a large checkpoint file is spread, so that it survives any two lost disks for little more

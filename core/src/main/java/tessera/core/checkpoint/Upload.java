@@ -2,7 +2,7 @@ package tessera.core.checkpoint;
 
 import java.util.concurrent.atomic.AtomicInteger;
 import tessera.core.task.Scope;
-import tessera.core.wire.CheckpointFileName;
+import tessera.protocol.CheckpointFileName;
 
 /**
  * One copy or stripe on its way to one holder. The saving task sends, and the loop takes answers.

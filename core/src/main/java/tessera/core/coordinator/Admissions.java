@@ -14,12 +14,12 @@ import tessera.core.driver.DriverMessage;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.process.ProcessPool;
 import tessera.core.spi.Launcher;
-import tessera.core.wire.Failure;
-import tessera.core.wire.JobSpec;
-import tessera.core.wire.JobState;
-import tessera.core.wire.ProcessExit;
-import tessera.core.wire.Status;
-import tessera.core.wire.Wire;
+import tessera.protocol.Failure;
+import tessera.protocol.JobSpec;
+import tessera.protocol.JobState;
+import tessera.protocol.ProcessExit;
+import tessera.protocol.Status;
+import tessera.protocol.Wire;
 
 /**
  * Jobs that are being checked before they are recorded. That runs their {@code declare}, so it is

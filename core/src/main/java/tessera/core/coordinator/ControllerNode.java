@@ -21,19 +21,19 @@ import tessera.core.process.LogFile;
 import tessera.core.process.ProcessPool;
 import tessera.core.rpc.Forwarder;
 import tessera.core.rpc.Peers;
+import tessera.core.rpc.Permissions;
 import tessera.core.shuffle.ShuffleSettings;
 import tessera.core.spi.Environment;
 import tessera.core.spi.Launcher;
 import tessera.core.spi.MetadataStore;
-import tessera.core.spi.Network.Connection;
 import tessera.core.task.Ticks;
-import tessera.core.wire.Identity;
-import tessera.core.wire.Member;
-import tessera.core.wire.Message;
-import tessera.core.wire.Payload;
-import tessera.core.wire.Permissions;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
+import tessera.protocol.Identity;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
+import tessera.protocol.Payload;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.spi.Network.Connection;
 
 /**
  * A controller. It always listens to workers, so that it knows them if it is elected, and has a

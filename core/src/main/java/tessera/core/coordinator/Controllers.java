@@ -8,10 +8,10 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.core.rpc.Peers;
-import tessera.core.spi.Network;
 import tessera.core.task.Ticks;
-import tessera.core.wire.Message;
-import tessera.core.wire.Status;
+import tessera.protocol.Message;
+import tessera.protocol.Status;
+import tessera.protocol.spi.Network;
 
 /**
  * The controllers that this one hears from, and its own word to them. This only informs clients:

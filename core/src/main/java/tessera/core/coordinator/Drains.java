@@ -6,9 +6,9 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import tessera.core.coordinator.job.LeaderContext;
 import tessera.core.metadata.Term;
-import tessera.core.wire.Member;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Wire;
+import tessera.protocol.Member;
+import tessera.protocol.Reply;
+import tessera.protocol.Wire;
 
 /**
  * The drained worker processes. They are recorded, so that a new leader gives them no work.

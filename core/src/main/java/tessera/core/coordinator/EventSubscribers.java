@@ -6,10 +6,10 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.metadata.EventLog;
-import tessera.core.spi.Scheduler;
-import tessera.core.wire.Event;
-import tessera.core.wire.JobState;
-import tessera.core.wire.Reply;
+import tessera.protocol.Event;
+import tessera.protocol.JobState;
+import tessera.protocol.Reply;
+import tessera.protocol.spi.Scheduler;
 
 /** Clients that are waiting for a job's next events. Lives on the loop. */
 final class EventSubscribers {

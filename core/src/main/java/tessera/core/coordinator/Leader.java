@@ -17,15 +17,15 @@ import tessera.core.metadata.EventLog;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.rpc.Forwarder;
-import tessera.core.spi.Network.Connection;
 import tessera.core.task.Ticks;
-import tessera.core.wire.JobSpec;
-import tessera.core.wire.JobState;
-import tessera.core.wire.Member;
-import tessera.core.wire.Message;
-import tessera.core.wire.Processes;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
+import tessera.protocol.JobSpec;
+import tessera.protocol.JobState;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
+import tessera.protocol.Processes;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.spi.Network.Connection;
 
 /**
  * The leading controller, for one term. It ticks the jobs, hands them what workers say, and answers

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import tessera.core.metadata.Term;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
 
 /**
  * Holds back replies that a client would take as final until the metadata store shows that this

@@ -1,11 +1,11 @@
 package tessera.core.coordinator;
 
 import java.util.function.Consumer;
-import tessera.core.spi.Network.Connection;
 import tessera.core.task.FairQuota;
-import tessera.core.wire.Identity;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
+import tessera.protocol.Identity;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.spi.Network.Connection;
 
 /**
  * Bounds the requests that a controller has taken and not yet answered. Each kind has a quota,

@@ -8,13 +8,13 @@ import tessera.core.coordinator.catalog.TableRequests;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.LeaderContext;
 import tessera.core.rpc.Forwarder;
-import tessera.core.wire.Failure;
-import tessera.core.wire.JobSpec;
-import tessera.core.wire.Member;
-import tessera.core.wire.Message;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
-import tessera.core.wire.Status;
+import tessera.protocol.Failure;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Status;
 
 /**
  * Answers what clients ask of the leader. "Busy" means that the client is to ask again, which is

@@ -5,11 +5,11 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tessera.core.metadata.Term;
-import tessera.core.spi.Network;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
-import tessera.core.wire.Status;
-import tessera.core.wire.Wire;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Status;
+import tessera.protocol.Wire;
+import tessera.protocol.spi.Network;
 
 /**
  * The leader's list of revoked certificates. It is kept in the metadata store, so every later

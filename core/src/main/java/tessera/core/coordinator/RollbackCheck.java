@@ -4,7 +4,7 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import tessera.core.metadata.Term;
-import tessera.core.wire.Message.MetadataVersion;
+import tessera.protocol.Message.MetadataVersion;
 
 /**
  * Whether a leader may act on the metadata store that it inherited. It may not if the metadata

@@ -11,10 +11,10 @@ import org.slf4j.LoggerFactory;
 import tessera.core.process.ProcessPool;
 import tessera.core.spi.Launcher;
 import tessera.core.task.Ticks;
-import tessera.core.wire.JobSpec;
-import tessera.core.wire.Message;
-import tessera.core.wire.ProcessExit;
-import tessera.core.wire.Wire;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Message;
+import tessera.protocol.ProcessExit;
+import tessera.protocol.Wire;
 
 /**
  * Keeps a process running beside this controller for each job that serves outside clients in a

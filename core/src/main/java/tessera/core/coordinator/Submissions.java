@@ -18,10 +18,10 @@ import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.output.Claims;
 import tessera.core.task.Scope;
-import tessera.core.wire.Failure;
-import tessera.core.wire.JobSpec;
-import tessera.core.wire.JobState;
-import tessera.core.wire.Reply;
+import tessera.protocol.Failure;
+import tessera.protocol.JobSpec;
+import tessera.protocol.JobState;
+import tessera.protocol.Reply;
 
 /**
  * Takes in new jobs and resumes failed ones. Lives on the loop.

@@ -15,9 +15,9 @@ import tessera.core.output.OutputDirectory;
 import tessera.core.output.Publication;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
-import tessera.core.wire.Failure;
-import tessera.core.wire.Frames;
-import tessera.core.wire.JobSpec;
+import tessera.protocol.Failure;
+import tessera.protocol.Frames;
+import tessera.protocol.JobSpec;
 
 /** The checks that a job passes before it is recorded. They run on a task of its driver. */
 public final class Admission {

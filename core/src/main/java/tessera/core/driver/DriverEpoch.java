@@ -19,15 +19,15 @@ import tessera.core.output.Publication;
 import tessera.core.published.RowCollector;
 import tessera.core.spi.Environment;
 import tessera.core.step.InputTable;
-import tessera.core.step.Placement;
 import tessera.core.step.Steps;
 import tessera.core.task.Scope;
-import tessera.core.wire.EpochMessage.Report;
-import tessera.core.wire.EpochMessage.StepKind;
-import tessera.core.wire.Frames;
-import tessera.core.wire.Plan;
-import tessera.core.wire.TableInfo;
-import tessera.core.wire.Wire;
+import tessera.protocol.EpochMessage.Report;
+import tessera.protocol.EpochMessage.StepKind;
+import tessera.protocol.Frames;
+import tessera.protocol.Placement;
+import tessera.protocol.Plan;
+import tessera.protocol.TableInfo;
+import tessera.protocol.Wire;
 
 /**
  * What an epoch does if nothing goes wrong, as one task in the driver: gather the workers, load

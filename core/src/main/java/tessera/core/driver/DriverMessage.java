@@ -12,12 +12,12 @@ import tessera.core.output.Publication;
 import tessera.core.process.ProcessPool;
 import tessera.core.spi.Launcher;
 import tessera.core.step.InputTable;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.Failure;
-import tessera.core.wire.JobSpec;
-import tessera.core.wire.Plan;
-import tessera.core.wire.Request;
-import tessera.core.wire.TableInfo;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.Failure;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Plan;
+import tessera.protocol.Request;
+import tessera.protocol.TableInfo;
 
 /**
  * What the leader and a job's driver send each other. A lease of a driver is for one admission or

@@ -10,8 +10,8 @@ import tessera.core.spi.Environment;
 import tessera.core.spi.Launcher;
 import tessera.core.spi.ParentChannel;
 import tessera.core.task.Scope;
-import tessera.core.wire.Failure;
-import tessera.core.wire.Wire;
+import tessera.protocol.Failure;
+import tessera.protocol.Wire;
 
 /**
  * A driver. Under each lease it admits one job, or runs one epoch of a job's program; {@link

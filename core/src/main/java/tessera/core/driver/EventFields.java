@@ -14,8 +14,8 @@ import tessera.core.job.RoundCommand;
 import tessera.core.job.RoundReport;
 import tessera.core.kernel.RoundResults;
 import tessera.core.step.InputTable;
-import tessera.core.wire.EpochMessage.Report;
-import tessera.core.wire.Event.Field;
+import tessera.protocol.EpochMessage.Report;
+import tessera.protocol.Event.Field;
 
 /** What watchers are told of an epoch's steps. */
 public final class EventFields {

@@ -13,10 +13,10 @@ import tessera.core.output.Publication;
 import tessera.core.spi.Environment;
 import tessera.core.step.InputTable;
 import tessera.core.task.Scope;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.Frames;
-import tessera.core.wire.Request;
-import tessera.core.wire.TableInfo;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.Frames;
+import tessera.protocol.Request;
+import tessera.protocol.TableInfo;
 
 /**
  * The leader as one epoch's {@link DriverEpoch} sees it from the driver: each call becomes a {@link

@@ -14,16 +14,16 @@ import tessera.core.job.RoundCommand;
 import tessera.core.job.RoundReport;
 import tessera.core.kernel.RoundResults;
 import tessera.core.step.InputTable;
-import tessera.core.step.Placement;
 import tessera.core.task.Scope;
-import tessera.core.wire.EpochMessage.Report;
-import tessera.core.wire.EpochMessage.StepKind;
-import tessera.core.wire.Event.Field;
-import tessera.core.wire.Failure;
-import tessera.core.wire.Plan;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
-import tessera.core.wire.Wire;
+import tessera.protocol.EpochMessage.Report;
+import tessera.protocol.EpochMessage.StepKind;
+import tessera.protocol.Event.Field;
+import tessera.protocol.Failure;
+import tessera.protocol.Placement;
+import tessera.protocol.Plan;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Wire;
 
 /**
  * Runs a program's rounds on an epoch's workers, once it has caught up with its history. Used on

@@ -15,7 +15,7 @@ import tessera.api.Service;
 import tessera.api.Shared;
 import tessera.api.Table;
 import tessera.core.spi.JobLoader;
-import tessera.core.wire.JobSpec;
+import tessera.protocol.JobSpec;
 
 /** What a job declared. A handle's index is its place in the list of its kind. */
 public final class Declarations {

@@ -13,8 +13,8 @@ import tessera.api.LongAggregate;
 import tessera.core.job.Declarations;
 import tessera.core.job.RoundReport;
 import tessera.core.table.primitive.Fold;
-import tessera.core.wire.Reply;
-import tessera.core.wire.WireException;
+import tessera.protocol.Reply;
+import tessera.protocol.WireException;
 
 /**
  * A {@link RoundReport} in the making, for a thread, a worker or many. Its magnitudes are those of

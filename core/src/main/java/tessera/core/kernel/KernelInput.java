@@ -8,10 +8,10 @@ import tessera.api.Input;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.rpc.Forwarder;
 import tessera.core.step.InputTable;
-import tessera.core.step.Placement;
 import tessera.core.table.KeyRanges;
 import tessera.core.table.OwnedTables;
-import tessera.core.wire.WireException;
+import tessera.protocol.Placement;
+import tessera.protocol.WireException;
 
 /** An input table, with what kernels and other tables need of it once it is loaded. */
 public interface KernelInput extends InputTable {

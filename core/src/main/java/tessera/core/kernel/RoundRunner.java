@@ -17,15 +17,15 @@ import tessera.core.kernel.output.Parts;
 import tessera.core.kernel.output.WrittenParts;
 import tessera.core.published.RowCollector;
 import tessera.core.spi.Environment;
-import tessera.core.step.HotKey;
-import tessera.core.step.Placement;
 import tessera.core.step.Snapshot;
 import tessera.core.step.Step;
 import tessera.core.step.TableState;
 import tessera.core.table.OwnedTable;
 import tessera.core.table.ShuffleMessages;
 import tessera.core.table.partition.TablePartition;
-import tessera.core.wire.Wire;
+import tessera.protocol.HotKey;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
 
 /** A worker's share of a job's tables, and the rounds that change them, for one epoch. */
 public final class RoundRunner implements TableState {

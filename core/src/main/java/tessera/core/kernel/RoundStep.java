@@ -22,16 +22,16 @@ import tessera.core.kernel.view.KernelRun;
 import tessera.core.published.RowCollector;
 import tessera.core.published.RowEncoder;
 import tessera.core.step.Aborted;
-import tessera.core.step.Activity;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.core.table.Fragments;
 import tessera.core.table.OwnedTable;
 import tessera.core.table.ShuffleMessages;
-import tessera.core.wire.Failure;
-import tessera.core.wire.Wire;
-import tessera.core.wire.WireException;
+import tessera.protocol.Activity;
+import tessera.protocol.Failure;
+import tessera.protocol.Wire;
+import tessera.protocol.WireException;
 
 /**
  * One worker's part in a round. It runs the kernels, then sends what their threads still hold, then

@@ -9,10 +9,10 @@ import tessera.api.Partition;
 import tessera.api.Shared;
 import tessera.core.job.Declarations;
 import tessera.core.kernel.view.IllegalCall;
-import tessera.core.step.Placement;
 import tessera.core.table.KeyRanges;
 import tessera.core.table.OwnedTables;
 import tessera.core.table.access.ThreadContext;
+import tessera.protocol.Placement;
 
 /**
  * What a worker's kernels work with, kept from round to round: tables, inputs, a bench a thread.

@@ -10,10 +10,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import tessera.core.spi.Scheduler;
-import tessera.core.wire.Event;
-import tessera.core.wire.Status;
-import tessera.core.wire.Wire;
+import tessera.protocol.Event;
+import tessera.protocol.Status;
+import tessera.protocol.Wire;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * A job's events. They are recorded in pages, soon after they happen, so that they outlast a

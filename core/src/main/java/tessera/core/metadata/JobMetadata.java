@@ -11,13 +11,13 @@ import org.slf4j.LoggerFactory;
 import tessera.core.checkpoint.Manifest;
 import tessera.core.output.Publication;
 import tessera.core.spi.JobLoader;
-import tessera.core.spi.Scheduler;
 import tessera.core.step.InputTable;
-import tessera.core.wire.Event;
-import tessera.core.wire.Failure;
-import tessera.core.wire.JobSpec;
-import tessera.core.wire.JobState;
-import tessera.core.wire.Member;
+import tessera.protocol.Event;
+import tessera.protocol.Failure;
+import tessera.protocol.JobSpec;
+import tessera.protocol.JobState;
+import tessera.protocol.Member;
+import tessera.protocol.spi.Scheduler;
 
 /** All that the metadata store holds of one job: enough for another leader to carry on with it. */
 public final class JobMetadata {

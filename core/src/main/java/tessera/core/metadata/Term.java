@@ -6,8 +6,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import tessera.core.spi.MetadataStore;
-import tessera.core.wire.Message;
-import tessera.core.wire.Wire;
+import tessera.protocol.Message;
+import tessera.protocol.Wire;
 
 /**
  * One leader's term: its fenced writes, and the stamps that name its jobs, epochs, checkpoints and

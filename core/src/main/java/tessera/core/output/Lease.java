@@ -7,9 +7,9 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.spi.FileStore;
-import tessera.core.spi.Scheduler;
 import tessera.core.task.Scope;
-import tessera.core.wire.Failure;
+import tessera.protocol.Failure;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * Shows other clusters that a claim's job is alive, until it is closed. Each renewal is an empty

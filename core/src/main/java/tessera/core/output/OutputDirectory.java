@@ -15,8 +15,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import tessera.api.BadInputException;
 import tessera.core.spi.FileStore;
-import tessera.core.wire.Failure;
-import tessera.core.wire.Json;
+import tessera.protocol.Failure;
+import tessera.protocol.Json;
 
 /**
  * One job's claim on its output directory, and the publishing of its files. Methods block.

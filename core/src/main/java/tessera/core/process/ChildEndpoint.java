@@ -2,9 +2,9 @@ package tessera.core.process;
 
 import java.util.concurrent.CompletableFuture;
 import tessera.core.spi.ParentChannel;
-import tessera.core.spi.Scheduler;
 import tessera.core.task.Ticks;
-import tessera.core.wire.Wire;
+import tessera.protocol.Wire;
+import tessera.protocol.spi.Scheduler;
 
 /** A child process's side of the protocol that {@link ProcessPool} describes. Lives on the loop. */
 public final class ChildEndpoint {

@@ -12,9 +12,9 @@ import java.util.regex.Pattern;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.task.Scope;
-import tessera.core.wire.Failure;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
+import tessera.protocol.Failure;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
 
 /**
  * A node's own log, which its process writes and operators read through the cluster. An entry is

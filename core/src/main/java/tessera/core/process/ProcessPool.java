@@ -10,11 +10,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.spi.Launcher;
 import tessera.core.task.Ticks;
-import tessera.core.wire.JobSpec;
-import tessera.core.wire.ProcessExit;
-import tessera.core.wire.ProcessExit.Cause;
-import tessera.core.wire.Wire;
-import tessera.core.wire.WireException;
+import tessera.protocol.JobSpec;
+import tessera.protocol.ProcessExit;
+import tessera.protocol.ProcessExit.Cause;
+import tessera.protocol.Wire;
+import tessera.protocol.WireException;
 
 /**
  * A node's child processes of one role, each of which is leased to one job at a time. Lives on the

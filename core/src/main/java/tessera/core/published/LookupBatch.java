@@ -5,10 +5,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import tessera.core.table.primitive.LongList;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
-import tessera.core.wire.TableInfo;
-import tessera.core.wire.WireException;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.TableInfo;
+import tessera.protocol.WireException;
+import tessera.protocol.rows.ByteInput;
+import tessera.protocol.rows.ByteOutput;
+import tessera.protocol.rows.TableLayout;
 
 /** The encoded keys of one lookup, split by shard. */
 public final class LookupBatch {

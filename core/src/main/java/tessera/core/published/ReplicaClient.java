@@ -12,11 +12,11 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.core.rpc.Forwarder;
-import tessera.core.spi.Scheduler;
-import tessera.core.wire.CheckpointFileName;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
-import tessera.core.wire.Wire;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Wire;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * Reads shards from their holders. It asks the holder with the fewest unanswered reads, and the

@@ -1,7 +1,7 @@
 package tessera.core.published;
 
 import tessera.core.checkpoint.Manifest;
-import tessera.core.wire.CheckpointFileName;
+import tessera.protocol.CheckpointFileName;
 
 /**
  * What a worker is to read from its copy of a shard. It needs to know nothing else of the table.

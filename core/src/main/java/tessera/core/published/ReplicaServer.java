@@ -5,13 +5,15 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import tessera.core.checkpoint.CheckpointStore;
 import tessera.core.spi.FileStore;
-import tessera.core.spi.Scheduler;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
-import tessera.core.wire.Failure;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
-import tessera.core.wire.Wire;
+import tessera.protocol.Failure;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Wire;
+import tessera.protocol.rows.ByteInput;
+import tessera.protocol.rows.ByteOutput;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * Answers reads of published tables from a worker's disk. It keeps nothing between reads, and

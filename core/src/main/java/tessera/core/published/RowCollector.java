@@ -12,7 +12,8 @@ import tessera.core.shuffle.EpochContext;
 import tessera.core.spi.OutputServices;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThread;
-import tessera.core.wire.Wire;
+import tessera.protocol.Wire;
+import tessera.protocol.rows.ByteOutput;
 
 /**
  * The rows that one executor's kernels have written in one epoch. They are not part of checkpoints,

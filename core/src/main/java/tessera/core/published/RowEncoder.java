@@ -12,7 +12,9 @@ import tessera.api.BadInputException;
 import tessera.api.Output;
 import tessera.api.Row.Type;
 import tessera.core.step.TaskThread;
-import tessera.core.wire.Failure;
+import tessera.protocol.Failure;
+import tessera.protocol.rows.ByteOutput;
+import tessera.protocol.rows.EncodedRow;
 
 /**
  * Turns the lines of one run of a kernel into rows, and passes them on to the output's file if
@@ -20,9 +22,6 @@ import tessera.core.wire.Failure;
  * #finish}.
  */
 public final class RowEncoder implements Output.Lines {
-  /** A row is sent in one message. */
-  static final int MAX_ROW_BYTES = TaskThread.MAX_MESSAGE_BYTES;
-
   private static final int CHUNK_BYTES = 1 << 20;
 
   private final RowCollector collector;
@@ -125,10 +124,10 @@ public final class RowEncoder implements Output.Lines {
     int start = chunk.length();
     chunk.writeWithLength(key.array(), 0, key.length());
     chunk.writeWithLength(value.array(), 0, value.length());
-    if (chunk.length() - start > MAX_ROW_BYTES) {
+    if (chunk.length() - start > EncodedRow.MAX_BYTES) {
       throw refuse(
           "a line takes %d bytes, and a row at most %d"
-              .formatted(chunk.length() - start, MAX_ROW_BYTES));
+              .formatted(chunk.length() - start, EncodedRow.MAX_BYTES));
     }
     key.clear();
     value.clear();

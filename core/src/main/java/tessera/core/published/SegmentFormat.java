@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.zip.CRC32C;
 import tessera.core.checkpoint.Manifest;
 import tessera.core.spi.FileStore;
-import tessera.core.table.primitive.Bytes;
+import tessera.protocol.encoding.Bytes;
+import tessera.protocol.rows.ByteInput;
+import tessera.protocol.rows.ByteOutput;
+import tessera.protocol.rows.EncodedRow;
 
 /**
  * A segment of a published table: an index, and then the rows of each block, end to end.

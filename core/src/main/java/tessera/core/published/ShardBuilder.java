@@ -8,7 +8,12 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.api.Row;
 import tessera.core.step.TaskThreads;
-import tessera.core.wire.TableInfo;
+import tessera.protocol.TableInfo;
+import tessera.protocol.rows.ByteInput;
+import tessera.protocol.rows.ByteOutput;
+import tessera.protocol.rows.EncodedRow;
+import tessera.protocol.rows.TableLayout;
+import tessera.protocol.rows.TopRows;
 
 /**
  * Sorts one shard's rows into segments, in bounded memory. Rows are first distributed into buckets

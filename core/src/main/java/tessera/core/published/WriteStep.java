@@ -16,9 +16,13 @@ import tessera.core.step.Snapshot;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
-import tessera.core.wire.EpochMessage.CheckpointFileReport;
-import tessera.core.wire.TableInfo;
-import tessera.core.wire.Wire;
+import tessera.protocol.EpochMessage.CheckpointFileReport;
+import tessera.protocol.TableInfo;
+import tessera.protocol.Wire;
+import tessera.protocol.rows.ByteInput;
+import tessera.protocol.rows.ByteOutput;
+import tessera.protocol.rows.EncodedRow;
+import tessera.protocol.rows.TableLayout;
 
 /**
  * Writes a table's files: one shard for each member of the epoch. Every executor sends each of its

@@ -7,7 +7,7 @@
  * each row to the worker that builds its shard, and that worker writes the shard as one checkpoint
  * file, on three disks, as a checkpoint's files are written.
  *
- * <p><b>Reading.</b> {@link tessera.core.published.TableLayout} says where a key lies. The leader,
+ * <p><b>Reading.</b> {@link tessera.protocol.rows.TableLayout} says where a key lies. The leader,
  * for a client, or an executor, for a kernel, splits a {@link tessera.core.published.LookupBatch}
  * by shard. {@link tessera.core.published.ReplicaClient} asks a holder of each, whose {@link
  * tessera.core.published.ReplicaServer} reads its disk.

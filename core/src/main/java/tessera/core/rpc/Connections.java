@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import tessera.core.spi.Network;
-import tessera.core.spi.Network.Connection;
-import tessera.core.wire.Message;
+import tessera.protocol.Message;
+import tessera.protocol.spi.Network;
+import tessera.protocol.spi.Network.Connection;
 
 /**
  * A node's direct connections: made when first needed, and shared by both directions. Each begins

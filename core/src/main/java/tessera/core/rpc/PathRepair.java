@@ -11,12 +11,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.spi.Network.Connection;
 import tessera.core.task.Ticks;
-import tessera.core.wire.Frames;
-import tessera.core.wire.Identity;
-import tessera.core.wire.Message;
-import tessera.core.wire.WireException;
+import tessera.protocol.Frames;
+import tessera.protocol.Identity;
+import tessera.protocol.Message;
+import tessera.protocol.WireException;
+import tessera.protocol.spi.Network.Connection;
 
 /**
  * All that a node does about a path that carries nothing: it reconnects, and meanwhile takes a

@@ -6,15 +6,15 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
-import tessera.core.spi.Network;
-import tessera.core.spi.Network.Connection;
-import tessera.core.spi.Scheduler;
 import tessera.core.task.Ticks;
-import tessera.core.wire.Frames;
-import tessera.core.wire.Identity;
-import tessera.core.wire.Message;
-import tessera.core.wire.Payload;
-import tessera.core.wire.WireException;
+import tessera.protocol.Frames;
+import tessera.protocol.Identity;
+import tessera.protocol.Message;
+import tessera.protocol.Payload;
+import tessera.protocol.WireException;
+import tessera.protocol.spi.Network;
+import tessera.protocol.spi.Network.Connection;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * Sends and receives a node's messages, by address: over its {@link Connections}, or as {@link

@@ -7,12 +7,12 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import tessera.core.spi.Network.Connection;
 import tessera.core.task.Ticks;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.Message.Envelope;
-import tessera.core.wire.Payload;
-import tessera.core.wire.Plan;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.Message.Envelope;
+import tessera.protocol.Payload;
+import tessera.protocol.Plan;
+import tessera.protocol.spi.Network.Connection;
 
 /**
  * One node's reliable streams to the other members of one epoch. Lives on the loop.

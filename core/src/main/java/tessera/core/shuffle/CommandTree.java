@@ -3,7 +3,7 @@ package tessera.core.shuffle;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import tessera.core.wire.Plan;
+import tessera.protocol.Plan;
 
 /** The tree that orders go down and reports come up. Worker 0 is the controller's only child. */
 public record CommandTree(int workers, int fanOut) {

@@ -2,8 +2,8 @@ package tessera.core.shuffle;
 
 import tessera.core.rpc.Streams;
 import tessera.core.task.Scope;
-import tessera.core.wire.Member;
-import tessera.core.wire.Plan;
+import tessera.protocol.Member;
+import tessera.protocol.Plan;
 
 /**
  * One worker's place in one epoch: what every protocol of the epoch needs.

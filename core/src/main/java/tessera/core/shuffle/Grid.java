@@ -1,7 +1,7 @@
 package tessera.core.shuffle;
 
 import java.util.stream.IntStream;
-import tessera.core.wire.Plan;
+import tessera.protocol.Plan;
 
 /**
  * The paths that messages take. Workers stand in rows; a message goes along its sender's row to a

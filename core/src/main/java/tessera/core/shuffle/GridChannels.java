@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.core.task.Scope;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.Payload;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.Payload;
 
 /** One worker's inlets and outlets on one grid, and the batches that are being filled for them. */
 final class GridChannels {

@@ -8,8 +8,8 @@ import tessera.api.Violation;
 import tessera.core.rpc.Streams;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.Payload;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.Payload;
 
 /**
  * The way in on one hop. A step's hop is whole when every source has said how many batches it sent,

@@ -2,7 +2,7 @@ package tessera.core.shuffle;
 
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
-import tessera.core.wire.Payload;
+import tessera.protocol.Payload;
 
 /**
  * One thread's unfinished batches, one for each neighbour. A batch is a run of messages, each after

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import tessera.core.rpc.Streams;
 import tessera.core.task.Scope;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.Payload;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.Payload;
 
 /**
  * The way out to one neighbour. It counts a step's batches, and holds senders back while too many

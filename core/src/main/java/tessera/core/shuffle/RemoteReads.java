@@ -8,9 +8,9 @@ import java.util.function.UnaryOperator;
 import tessera.core.rpc.Streams;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
-import tessera.core.wire.EpochMessage.RemoteRead;
-import tessera.core.wire.EpochMessage.RemoteReadReply;
-import tessera.core.wire.Frames;
+import tessera.protocol.EpochMessage.RemoteRead;
+import tessera.protocol.EpochMessage.RemoteReadReply;
+import tessera.protocol.Frames;
 
 /** Reads of other workers' partitions. They follow the grid, so a hot key adds no connections. */
 final class RemoteReads {

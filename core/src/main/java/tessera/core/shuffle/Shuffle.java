@@ -2,8 +2,8 @@ package tessera.core.shuffle;
 
 import java.util.function.UnaryOperator;
 import tessera.core.step.Step;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.Payload;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.Payload;
 
 /**
  * Carries one worker's messages and remote reads through the steps of one epoch. Each step's

@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import tessera.core.step.Activity;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThreads;
-import tessera.core.wire.Payload;
+import tessera.protocol.Activity;
+import tessera.protocol.Payload;
 
 /**
  * The messages of one step, as one worker sends, relays and receives them. The step's task has the

@@ -15,7 +15,7 @@ import tessera.core.step.Aborted;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.core.task.Scope;
-import tessera.core.wire.Failure;
+import tessera.protocol.Failure;
 
 /** The threads that one worker's steps run on. */
 final class StepThreads implements TaskThreads {

@@ -1,6 +1,6 @@
 package tessera.core.spi;
 
-import tessera.core.wire.ProcessExit;
+import tessera.protocol.ProcessExit;
 
 /** Starts a node's child processes. They end with the node, however it ends. */
 public interface Launcher {

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tessera.protocol.HotKey;
+import tessera.protocol.Placement;
 
 /**
  * A table that is read from the job's input and never changes. It is not part of checkpoints:

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
+import tessera.protocol.Activity;
 
 /** One worker's part in one step. */
 public interface Step {

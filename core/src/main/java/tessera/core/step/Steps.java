@@ -3,6 +3,7 @@ package tessera.core.step;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Optional;
+import tessera.protocol.Placement;
 
 /** How the controller's task runs steps. Each call throws {@link Aborted} if the epoch ends. */
 public interface Steps {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
+import tessera.protocol.HotKey;
 
 /** One worker's share of a job's changing tables, for one epoch. It starts empty. */
 public interface TableState {

@@ -6,9 +6,9 @@ import tessera.api.Codec;
 import tessera.api.KeyHash;
 import tessera.api.ObjectTable;
 import tessera.api.Partitioner;
-import tessera.core.step.Placement;
 import tessera.core.table.log.ObjectPartition;
-import tessera.core.table.primitive.Bytes;
+import tessera.protocol.Placement;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * A table of any keys and values. A message is a partition and then writes, as a {@link

@@ -1,8 +1,8 @@
 package tessera.core.table;
 
 import java.nio.ByteBuffer;
-import tessera.core.table.primitive.Bytes;
-import tessera.core.wire.WireException;
+import tessera.protocol.WireException;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * How the entries of a message of numbers are packed. Keys are offsets from the least key, and the

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tessera.core.step.HotKey;
+import tessera.protocol.HotKey;
 
 /**
  * The latest of the keys that a worker's kernels have updated in one table, one for every few

@@ -5,12 +5,12 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Partitioner;
 import tessera.api.Table;
-import tessera.core.step.Placement;
 import tessera.core.table.dense.DensePartition;
 import tessera.core.table.partition.NumberPartition;
-import tessera.core.table.primitive.Bytes;
 import tessera.core.table.primitive.Fold;
 import tessera.core.table.primitive.LongMap;
+import tessera.protocol.Placement;
+import tessera.protocol.encoding.Bytes;
 
 /** A table of longs, doubles or vectors: to the engine, each value is some longs. */
 public final class NumberTable extends OwnedTable<NumberPartition> {

@@ -9,10 +9,10 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Partitioner;
 import tessera.api.Table;
-import tessera.core.step.Placement;
 import tessera.core.table.partition.TablePartition;
 import tessera.core.table.primitive.Fold;
-import tessera.core.wire.WireException;
+import tessera.protocol.Placement;
+import tessera.protocol.WireException;
 
 /** The partitions of one table that a worker owns, and what other workers send to them. */
 public abstract sealed class OwnedTable<P extends TablePartition>

@@ -11,11 +11,11 @@ import tessera.api.ObjectTable;
 import tessera.api.Partitioner;
 import tessera.api.Table;
 import tessera.api.VectorTable;
-import tessera.core.step.Placement;
 import tessera.core.table.dense.DensePartition;
 import tessera.core.table.log.HashedPartition;
 import tessera.core.table.partition.NumberPartition;
 import tessera.core.table.primitive.Fold;
+import tessera.protocol.Placement;
 
 /** All of a job's changing tables on one worker, each held as its declaration calls for. */
 public final class OwnedTables {

@@ -1,7 +1,7 @@
 package tessera.core.table;
 
 import java.nio.ByteBuffer;
-import tessera.core.wire.WireException;
+import tessera.protocol.WireException;
 
 /** How a round's messages begin, and how to read their parts without trusting them. */
 public final class ShuffleMessages {

@@ -8,9 +8,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tessera.core.spi.Scheduler;
 import tessera.core.step.Aborted;
-import tessera.core.wire.Failure;
+import tessera.protocol.Failure;
+import tessera.protocol.spi.Scheduler;
 
 /** Tasks that are aborted together, as an epoch's are. Safe to use from any thread. */
 public final class Scope {

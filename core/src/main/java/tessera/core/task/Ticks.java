@@ -1,7 +1,7 @@
 package tessera.core.task;
 
 import java.time.Duration;
-import tessera.core.spi.Scheduler;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * Timeouts are counted in ticks of the node's own loop, not read from a clock. A node that was

@@ -11,14 +11,14 @@ import org.slf4j.LoggerFactory;
 import tessera.core.process.ProcessPool;
 import tessera.core.spi.Launcher;
 import tessera.core.task.Ticks;
-import tessera.core.wire.JobSpec;
-import tessera.core.wire.Member;
-import tessera.core.wire.Message;
-import tessera.core.wire.Plan;
-import tessera.core.wire.ProcessExit;
-import tessera.core.wire.Processes;
-import tessera.core.wire.Wire;
 import tessera.core.worker.executor.ExecutorMessage;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
+import tessera.protocol.Plan;
+import tessera.protocol.ProcessExit;
+import tessera.protocol.Processes;
+import tessera.protocol.Wire;
 
 /**
  * A worker's executors: one for each job that the leader asks for, as far as the worker's memory

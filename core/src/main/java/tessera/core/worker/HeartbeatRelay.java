@@ -9,12 +9,12 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import tessera.core.rpc.Peers;
 import tessera.core.spi.Environment;
-import tessera.core.spi.Network.Connection;
-import tessera.core.spi.Scheduler;
 import tessera.core.task.Ticks;
-import tessera.core.wire.Member;
-import tessera.core.wire.Message;
-import tessera.core.wire.Payload;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
+import tessera.protocol.Payload;
+import tessera.protocol.spi.Network.Connection;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * Carries other workers' heartbeats to the controllers, in bundles, and the answers back. Any

@@ -6,8 +6,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import tessera.core.rpc.Peers;
 import tessera.core.task.Ticks;
-import tessera.core.wire.Member;
-import tessera.core.wire.Message;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
 
 /**
  * A worker's ways to the controllers. Lives on the loop.

@@ -11,8 +11,8 @@ import tessera.api.Partitioner;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.task.Scope;
-import tessera.core.wire.Message.MetadataVersion;
-import tessera.core.wire.Wire;
+import tessera.protocol.Message.MetadataVersion;
+import tessera.protocol.Wire;
 
 /**
  * The furthest that a worker has seen the metadata store come, kept on its disk. It lets the worker

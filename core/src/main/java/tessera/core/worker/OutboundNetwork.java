@@ -1,6 +1,6 @@
 package tessera.core.worker;
 
-import tessera.core.spi.Network;
+import tessera.protocol.spi.Network;
 
 /**
  * The same network without an address. The other end takes its connections for a client's and sends

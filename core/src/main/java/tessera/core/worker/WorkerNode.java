@@ -11,11 +11,11 @@ import tessera.core.published.ReplicaServer;
 import tessera.core.rpc.Peers;
 import tessera.core.spi.Environment;
 import tessera.core.spi.Launcher;
-import tessera.core.spi.Network.Connection;
 import tessera.core.task.Ticks;
-import tessera.core.wire.Message;
-import tessera.core.wire.Payload;
-import tessera.core.wire.Request;
+import tessera.protocol.Message;
+import tessera.protocol.Payload;
+import tessera.protocol.Request;
+import tessera.protocol.spi.Network.Connection;
 
 /**
  * A worker. It tells every controller that it is alive, and keeps the checkpoint files on its disk,

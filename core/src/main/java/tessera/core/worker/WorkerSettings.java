@@ -2,7 +2,7 @@ package tessera.core.worker;
 
 import java.util.List;
 import tessera.core.spi.FileStore;
-import tessera.core.wire.Member;
+import tessera.protocol.Member;
 
 /**
  * Who a worker is.

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.core.shuffle.Grid;
-import tessera.core.wire.Member;
+import tessera.protocol.Member;
 
 class ReplicaSetTest {
   @Test

@@ -8,10 +8,10 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.core.spi.FakeConnection;
-import tessera.core.wire.Identity;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
-import tessera.core.wire.Role;
+import tessera.protocol.Identity;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Role;
 
 class OpenRequestsTest {
   private static final Identity HOSTILE = new Identity(Role.UPDATE, 1, 0);

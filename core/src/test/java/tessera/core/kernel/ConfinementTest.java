@@ -20,7 +20,7 @@ import tessera.api.Output;
 import tessera.api.Partition;
 import tessera.api.Partitioner;
 import tessera.api.Tables;
-import tessera.core.wire.Failure;
+import tessera.protocol.Failure;
 
 /** A partition belongs to its kernel's thread, until the kernel returns. */
 class ConfinementTest {

@@ -25,7 +25,6 @@ import tessera.core.job.RoundCommand;
 import tessera.core.job.RoundReport;
 import tessera.core.kernel.output.Parts;
 import tessera.core.kernel.output.WrittenParts;
-import tessera.core.step.Placement;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TableState;
@@ -34,7 +33,8 @@ import tessera.core.step.TaskThreads;
 import tessera.core.table.KeyRanges;
 import tessera.core.table.ListedKeys;
 import tessera.core.table.OwnedTables;
-import tessera.core.wire.Wire;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
 
 /**
  * Workers' shares on one thread. Messages arrive late and shuffled, and the heap is so small that

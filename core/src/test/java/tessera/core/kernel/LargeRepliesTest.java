@@ -13,10 +13,10 @@ import tessera.core.driver.program.Calls;
 import tessera.core.driver.program.Dispatch;
 import tessera.core.job.RoundCommand;
 import tessera.core.job.RoundReport;
-import tessera.core.wire.Frames;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
-import tessera.core.wire.Wire;
+import tessera.protocol.Frames;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Wire;
 
 /** A service that answers a number with that many MiB. */
 class LargeRepliesTest {

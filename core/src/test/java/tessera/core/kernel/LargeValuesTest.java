@@ -12,7 +12,7 @@ import tessera.api.Codec;
 import tessera.api.ObjectTable;
 import tessera.api.Partition;
 import tessera.api.Tables;
-import tessera.core.wire.Frames;
+import tessera.protocol.Frames;
 
 /** Keys and values of tables of objects that are larger than a frame. */
 class LargeValuesTest {

@@ -36,8 +36,8 @@ import tessera.api.VectorTable;
 import tessera.api.Violation;
 import tessera.core.job.RoundReport;
 import tessera.core.step.Aborted;
-import tessera.core.wire.Failure;
-import tessera.core.wire.WireException;
+import tessera.protocol.Failure;
+import tessera.protocol.WireException;
 
 class RoundStepTest {
   private static final Output OUTPUT = new Output("out", false, Output.Format.TEXT);

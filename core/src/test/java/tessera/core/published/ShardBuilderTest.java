@@ -21,6 +21,10 @@ import tessera.core.spi.ColumnFormat;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.OutputServices;
 import tessera.core.step.TaskThreads;
+import tessera.protocol.rows.ByteInput;
+import tessera.protocol.rows.ByteOutput;
+import tessera.protocol.rows.EncodedRow;
+import tessera.protocol.rows.TableLayout;
 
 class ShardBuilderTest {
   private static final List<Row.Type> COLUMNS = List.of(Row.Type.INT64, Row.Type.INT64);

@@ -8,12 +8,12 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tessera.core.spi.FakeConnection;
-import tessera.core.spi.Network;
-import tessera.core.spi.Network.Connection;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.Message.Envelope;
-import tessera.core.wire.Payload;
-import tessera.core.wire.Plan;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.Message.Envelope;
+import tessera.protocol.Payload;
+import tessera.protocol.Plan;
+import tessera.protocol.spi.Network;
+import tessera.protocol.spi.Network.Connection;
 
 /** The receiving end, which sends only on the connections that it is handed. */
 class StreamsTest {

@@ -4,9 +4,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import tessera.core.wire.Frames;
-import tessera.core.wire.Identity;
-import tessera.core.wire.Message;
+import tessera.protocol.Frames;
+import tessera.protocol.Identity;
+import tessera.protocol.Message;
+import tessera.protocol.spi.Network;
 
 /** Keeps the messages that are sent on it. */
 public final class FakeConnection implements Network.Connection {

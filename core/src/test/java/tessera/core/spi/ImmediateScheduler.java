@@ -2,6 +2,7 @@ package tessera.core.spi;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import tessera.protocol.spi.Scheduler;
 
 /** Runs actions and tasks on the caller's thread, at once. No time passes. */
 public final class ImmediateScheduler implements Scheduler {

@@ -22,7 +22,7 @@ import tessera.core.table.dense.DensePartition;
 import tessera.core.table.log.HashedPartition;
 import tessera.core.table.partition.NumberPartition;
 import tessera.core.table.primitive.Fold;
-import tessera.core.wire.WireException;
+import tessera.protocol.WireException;
 
 /** What checkpoints of one partition cost, and that they restore it. */
 class ChainTest {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tessera.core.step.HotKey;
+import tessera.protocol.HotKey;
 
 class KeySampleTest {
   @Test

@@ -3,7 +3,7 @@ package tessera.formats.generate;
 import java.io.IOException;
 import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
-import tessera.core.text.Decimal;
+import tessera.protocol.encoding.Decimal;
 
 /** A run of a graph's links as lines of text, in a buffer that is used again and again. */
 final class EdgeText {

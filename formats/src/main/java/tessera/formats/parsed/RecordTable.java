@@ -20,16 +20,16 @@ import tessera.api.Records;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.spi.FileStore;
-import tessera.core.step.Placement;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.core.table.OwnedTables;
-import tessera.core.wire.Wire;
 import tessera.formats.records.BadRecords;
 import tessera.formats.records.RecordFiles;
 import tessera.formats.records.Split;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
 
 /**
  * A table of parsed records, in the driver or on a worker. Every load is one step, which tells each

@@ -6,8 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import tessera.core.step.Placement;
 import tessera.formats.records.Split;
+import tessera.protocol.Placement;
 
 /**
  * Gives each split to a partition. The largest goes first, to the least loaded partition on a

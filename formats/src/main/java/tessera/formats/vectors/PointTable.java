@@ -14,13 +14,13 @@ import tessera.api.BadInputException;
 import tessera.api.Points;
 import tessera.core.kernel.KernelInput;
 import tessera.core.spi.FileStore;
-import tessera.core.step.Placement;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.core.table.OwnedTables;
-import tessera.core.wire.Wire;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
 
 /** A table of input vectors, on the controller or on a worker. Every load is one step. */
 public final class PointTable implements KernelInput {

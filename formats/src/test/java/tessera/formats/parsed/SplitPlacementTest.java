@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tessera.core.step.Placement;
 import tessera.formats.records.Split;
+import tessera.protocol.Placement;
 
 class SplitPlacementTest {
   private static final Placement FOUR_HOSTS =

@@ -4,11 +4,11 @@ import io.grpc.Status;
 import java.util.List;
 import tessera.client.Client;
 import tessera.client.RequestException;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
 import tessera.frontier.Frontier;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Envelope;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
 
 /** A running frontier, as its gateway reaches it. */
 @FunctionalInterface

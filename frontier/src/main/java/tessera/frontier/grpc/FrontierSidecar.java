@@ -10,9 +10,9 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.job.Arguments;
-import tessera.core.wire.JobSpec;
 import tessera.frontier.Endpoint;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.JobSpec;
 import tessera.server.Sidecar;
 
 /**

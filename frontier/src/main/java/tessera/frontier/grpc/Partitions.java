@@ -11,11 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import tessera.core.wire.Request;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Command;
 import tessera.frontier.protocol.Envelope;
 import tessera.frontier.protocol.QueueName;
+import tessera.protocol.Request;
 
 /** A frontier's partitions. Every method waits for saved answers, or throws gRPC's UNAVAILABLE. */
 final class Partitions {

@@ -15,10 +15,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Envelope;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
 
 /** So many partitions that each one's share of a round's answers is smaller than a URL may be. */
 class ManyPartitionsTest {

@@ -19,13 +19,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tessera.core.wire.Frames;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Change;
 import tessera.frontier.protocol.Command;
 import tessera.frontier.protocol.Envelope;
 import tessera.frontier.protocol.QueueName;
 import tessera.frontier.protocol.Url;
+import tessera.protocol.Frames;
 
 class SlowClusterTest {
   private final FakeFrontier frontier = new FakeFrontier(1);

@@ -6,8 +6,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import tessera.core.step.Placement;
 import tessera.graph.ids.Partitioning;
+import tessera.protocol.Placement;
 
 /** Turns the intervals that workers are to own into a range for each partition. */
 public final class RangePartitioner {

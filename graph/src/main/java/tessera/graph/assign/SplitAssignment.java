@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import tessera.core.step.Placement;
+import tessera.protocol.Placement;
 
 /**
  * Decides who reads which split. A split is read on a machine that holds it: sending its text would

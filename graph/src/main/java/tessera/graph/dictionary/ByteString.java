@@ -1,7 +1,7 @@
 package tessera.graph.dictionary;
 
 import java.util.Arrays;
-import tessera.core.table.primitive.Bytes;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * A reusable string of bytes, which is also the state of a front coder: each entry of a front-coded

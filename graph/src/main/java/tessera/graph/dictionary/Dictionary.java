@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import tessera.core.wire.Wire;
+import tessera.protocol.Wire;
 
 /**
  * The loaded dictionary as one worker sees it during an epoch: the shards that it holds, and whom

@@ -11,10 +11,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
-import tessera.core.step.Placement;
 import tessera.core.step.Steps;
-import tessera.core.wire.Wire;
 import tessera.formats.edges.ReadSummary;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
 
 /**
  * The controller's side of the dictionary, for one epoch.

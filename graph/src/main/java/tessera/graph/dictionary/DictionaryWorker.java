@@ -5,9 +5,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
-import tessera.core.step.Placement;
 import tessera.core.step.Step;
-import tessera.core.wire.Wire;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
 
 /**
  * A worker's side of the dictionary: makes the step for each command, and keeps what they leave.

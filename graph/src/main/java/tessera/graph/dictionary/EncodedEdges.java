@@ -3,7 +3,7 @@ package tessera.graph.dictionary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import tessera.core.table.primitive.Bytes;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * A growing sequence of edges between ids below 2^55, at 3 to 8 bytes an edge.

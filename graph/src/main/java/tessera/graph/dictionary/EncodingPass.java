@@ -7,7 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import tessera.core.step.Placement;
+import tessera.protocol.Placement;
 
 /** One worker's reading of its splits: an {@link Encoder} for each thread, and what they share. */
 final class EncodingPass {

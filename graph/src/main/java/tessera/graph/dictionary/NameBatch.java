@@ -1,6 +1,6 @@
 package tessera.graph.dictionary;
 
-import tessera.core.table.primitive.Bytes;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * Names that are looked up in a {@link NameInterner} together, so that their cache misses overlap.

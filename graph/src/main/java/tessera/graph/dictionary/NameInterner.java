@@ -1,7 +1,7 @@
 package tessera.graph.dictionary;
 
 import java.util.Arrays;
-import tessera.core.table.primitive.Bytes;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * Numbers distinct byte strings from 0, in the order of their arrival. Not thread-safe.

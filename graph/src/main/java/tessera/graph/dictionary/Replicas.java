@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import tessera.core.step.Placement;
+import tessera.protocol.Placement;
 
 /**
  * Decides which workers hold each shard. Every owner of a shard's vertices holds it, so that output

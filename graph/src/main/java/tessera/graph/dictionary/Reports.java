@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import tessera.core.wire.Wire;
+import tessera.protocol.Wire;
 
 /** Reports that are combined by appending, so that workers pass them on without decoding them. */
 final class Reports {

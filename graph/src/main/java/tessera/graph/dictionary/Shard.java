@@ -3,7 +3,7 @@ package tessera.graph.dictionary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import tessera.core.table.primitive.Bytes;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * One range of the dictionary: sorted keys, each known by its <em>rank</em> from 0. Immutable.

@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThreads;
-import tessera.core.wire.Wire;
+import tessera.protocol.Wire;
 
 /** A worker's part in {@link DictionaryCommand.Survey}. */
 record ShardInventoryStep(Report own) implements Step {

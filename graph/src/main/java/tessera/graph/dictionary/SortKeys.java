@@ -3,7 +3,7 @@ package tessera.graph.dictionary;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Arrays;
-import tessera.core.table.primitive.Bytes;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * Turns a name into the key that the dictionary sorts it by, and back. For one thread.

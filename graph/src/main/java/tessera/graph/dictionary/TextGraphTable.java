@@ -10,20 +10,20 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import tessera.core.kernel.KernelInput;
-import tessera.core.step.HotKey;
-import tessera.core.step.Placement;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.table.KeyRanges;
 import tessera.core.table.OwnedTables;
-import tessera.core.wire.Wire;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.ReadSummary;
 import tessera.graph.Graph;
 import tessera.graph.ids.Ranges;
 import tessera.graph.source.EdgeSource;
 import tessera.graph.view.GraphTable;
+import tessera.protocol.HotKey;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
 
 /** A graph with text ids on one node: a dictionary in front of a numeric {@link GraphTable}. */
 public final class TextGraphTable implements KernelInput {

@@ -16,12 +16,12 @@ import tessera.api.Output;
 import tessera.api.PublishedInput;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
-import tessera.core.wire.Wire;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.records.Split;
 import tessera.graph.Graph;
 import tessera.graph.VertexIds;
 import tessera.graph.dictionary.Dictionary.Query;
+import tessera.protocol.Wire;
 
 /** A graph's text ids, as one run of a kernel uses them. */
 public final class TextIds implements VertexIds {

@@ -6,8 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
-import tessera.core.step.Placement;
-import tessera.core.wire.Wire;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.ReadSummary;
@@ -15,6 +13,8 @@ import tessera.formats.records.Split;
 import tessera.graph.GraphInput;
 import tessera.graph.source.EdgeSource;
 import tessera.graph.source.FileEdges;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
 
 /** A graph's files, listed and assigned to workers as numeric ones are, but read as text. */
 final class TextInput {

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tessera.core.step.Placement;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.core.table.primitive.Fold;
@@ -18,6 +17,7 @@ import tessera.graph.layout.ExternalEdges;
 import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.RelayTable;
+import tessera.protocol.Placement;
 
 /**
  * Holds back the totals for one table that pass a relay, merges those for the same vertex, and

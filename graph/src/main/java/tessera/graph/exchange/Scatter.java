@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import tessera.core.step.Placement;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.graph.ids.Bits;
@@ -20,6 +19,7 @@ import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.PartitionGroup;
 import tessera.graph.layout.SourceBlock;
 import tessera.graph.layout.TargetBlock;
+import tessera.protocol.Placement;
 
 /**
  * Sends one value from each source of a group along its edges, to one table. It is used again in

@@ -2,8 +2,8 @@ package tessera.graph.load;
 
 import java.util.Locale;
 import tessera.api.BadInputException;
-import tessera.core.step.Placement;
 import tessera.graph.GraphInput;
+import tessera.protocol.Placement;
 
 /** A lower bound on the heap that a graph needs, and the refusal of one that cannot fit. */
 record Footprint(GraphInput input, boolean hasWeights, long edges, long vertices) {

@@ -3,13 +3,13 @@ package tessera.graph.load;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import tessera.core.step.Placement;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThreads;
-import tessera.core.wire.Wire;
 import tessera.graph.ids.Bits;
 import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.PartitionGroup;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
 
 /** At the start of a later epoch: drops what a worker no longer owns, and says what it lacks. */
 record InventoryStep(LocalGraph graph, Placement placement, int worker) implements Step {

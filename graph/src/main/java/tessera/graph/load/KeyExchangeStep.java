@@ -15,11 +15,9 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import tessera.core.step.Placement;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
-import tessera.core.wire.Wire;
 import tessera.graph.GraphInput;
 import tessera.graph.build.GroupDraft;
 import tessera.graph.build.PartitionDraft;
@@ -33,6 +31,8 @@ import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.PartitionGroup;
 import tessera.graph.layout.RelayTable;
 import tessera.graph.layout.RoutingTable;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
 
 /**
  * Sends groups' keys to the partitions that their values will go to. New partitions learn from them

@@ -1,10 +1,10 @@
 package tessera.graph.load;
 
 import java.util.List;
-import tessera.core.wire.Wire;
 import tessera.formats.edges.IdType;
 import tessera.graph.ids.Partitioning;
 import tessera.graph.source.EdgeSource;
+import tessera.protocol.Wire;
 
 /** What every worker is told about a step of loading. {@link Loader} gives their sequence. */
 sealed interface LoadCommand {

@@ -10,9 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.core.step.InputTable;
-import tessera.core.step.Placement;
 import tessera.core.step.Steps;
-import tessera.core.wire.Wire;
 import tessera.formats.edges.IdType;
 import tessera.graph.GraphInput;
 import tessera.graph.assign.CostHistogram;
@@ -24,6 +22,8 @@ import tessera.graph.ids.Partitioning;
 import tessera.graph.ids.Ranges;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.source.EdgeSource;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
 
 /**
  * Directs the loading of a graph in one epoch.

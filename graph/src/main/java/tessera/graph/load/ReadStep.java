@@ -8,13 +8,13 @@ import java.util.stream.Stream;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
-import tessera.core.wire.Wire;
 import tessera.formats.edges.ReadSummary;
 import tessera.graph.assign.Sample;
 import tessera.graph.buffer.EdgeBuffer;
 import tessera.graph.buffer.PackedEdges;
 import tessera.graph.ids.Bits;
 import tessera.graph.source.EdgeSource;
+import tessera.protocol.Wire;
 
 /**
  * Reads a worker's splits, packs their edges and samples them. Ranges are chosen only afterwards,

@@ -11,11 +11,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tessera.core.step.Placement;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
-import tessera.core.wire.Wire;
 import tessera.graph.buffer.Distributor;
 import tessera.graph.buffer.EdgeBatch;
 import tessera.graph.buffer.EdgeBuffer;
@@ -28,6 +26,8 @@ import tessera.graph.ids.Bits;
 import tessera.graph.ids.Boundaries;
 import tessera.graph.ids.Partitioning;
 import tessera.graph.source.EdgeSource;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
 
 /**
  * Sends edges to the owners of their sources, who draft a group from them. A message is a

@@ -5,9 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tessera.core.step.Placement;
 import tessera.core.step.Step;
-import tessera.core.wire.Wire;
 import tessera.formats.edges.IdType;
 import tessera.graph.GraphInput;
 import tessera.graph.build.BuildContext;
@@ -18,6 +16,8 @@ import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.PopularTarget;
 import tessera.graph.source.EdgeSource;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
 
 /** A worker's side of loading: makes the step for each command, and keeps what the steps leave. */
 public final class WorkerLoader {

@@ -11,16 +11,16 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
-import tessera.core.step.Placement;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.core.table.KeyRanges;
-import tessera.core.wire.Wire;
 import tessera.formats.edges.NamedVertexFiles;
 import tessera.formats.edges.TextEdges;
 import tessera.formats.records.Split;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
 
 /**
  * The names of the vertices that this worker owns. They are loaded after the edges, in each epoch:

@@ -9,8 +9,6 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import tessera.core.kernel.KernelInput;
 import tessera.core.spi.FileStore;
-import tessera.core.step.HotKey;
-import tessera.core.step.Placement;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.table.KeyRanges;
@@ -23,6 +21,8 @@ import tessera.graph.GraphInput;
 import tessera.graph.source.EdgeSource;
 import tessera.graph.source.FileEdges;
 import tessera.graph.view.GraphTable;
+import tessera.protocol.HotKey;
+import tessera.protocol.Placement;
 
 /**
  * A graph whose files may turn out to give its vertices names. No option says so, and only the node

@@ -15,10 +15,10 @@ import java.util.concurrent.CompletableFuture;
 import tessera.api.Output;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
-import tessera.core.step.Placement;
-import tessera.core.wire.Wire;
 import tessera.graph.Graph;
 import tessera.graph.VertexIds;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
 
 /** Numbered vertices that are written by name, as one run of a kernel uses them. */
 public final class NamedIds implements VertexIds {

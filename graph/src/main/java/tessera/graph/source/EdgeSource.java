@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import tessera.core.step.Placement;
 import tessera.core.step.TaskThread;
 import tessera.formats.edges.ReadSummary;
+import tessera.protocol.Placement;
 
 /**
  * An input of edges with numeric ids, cut into splits. Every node has an instance: the one that

@@ -12,9 +12,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
-import tessera.core.step.Placement;
 import tessera.core.step.TaskThread;
-import tessera.core.wire.Wire;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.ReadSummary;
@@ -22,6 +20,8 @@ import tessera.graph.GraphInput;
 import tessera.graph.assign.SplitAssignment;
 import tessera.graph.assign.SplitLocation;
 import tessera.graph.ids.Bits;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
 
 /** The edges in a job's input files, followed by the vertices in its vertex list. */
 public final class FileEdges implements EdgeSource {

@@ -10,18 +10,18 @@ import java.util.Optional;
 import java.util.TreeMap;
 import tessera.api.BadInputException;
 import tessera.core.kernel.KernelInput;
-import tessera.core.step.Placement;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.table.OwnedTables;
-import tessera.core.wire.Failure;
-import tessera.core.wire.Wire;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.records.Split;
 import tessera.graph.VertexValues;
 import tessera.graph.dictionary.TextIds;
 import tessera.graph.names.NamedIds;
+import tessera.protocol.Failure;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
 
 /** An earlier job's results. Loading only deals out the splits; kernels read them when they ask. */
 public final class ValueTable implements KernelInput {

@@ -6,8 +6,6 @@ import java.util.Optional;
 import java.util.function.Function;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
-import tessera.core.step.HotKey;
-import tessera.core.step.Placement;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.table.KeyRanges;
@@ -21,6 +19,8 @@ import tessera.graph.layout.Vertices;
 import tessera.graph.load.Loader;
 import tessera.graph.load.WorkerLoader;
 import tessera.graph.source.EdgeSource;
+import tessera.protocol.HotKey;
+import tessera.protocol.Placement;
 
 /** A job's graph on one node. The instance that directs the load holds no edges. */
 public final class GraphTable implements KernelInput, KeyRanges {

@@ -15,7 +15,6 @@ import tessera.api.Table;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.PreparedExchange;
 import tessera.core.kernel.view.KernelRun;
-import tessera.core.step.Placement;
 import tessera.core.step.TaskThreads;
 import tessera.core.table.NumberTable;
 import tessera.core.table.OwnedTables;
@@ -30,6 +29,7 @@ import tessera.graph.layout.EdgeFold;
 import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.PartitionGroup;
+import tessera.protocol.Placement;
 
 /** A loaded graph, joined to the tables on its vertices for one epoch. */
 final class GraphViews implements KernelInput.Views, PreparedExchange {

@@ -12,8 +12,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tessera.core.step.Placement;
 import tessera.graph.ids.Bits;
+import tessera.protocol.Placement;
 
 /** Who reads what of 600 sorted files, each written on its own host, and who then owns it. */
 class SplitAssignmentTest {

@@ -21,13 +21,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.step.Aborted;
-import tessera.core.wire.Wire;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.ReadSummary;
 import tessera.formats.edges.TextEdges;
 import tessera.formats.records.Split;
 import tessera.graph.GraphInput;
 import tessera.graph.view.FakeSteps;
+import tessera.protocol.Wire;
 
 /** The dictionary's protocol, on workers that take turns on one thread. */
 class DictionaryLoaderTest {

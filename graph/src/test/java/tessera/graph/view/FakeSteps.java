@@ -13,11 +13,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import tessera.core.step.Aborted;
-import tessera.core.step.Placement;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
+import tessera.protocol.Placement;
 
 /**
  * One epoch on one thread: messages pass relays in random order, and it can end after any work

@@ -19,7 +19,6 @@ import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.PreparedExchange;
 import tessera.core.kernel.view.IllegalCall;
 import tessera.core.kernel.view.KernelRun;
-import tessera.core.step.Placement;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
@@ -31,6 +30,7 @@ import tessera.graph.GraphInput;
 import tessera.graph.ids.Bits;
 import tessera.graph.layout.Vertices;
 import tessera.graph.view.ListedEdges.Edge;
+import tessera.protocol.Placement;
 
 /**
  * Checks all that workers hold against the list of edges, by running rounds on them and comparing

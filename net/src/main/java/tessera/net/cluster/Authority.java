@@ -16,10 +16,10 @@ import java.util.HexFormat;
 import java.util.List;
 import javax.security.auth.x500.X500Principal;
 import tessera.api.BadInputException;
-import tessera.core.wire.Identity;
-import tessera.core.wire.Role;
 import tessera.net.cluster.CertificateSigner.Content;
 import tessera.net.cluster.CertificateSigner.Usage;
+import tessera.protocol.Identity;
+import tessera.protocol.Role;
 
 /**
  * A cluster's certificate authority: a folder with its key, its certificate, and a copy of each

@@ -6,8 +6,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
-import tessera.core.wire.Identity;
-import tessera.core.wire.Role;
+import tessera.protocol.Identity;
+import tessera.protocol.Role;
 
 /** How a certificate names its holder: {@code CN=name,OU=role,O=cluster}. */
 final class Certificates {

@@ -14,7 +14,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
-import tessera.core.wire.Role;
+import tessera.protocol.Role;
 
 /**
  * All that a process needs to find and join a cluster. Every machine and client has one.
@@ -301,7 +301,7 @@ public final class ClusterDirectory {
       Path directory, List<ControllerPorts> ports, String zooKeeper) throws IOException {
     checkCount(ports.size(), zooKeeper);
     if (!zooKeeper.isEmpty()) {
-      var _ = servers(zooKeeper);
+      var unused = servers(zooKeeper);
     }
     if (exists(directory)) {
       throw new BadInputException(directory + " already holds a cluster; choose another directory");

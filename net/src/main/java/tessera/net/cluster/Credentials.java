@@ -13,7 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
-import tessera.core.wire.Identity;
+import tessera.protocol.Identity;
 
 /**
  * Who this process is, and whom it trusts: its key, its certificate, the cluster's authority, and
@@ -42,7 +42,7 @@ public final class Credentials {
 
   /** Has the JDK compute its tables for the curve, which is most of the cost of a first key. */
   public static void warm() {
-    var _ = KeyMaterial.newKeys();
+    var unused = KeyMaterial.newKeys();
   }
 
   public KeyMaterial current() {
@@ -149,7 +149,7 @@ public final class Credentials {
         lastComplaint = "";
         LOG.info("now using the credentials {}, valid until {}", next.serialText(), next.expiry());
       }
-    } catch (CertificateException _) {
+    } catch (CertificateException e) {
       complain("the new ones are not from this cluster's authority");
     } catch (IOException | BadInputException e) {
       complain(String.valueOf(e.getMessage()));

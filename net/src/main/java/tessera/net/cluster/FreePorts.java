@@ -35,7 +35,7 @@ public final class FreePorts {
 
   private static boolean isFree(int port) throws IOException {
     try (ServerSocketChannel probe = ServerSocketChannel.open()) {
-      probe.bind(new InetSocketAddress(InetAddress.ofLiteral(Address.LOOPBACK), port));
+      probe.bind(new InetSocketAddress(InetAddress.getByName(Address.LOOPBACK), port));
       return true;
     } catch (BindException e) {
       return false;

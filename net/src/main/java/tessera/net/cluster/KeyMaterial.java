@@ -11,8 +11,8 @@ import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.util.Optional;
-import tessera.core.wire.Identity;
-import tessera.core.wire.Role;
+import tessera.protocol.Identity;
+import tessera.protocol.Role;
 
 /**
  * What a {@code credentials} folder held at one moment.
@@ -62,7 +62,7 @@ public record KeyMaterial(
       byte[] signed = signature.sign();
       signature.initVerify(certificate.getPublicKey());
       return signature.verify(signed);
-    } catch (GeneralSecurityException _) {
+    } catch (GeneralSecurityException e) {
       return false;
     }
   }

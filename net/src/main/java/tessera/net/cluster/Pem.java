@@ -38,11 +38,11 @@ final class Pem {
         }
       }
       return Base64.getDecoder().decode(body.toString());
-    } catch (NoSuchFileException _) {
+    } catch (NoSuchFileException e) {
       throw new BadInputException(file + " is missing; copy the whole cluster directory");
-    } catch (AccessDeniedException _) {
+    } catch (AccessDeniedException e) {
       throw new BadInputException(file + " is not readable; run as its owner");
-    } catch (IllegalArgumentException | CharacterCodingException _) {
+    } catch (IllegalArgumentException | CharacterCodingException e) {
       throw damaged(file);
     }
   }
@@ -50,7 +50,7 @@ final class Pem {
   static PrivateKey readKey(Path file) throws IOException {
     try {
       return KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(read(file)));
-    } catch (GeneralSecurityException _) {
+    } catch (GeneralSecurityException e) {
       throw damaged(file);
     }
   }
@@ -60,7 +60,7 @@ final class Pem {
       return (X509Certificate)
           CertificateFactory.getInstance("X.509")
               .generateCertificate(new ByteArrayInputStream(read(file)));
-    } catch (GeneralSecurityException _) {
+    } catch (GeneralSecurityException e) {
       throw damaged(file);
     }
   }

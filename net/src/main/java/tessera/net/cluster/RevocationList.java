@@ -53,13 +53,19 @@ public final class RevocationList {
    */
   public void keepIn(Path file) throws IOException {
     read(file);
-    addListener(_ -> Thread.ofPlatform().name("save-revoked").daemon().start(() -> save(file)));
+    addListener(added -> startDaemon("save-revoked", () -> save(file)));
   }
 
   /** Reads the file that another process keeps, now and once a second from now on. */
   public void follow(Path file) throws IOException {
     read(file);
-    Thread.ofPlatform().name("follow-revoked").daemon().start(() -> reread(file));
+    startDaemon("follow-revoked", () -> reread(file));
+  }
+
+  private static void startDaemon(String name, Runnable action) {
+    Thread thread = new Thread(action, name);
+    thread.setDaemon(true);
+    thread.start();
   }
 
   private void reread(Path file) {
@@ -67,7 +73,7 @@ public final class RevocationList {
       LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
       try {
         read(file);
-      } catch (IOException _) {
+      } catch (IOException e) {
         // Every node that this process talks to tells it of revocations too.
       }
     }

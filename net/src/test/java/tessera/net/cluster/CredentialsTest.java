@@ -22,8 +22,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tessera.core.wire.Identity;
-import tessera.core.wire.Role;
+import tessera.protocol.Identity;
+import tessera.protocol.Role;
 
 class CredentialsTest {
   private static final Duration DAY = Duration.ofDays(1);

@@ -14,7 +14,7 @@ import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import java.util.logging.StreamHandler;
 import tessera.core.process.LogFile;
-import tessera.core.wire.Failure;
+import tessera.protocol.Failure;
 
 /**
  * Copies a child's standard output and error into its node's log. The child's own log entries take

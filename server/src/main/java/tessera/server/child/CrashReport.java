@@ -6,8 +6,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import tessera.core.wire.ProcessExit;
-import tessera.core.wire.ProcessExit.Cause;
+import tessera.protocol.ProcessExit;
+import tessera.protocol.ProcessExit.Cause;
 
 /**
  * Reads HotSpot's fatal error log. A child is told to write one when its heap is full too, because

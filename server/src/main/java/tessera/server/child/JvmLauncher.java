@@ -17,12 +17,12 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.spi.Launcher;
-import tessera.core.spi.Scheduler;
-import tessera.core.wire.Frames;
-import tessera.core.wire.ProcessExit;
-import tessera.core.wire.ProcessExit.Cause;
-import tessera.core.wire.Wire;
-import tessera.core.wire.WireException;
+import tessera.protocol.Frames;
+import tessera.protocol.ProcessExit;
+import tessera.protocol.ProcessExit.Cause;
+import tessera.protocol.Wire;
+import tessera.protocol.WireException;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * Starts drivers, executors and sidecars as JVMs, through the {@code tessera} script.

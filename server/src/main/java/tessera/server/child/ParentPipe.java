@@ -12,13 +12,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import tessera.core.spi.ParentChannel;
-import tessera.core.wire.Failure;
-import tessera.core.wire.Frames;
-import tessera.core.wire.ProcessExit;
-import tessera.core.wire.ProcessExit.Cause;
-import tessera.core.wire.Wire;
 import tessera.formats.optional.OptionalLibraries;
 import tessera.net.LoopScheduler;
+import tessera.protocol.Failure;
+import tessera.protocol.Frames;
+import tessera.protocol.ProcessExit;
+import tessera.protocol.ProcessExit.Cause;
+import tessera.protocol.Wire;
 
 /**
  * A child process's connection to its node. The launcher script moves it to descriptors 3 and 4, so

@@ -13,7 +13,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tessera.core.spi.Launcher;
-import tessera.core.wire.ProcessExit;
+import tessera.protocol.ProcessExit;
 
 /**
  * Frames between a node and its child. Sending never blocks, since either may be paused.

@@ -10,12 +10,12 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.slf4j.LoggerFactory;
-import tessera.core.spi.Scheduler;
-import tessera.core.wire.Identity;
 import tessera.net.ClusterKey;
 import tessera.net.ClusterTrust;
 import tessera.net.Tls;
 import tessera.net.cluster.Credentials;
+import tessera.protocol.Identity;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * TLS for ZooKeeper's quorum and election ports, which admit only nodes. ZooKeeper looks at a

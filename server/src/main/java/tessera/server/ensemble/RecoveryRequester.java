@@ -6,9 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import tessera.core.spi.Network;
-import tessera.core.spi.Scheduler;
 import tessera.net.cluster.ControllerPorts;
+import tessera.protocol.spi.Network;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * Keeps asking the other members' witnesses, and tells the guard what they say. Of three members,

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.core.spi.Network;
+import tessera.protocol.spi.Network;
 
 /** Tells the other members how this one stands, and holds their pledges. Runs on one thread. */
 final class RecoveryResponder implements Network.Receiver {

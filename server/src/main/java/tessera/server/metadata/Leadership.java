@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.spi.MetadataStore;
-import tessera.core.spi.Scheduler;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * One controller's terms, on a thread of their own.

@@ -3,8 +3,8 @@ package tessera.server.child;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import tessera.core.wire.ProcessExit;
-import tessera.core.wire.ProcessExit.Cause;
+import tessera.protocol.ProcessExit;
+import tessera.protocol.ProcessExit.Cause;
 
 class CrashReportTest {
   private static final String LOG =

@@ -15,13 +15,13 @@ import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import tessera.core.wire.Role;
 import tessera.net.ClusterKey;
 import tessera.net.ClusterTrust;
 import tessera.net.LoopScheduler;
 import tessera.net.Tls;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.Credentials;
+import tessera.protocol.Role;
 
 @Timeout(60)
 class QuorumTlsTest {

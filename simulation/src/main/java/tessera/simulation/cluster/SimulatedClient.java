@@ -8,11 +8,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import tessera.core.spi.Network;
-import tessera.core.wire.Frames;
-import tessera.core.wire.Message;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
+import tessera.protocol.Frames;
+import tessera.protocol.Message;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.spi.Network;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.World;
 

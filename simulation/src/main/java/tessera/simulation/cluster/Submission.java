@@ -4,12 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import tessera.core.wire.Event;
-import tessera.core.wire.Failure;
-import tessera.core.wire.JobSpec;
-import tessera.core.wire.JobState;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
+import tessera.protocol.Event;
+import tessera.protocol.Failure;
+import tessera.protocol.JobSpec;
+import tessera.protocol.JobState;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
 import tessera.simulation.world.EventQueue;
 import tessera.simulation.world.World;
 

@@ -4,10 +4,10 @@ import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.util.List;
 import java.util.function.Consumer;
-import tessera.core.wire.ProcessExit;
-import tessera.core.wire.ProcessExit.Cause;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
+import tessera.protocol.ProcessExit;
+import tessera.protocol.ProcessExit.Cause;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
 import tessera.simulation.cluster.SimulatedClient;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.SimulatedLauncher.SimulatedChild;

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tessera.core.checkpoint.Manifest;
-import tessera.core.wire.JobSpec;
+import tessera.protocol.JobSpec;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.fault.Damage;
 import tessera.simulation.world.Disk;

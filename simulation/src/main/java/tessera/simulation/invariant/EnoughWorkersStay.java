@@ -3,7 +3,7 @@ package tessera.simulation.invariant;
 import java.util.Map;
 import java.util.Set;
 import tessera.core.metadata.JobMetadata;
-import tessera.core.wire.Wire;
+import tessera.protocol.Wire;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;

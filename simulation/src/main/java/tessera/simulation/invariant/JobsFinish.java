@@ -1,6 +1,6 @@
 package tessera.simulation.invariant;
 
-import tessera.core.wire.Failure;
+import tessera.protocol.Failure;
 import tessera.simulation.cluster.Submission;
 import tessera.simulation.world.EventQueue;
 import tessera.simulation.world.World;

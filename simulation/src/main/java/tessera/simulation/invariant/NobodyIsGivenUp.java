@@ -1,6 +1,6 @@
 package tessera.simulation.invariant;
 
-import tessera.core.wire.Event;
+import tessera.protocol.Event;
 import tessera.simulation.world.World;
 
 /**

@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import tessera.core.checkpoint.Manifest;
-import tessera.core.wire.Wire;
+import tessera.protocol.Wire;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.fault.Damage;
 import tessera.simulation.invariant.DurableCopies.Place;

@@ -5,9 +5,9 @@ import static tessera.simulation.world.EventQueue.SECOND;
 import java.util.List;
 import java.util.Map;
 import tessera.core.metadata.JobMetadata;
-import tessera.core.spi.MachineCounters;
-import tessera.core.wire.JobSpec;
-import tessera.core.wire.Wire;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Wire;
+import tessera.protocol.spi.MachineCounters;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.world.Machine;
 

@@ -1,7 +1,7 @@
 package tessera.simulation.workload;
 
 import java.util.List;
-import tessera.core.wire.JobSpec;
+import tessera.protocol.JobSpec;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.Submission;
 import tessera.simulation.fault.Damage;

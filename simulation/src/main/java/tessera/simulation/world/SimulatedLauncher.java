@@ -6,8 +6,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.core.spi.Launcher;
 import tessera.core.spi.ParentChannel;
-import tessera.core.wire.ProcessExit;
-import tessera.core.wire.ProcessExit.Cause;
+import tessera.protocol.ProcessExit;
+import tessera.protocol.ProcessExit.Cause;
 
 /**
  * Starts one node's child processes, each a {@link SimulatedProcess} of its own on the node's

@@ -4,7 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tessera.core.spi.Network;
+import tessera.protocol.spi.Network;
 
 /** One process's sockets. */
 public final class SimulatedNetwork implements Network {

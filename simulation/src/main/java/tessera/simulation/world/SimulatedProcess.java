@@ -8,8 +8,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import tessera.core.spi.FileStore;
-import tessera.core.spi.MachineCounters;
-import tessera.core.spi.Scheduler;
+import tessera.protocol.spi.MachineCounters;
+import tessera.protocol.spi.Scheduler;
 
 /** One process, from its start to its death: its loop, its tasks and its other ports. */
 public final class SimulatedProcess implements Scheduler {

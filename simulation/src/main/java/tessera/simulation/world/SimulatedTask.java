@@ -3,7 +3,7 @@ package tessera.simulation.world;
 import java.io.InterruptedIOException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import tessera.core.spi.Scheduler;
+import tessera.protocol.spi.Scheduler;
 
 /** A task that gives way to the rest of the world whenever it waits, computes or uses a file. */
 final class SimulatedTask implements Scheduler.Task {

@@ -6,8 +6,8 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import tessera.core.spi.Network;
-import tessera.core.wire.Identity;
+import tessera.protocol.Identity;
+import tessera.protocol.spi.Network;
 
 /**
  * One end of a connection, with the frames on their way to the other. As in TCP, a cut path holds

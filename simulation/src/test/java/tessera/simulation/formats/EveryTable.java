@@ -10,7 +10,6 @@ import tessera.api.Merge;
 import tessera.api.Partitioner;
 import tessera.core.job.Arguments;
 import tessera.core.job.Declarations;
-import tessera.core.step.Placement;
 import tessera.core.step.Snapshot;
 import tessera.core.table.KeyRanges;
 import tessera.core.table.OwnedTable;
@@ -19,6 +18,7 @@ import tessera.core.table.partition.TablePartition;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.layout.Vertices;
+import tessera.protocol.Placement;
 
 /** A table of each kind that is saved in a way of its own, each with the one partition 0. */
 public final class EveryTable {

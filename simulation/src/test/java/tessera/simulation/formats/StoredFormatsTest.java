@@ -27,8 +27,8 @@ import tessera.core.table.NumberTable;
 import tessera.core.table.OwnedTable;
 import tessera.core.table.ShuffleMessages;
 import tessera.core.table.log.WriteBuffer;
-import tessera.core.wire.CheckpointFileName;
-import tessera.core.wire.Wire;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.Wire;
 
 /**
  * What the metadata store and checkpoints hold, against the file that was made when {@link

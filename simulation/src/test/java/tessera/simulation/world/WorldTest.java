@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.MetadataStore;
-import tessera.core.spi.Network;
+import tessera.protocol.spi.Network;
 
 /** The fakes must be as harsh as they claim, or passing seeds would mean little. */
 class WorldTest {

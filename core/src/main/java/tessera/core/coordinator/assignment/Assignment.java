@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.JobMetadata.Owners;
 import tessera.core.step.InputTable;
-import tessera.core.wire.Member;
+import tessera.protocol.Member;
 
 /** Decides who owns which partitions, moving as few as it can. */
 public final class Assignment {

@@ -6,7 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import tessera.core.wire.Member;
+import tessera.protocol.Member;
 
 /**
  * The order of an epoch's members, which decides their neighbours in the grid and the tree. Workers

@@ -17,11 +17,11 @@ import tessera.core.coordinator.membership.FailureDetector;
 import tessera.core.metadata.Term;
 import tessera.core.published.WriteStep;
 import tessera.core.task.Ticks;
-import tessera.core.wire.CheckpointFileName;
-import tessera.core.wire.Member;
-import tessera.core.wire.Message;
-import tessera.core.wire.TableInfo;
-import tessera.core.wire.Wire;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
+import tessera.protocol.TableInfo;
+import tessera.protocol.Wire;
 
 /**
  * The cluster's published tables, as one leader holds them. Lives on the loop. Each version goes

@@ -6,17 +6,17 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import tessera.core.metadata.Term;
-import tessera.core.published.KeyList;
 import tessera.core.published.LookupBatch;
 import tessera.core.published.ReplicaClient;
 import tessera.core.published.ShardLocation;
 import tessera.core.rpc.Forwarder;
-import tessera.core.spi.Scheduler;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
-import tessera.core.wire.TableInfo;
-import tessera.core.wire.Wire;
-import tessera.core.wire.WireException;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.TableInfo;
+import tessera.protocol.Wire;
+import tessera.protocol.WireException;
+import tessera.protocol.rows.KeyList;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * Answers requests about published tables. Clients may connect only to controllers, so the leader

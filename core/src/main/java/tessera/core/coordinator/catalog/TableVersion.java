@@ -15,11 +15,11 @@ import tessera.core.coordinator.membership.Exclusions;
 import tessera.core.coordinator.membership.FailureDetector;
 import tessera.core.metadata.Term;
 import tessera.core.published.ShardLocation;
-import tessera.core.wire.CheckpointFileName;
-import tessera.core.wire.Member;
-import tessera.core.wire.Message;
-import tessera.core.wire.TableInfo;
-import tessera.core.wire.Wire;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
+import tessera.protocol.TableInfo;
+import tessera.protocol.Wire;
 
 /**
  * One version in the {@link Catalog}: where its shards are, and their repair. Lives on the loop.

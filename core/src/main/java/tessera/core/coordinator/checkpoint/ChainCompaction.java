@@ -14,10 +14,10 @@ import tessera.core.checkpoint.Manifest;
 import tessera.core.checkpoint.Manifest.Chain;
 import tessera.core.checkpoint.Manifest.CheckpointFile;
 import tessera.core.checkpoint.ReplicaSet;
-import tessera.core.wire.CheckpointFileName;
-import tessera.core.wire.EpochMessage.SegmentRewrite;
-import tessera.core.wire.Member;
-import tessera.core.wire.Plan;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.EpochMessage.SegmentRewrite;
+import tessera.protocol.Member;
+import tessera.protocol.Plan;
 
 /**
  * Chooses the segments of lasting chains that one epoch's checkpoints write again, so that the

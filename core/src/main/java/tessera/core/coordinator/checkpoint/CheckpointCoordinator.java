@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
 import tessera.core.checkpoint.CheckpointDirectory;
 import tessera.core.checkpoint.Manifest;
 import tessera.core.task.Scope;
-import tessera.core.wire.CheckpointFileName;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.EpochMessage.CheckpointFileReport;
-import tessera.core.wire.JobSpec;
-import tessera.core.wire.Wire;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.EpochMessage.CheckpointFileReport;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Wire;
 
 /**
  * One job's checkpoints, as the leader sees them. One is in flight at a time. Lives on the loop.

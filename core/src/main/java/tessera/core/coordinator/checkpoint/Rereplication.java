@@ -23,11 +23,11 @@ import tessera.core.checkpoint.Replicator;
 import tessera.core.coordinator.membership.Exclusions;
 import tessera.core.coordinator.membership.FailureDetector;
 import tessera.core.task.Ticks;
-import tessera.core.wire.CheckpointFileName;
-import tessera.core.wire.Member;
-import tessera.core.wire.Message.ReplicaReport;
-import tessera.core.wire.Message.ReplicaTask;
-import tessera.core.wire.Wire;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.Member;
+import tessera.protocol.Message.ReplicaReport;
+import tessera.protocol.Message.ReplicaTask;
+import tessera.protocol.Wire;
 
 /**
  * Keeps the checkpoint files of one manifest fully replicated, and off workers that are being

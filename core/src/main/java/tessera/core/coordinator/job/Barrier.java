@@ -14,16 +14,16 @@ import tessera.core.rpc.Peers;
 import tessera.core.rpc.Streams;
 import tessera.core.shuffle.CommandTree;
 import tessera.core.shuffle.HopPolicy;
-import tessera.core.spi.Network.Connection;
-import tessera.core.step.Activity;
 import tessera.core.task.Scope;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.EpochMessage.Report;
-import tessera.core.wire.Member;
-import tessera.core.wire.Message;
-import tessera.core.wire.Payload;
-import tessera.core.wire.Plan;
-import tessera.core.wire.Status;
+import tessera.protocol.Activity;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.EpochMessage.Report;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
+import tessera.protocol.Payload;
+import tessera.protocol.Plan;
+import tessera.protocol.Status;
+import tessera.protocol.spi.Network.Connection;
 
 /**
  * The controller's end of one epoch. It talks to the root of the tree alone, so its work for a step

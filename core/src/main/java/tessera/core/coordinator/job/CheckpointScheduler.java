@@ -17,9 +17,9 @@ import tessera.core.driver.program.Calls;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.task.Scope;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.Event.Field;
-import tessera.core.wire.Member;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.Event.Field;
+import tessera.protocol.Member;
 
 /**
  * Decides when one job takes a checkpoint, records it, and only then says so: to watchers, to the

@@ -4,8 +4,8 @@ import org.jspecify.annotations.Nullable;
 import tessera.core.checkpoint.Manifest;
 import tessera.core.driver.EventFields;
 import tessera.core.metadata.JobMetadata;
-import tessera.core.spi.Scheduler;
-import tessera.core.wire.Event.Field;
+import tessera.protocol.Event.Field;
+import tessera.protocol.spi.Scheduler;
 
 /** Why a job that has run before is not running now, and since when. Lives on the loop. */
 final class Downtime {

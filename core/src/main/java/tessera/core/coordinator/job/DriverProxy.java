@@ -10,11 +10,11 @@ import tessera.core.driver.DriverMessage;
 import tessera.core.driver.program.History;
 import tessera.core.process.ProcessPool;
 import tessera.core.spi.Launcher;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.Failure;
-import tessera.core.wire.ProcessExit;
-import tessera.core.wire.Request;
-import tessera.core.wire.Wire;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.Failure;
+import tessera.protocol.ProcessExit;
+import tessera.protocol.Request;
+import tessera.protocol.Wire;
 
 /**
  * One epoch's driver, as the leader sees it. It runs the steps that the driver asks for, tells the

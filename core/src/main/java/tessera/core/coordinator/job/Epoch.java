@@ -23,17 +23,17 @@ import tessera.core.metadata.Term;
 import tessera.core.output.Publication;
 import tessera.core.shuffle.Grid;
 import tessera.core.shuffle.HopPolicy;
-import tessera.core.spi.Network.Connection;
 import tessera.core.step.InputTable;
 import tessera.core.task.Scope;
-import tessera.core.wire.Event.Field;
-import tessera.core.wire.Failure;
-import tessera.core.wire.Member;
-import tessera.core.wire.Message;
-import tessera.core.wire.Plan;
-import tessera.core.wire.ProcessExit;
-import tessera.core.wire.Request;
-import tessera.core.wire.Status;
+import tessera.protocol.Event.Field;
+import tessera.protocol.Failure;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
+import tessera.protocol.Plan;
+import tessera.protocol.ProcessExit;
+import tessera.protocol.Request;
+import tessera.protocol.Status;
+import tessera.protocol.spi.Network.Connection;
 
 /**
  * One epoch of a job, on the leader. It has a driver run the {@link DriverEpoch}, and watches for a

@@ -11,9 +11,9 @@ import tessera.core.driver.DriverMessage;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.published.WriteStep;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.TableInfo;
-import tessera.core.wire.Wire;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.TableInfo;
+import tessera.protocol.Wire;
 
 /** The published tables that one epoch reads, and the one that it writes. Lives on the loop. */
 final class EpochPublishedTables {

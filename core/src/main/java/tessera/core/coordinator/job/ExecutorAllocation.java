@@ -6,10 +6,10 @@ import tessera.core.coordinator.membership.FailureDetector;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.task.Ticks;
-import tessera.core.wire.Member;
-import tessera.core.wire.Plan;
-import tessera.core.wire.ProcessExit;
-import tessera.core.wire.Processes;
+import tessera.protocol.Member;
+import tessera.protocol.Plan;
+import tessera.protocol.ProcessExit;
+import tessera.protocol.Processes;
 
 /**
  * One job's executors, as the leader asks for them and as heartbeats report them. Lives on the

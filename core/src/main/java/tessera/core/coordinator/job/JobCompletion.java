@@ -16,10 +16,10 @@ import tessera.core.metadata.Term;
 import tessera.core.output.OutputDirectory;
 import tessera.core.output.Publication;
 import tessera.core.task.Scope;
-import tessera.core.wire.Event.Field;
-import tessera.core.wire.Failure;
-import tessera.core.wire.JobState;
-import tessera.core.wire.TableInfo;
+import tessera.protocol.Event.Field;
+import tessera.protocol.Failure;
+import tessera.protocol.JobState;
+import tessera.protocol.TableInfo;
 
 /**
  * The end of a job: publishing its output, recording how it stopped, and removing what it leaves

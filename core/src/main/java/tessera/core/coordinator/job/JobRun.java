@@ -17,16 +17,16 @@ import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.output.Lease;
 import tessera.core.output.Publication;
-import tessera.core.spi.Network.Connection;
-import tessera.core.wire.CheckpointFileName;
-import tessera.core.wire.Failure;
-import tessera.core.wire.JobState;
-import tessera.core.wire.Member;
-import tessera.core.wire.Message;
-import tessera.core.wire.Processes;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
-import tessera.core.wire.Status;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.Failure;
+import tessera.protocol.JobState;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
+import tessera.protocol.Processes;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Status;
+import tessera.protocol.spi.Network.Connection;
 
 /**
  * One job on the leader, from when it is submitted, resumed or inherited until it stops. This is

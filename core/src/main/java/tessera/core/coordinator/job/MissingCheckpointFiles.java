@@ -10,8 +10,8 @@ import tessera.core.coordinator.checkpoint.CheckpointCoordinator;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.task.Ticks;
-import tessera.core.wire.Event.Field;
-import tessera.core.wire.Failure;
+import tessera.protocol.Event.Field;
+import tessera.protocol.Failure;
 
 /**
  * What a job does when part of its checkpoint is out of reach: one that has acknowledged outside

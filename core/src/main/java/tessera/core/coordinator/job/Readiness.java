@@ -5,7 +5,7 @@ import tessera.core.checkpoint.ReplicaSet;
 import tessera.core.coordinator.membership.FailureDetector;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.task.Ticks;
-import tessera.core.wire.Member;
+import tessera.protocol.Member;
 
 /** Whether a job's next epoch can begin with the workers that there are. */
 final class Readiness {

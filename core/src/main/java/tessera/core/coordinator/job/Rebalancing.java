@@ -15,9 +15,9 @@ import tessera.core.coordinator.membership.SlowMachines.Resource;
 import tessera.core.coordinator.membership.SlowMachines.Verdict;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.task.Ticks;
-import tessera.core.wire.JobSpec;
-import tessera.core.wire.Member;
-import tessera.core.wire.Status;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Member;
+import tessera.protocol.Status;
 
 /**
  * Ends a working epoch when its members could be better chosen: one is slow or drained, or others

@@ -12,12 +12,12 @@ import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.output.Publication;
 import tessera.core.task.Ticks;
-import tessera.core.wire.Event.Field;
-import tessera.core.wire.Failure;
-import tessera.core.wire.JobState;
-import tessera.core.wire.Member;
-import tessera.core.wire.ProcessExit;
-import tessera.core.wire.Processes;
+import tessera.protocol.Event.Field;
+import tessera.protocol.Failure;
+import tessera.protocol.JobState;
+import tessera.protocol.Member;
+import tessera.protocol.ProcessExit;
+import tessera.protocol.Processes;
 
 /**
  * Keeps a job going: whenever its epoch ends early, begins another from the recorded checkpoint.

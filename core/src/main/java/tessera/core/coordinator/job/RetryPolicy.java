@@ -1,8 +1,8 @@
 package tessera.core.coordinator.job;
 
-import tessera.core.wire.Failure;
-import tessera.core.wire.ProcessExit;
-import tessera.core.wire.ProcessExit.Cause;
+import tessera.protocol.Failure;
+import tessera.protocol.ProcessExit;
+import tessera.protocol.ProcessExit.Cause;
 
 /**
  * Whether a job runs again after its driver or one of its executors has ended. One that exited or

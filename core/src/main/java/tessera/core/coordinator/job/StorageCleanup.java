@@ -8,7 +8,7 @@ import org.slf4j.LoggerFactory;
 import tessera.core.metadata.Term;
 import tessera.core.spi.Environment;
 import tessera.core.task.Scope;
-import tessera.core.wire.Wire;
+import tessera.protocol.Wire;
 
 /**
  * Removes the directories that stopped jobs leave in shared storage. They are listed in the

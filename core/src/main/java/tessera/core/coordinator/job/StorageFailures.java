@@ -5,8 +5,8 @@ import java.util.Map;
 import java.util.Optional;
 import tessera.core.spi.PeerHosts;
 import tessera.core.task.Ticks;
-import tessera.core.wire.Failure;
-import tessera.core.wire.Member;
+import tessera.protocol.Failure;
+import tessera.protocol.Member;
 
 /**
  * What a job does when it cannot use its storage: it tries again in another epoch, a few times and

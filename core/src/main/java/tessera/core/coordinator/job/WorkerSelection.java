@@ -8,9 +8,9 @@ import java.util.function.ToLongFunction;
 import tessera.core.checkpoint.ReplicaSet;
 import tessera.core.coordinator.membership.SlowMachines;
 import tessera.core.metadata.JobMetadata;
-import tessera.core.wire.Event.Field;
-import tessera.core.wire.JobSpec;
-import tessera.core.wire.Member;
+import tessera.protocol.Event.Field;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Member;
 
 /**
  * Which of the eligible workers one job should run on: all but the slow ones that it can spare.

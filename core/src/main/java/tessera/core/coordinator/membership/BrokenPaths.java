@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import tessera.core.wire.Member;
+import tessera.protocol.Member;
 
 /**
  * Watches one epoch for paths that do not work between machines that do, and finds the fewest

@@ -3,7 +3,7 @@ package tessera.core.coordinator.membership;
 import java.util.HashMap;
 import java.util.Map;
 import tessera.core.task.Ticks;
-import tessera.core.wire.Member;
+import tessera.protocol.Member;
 
 /**
  * The workers that have lately left the roster. A heartbeat relay may still deliver their last

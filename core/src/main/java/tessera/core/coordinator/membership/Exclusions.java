@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tessera.core.task.Ticks;
-import tessera.core.wire.Member;
+import tessera.protocol.Member;
 
 /**
  * Live workers that are given no partitions: for a while if they are hard to reach, longer each

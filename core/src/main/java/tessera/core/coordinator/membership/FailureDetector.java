@@ -12,10 +12,10 @@ import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.task.Ticks;
-import tessera.core.wire.Member;
-import tessera.core.wire.Message;
-import tessera.core.wire.Message.Heartbeat;
-import tessera.core.wire.Processes;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
+import tessera.protocol.Message.Heartbeat;
+import tessera.protocol.Processes;
 
 /**
  * The workers that a controller hears from. Standbys keep one too, so that a new leader knows its

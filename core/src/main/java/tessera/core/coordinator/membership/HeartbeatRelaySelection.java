@@ -12,8 +12,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tessera.api.Partitioner;
 import tessera.core.task.Ticks;
-import tessera.core.wire.Member;
-import tessera.core.wire.Message;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
 
 /**
  * The leader's choice of heartbeat relays: the workers that carry the others' heartbeats on a large

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.task.Ticks;
-import tessera.core.wire.Health;
-import tessera.core.wire.Member;
-import tessera.core.wire.Message;
+import tessera.protocol.Health;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
 
 /**
  * The leader's detector of machines that are alive but slow, for all jobs. Lives on the loop.

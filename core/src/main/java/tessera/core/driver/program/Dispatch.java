@@ -11,10 +11,10 @@ import tessera.api.Service;
 import tessera.core.job.Declarations;
 import tessera.core.job.RoundCommand;
 import tessera.core.job.RoundReport;
-import tessera.core.step.Placement;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
-import tessera.core.wire.Wire;
+import tessera.protocol.Placement;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Wire;
 
 /**
  * Sorts one round's outside requests by owner, and their replies back into calls. Used on a task.

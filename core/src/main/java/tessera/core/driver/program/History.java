@@ -8,7 +8,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tessera.core.job.RoundReport;
-import tessera.core.wire.Wire;
+import tessera.protocol.Wire;
 
 /** What a program has observed so far. Immutable, so a checkpoint can hold one at no cost. */
 public final class History {

@@ -12,7 +12,7 @@ import tessera.api.Partitioner;
 import tessera.core.kernel.output.WrittenParts.Fingerprint;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.spi.OutputServices;
-import tessera.core.table.primitive.Bytes;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * A part that is written only if an earlier epoch has not written the same. The kernel always runs,

@@ -7,7 +7,7 @@ import tessera.api.BadInputException;
 import tessera.api.Output;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.OutputServices;
-import tessera.core.text.Decimal;
+import tessera.protocol.encoding.Decimal;
 
 /**
  * A part as text, perhaps compressed. It is formatted in one buffer, however long its lines are.

@@ -13,13 +13,13 @@ import tessera.api.PublishedInput;
 import tessera.api.Row;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
-import tessera.core.spi.Scheduler;
-import tessera.core.step.Placement;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.table.OwnedTables;
-import tessera.core.wire.TableInfo;
-import tessera.core.wire.Wire;
+import tessera.protocol.Placement;
+import tessera.protocol.TableInfo;
+import tessera.protocol.Wire;
+import tessera.protocol.spi.Scheduler;
 
 /** A published table as a job's input. Loading only tells the executors which version to read. */
 final class PublishedInputTable implements KernelInput {

@@ -15,18 +15,18 @@ import java.util.function.IntFunction;
 import tessera.api.PublishedInput;
 import tessera.api.Row;
 import tessera.core.kernel.KernelInput;
-import tessera.core.published.EncodedRow;
-import tessera.core.published.KeyList;
 import tessera.core.published.LookupBatch;
 import tessera.core.published.ReplicaClient;
 import tessera.core.published.ShardLocation;
-import tessera.core.published.TableLayout;
-import tessera.core.spi.Scheduler;
 import tessera.core.step.TaskThread;
-import tessera.core.wire.Reply;
-import tessera.core.wire.Request;
-import tessera.core.wire.TableInfo;
-import tessera.core.wire.Wire;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.TableInfo;
+import tessera.protocol.Wire;
+import tessera.protocol.rows.EncodedRow;
+import tessera.protocol.rows.KeyList;
+import tessera.protocol.rows.TableLayout;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * Reads one version of a table for an executor's kernels, straight from its holders. The leader is

@@ -16,7 +16,7 @@ import tessera.core.step.TaskThread;
 import tessera.core.table.EncodedTable;
 import tessera.core.table.ShuffleMessages;
 import tessera.core.table.log.ObjectPartition;
-import tessera.core.table.primitive.Bytes;
+import tessera.protocol.encoding.Bytes;
 
 /** One thread's reads of a table of objects. What other workers answer is kept for the round. */
 public final class ObjectReads<K, V> implements TableAccess {

@@ -5,10 +5,10 @@ import java.nio.ByteOrder;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Partitioner;
-import tessera.core.step.Placement;
 import tessera.core.step.TaskThread;
 import tessera.core.table.Fragments;
 import tessera.core.table.ShuffleMessages;
+import tessera.protocol.Placement;
 
 /** One thread's way to the other workers, for messages of any length. It lasts for the epoch. */
 final class Outbox {

@@ -4,11 +4,11 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
-import tessera.core.step.Placement;
 import tessera.core.step.TaskThread;
 import tessera.core.table.EntryPacking;
 import tessera.core.table.NumberTable;
 import tessera.core.table.ShuffleMessages;
+import tessera.protocol.Placement;
 
 /**
  * Sorts entries by owner and partition, so that a sender's memory does not grow with the number of

@@ -5,9 +5,9 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
 import tessera.api.ObjectTable;
 import tessera.api.Table;
-import tessera.core.step.Placement;
 import tessera.core.step.TaskThread;
 import tessera.core.table.OwnedTables;
+import tessera.protocol.Placement;
 
 /** What one thread keeps for the kernels that it runs: updates being combined, and cached reads. */
 public final class ThreadContext {

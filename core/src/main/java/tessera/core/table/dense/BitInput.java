@@ -2,8 +2,8 @@ package tessera.core.table.dense;
 
 import java.io.IOException;
 import java.io.InputStream;
-import tessera.core.table.primitive.Bytes;
-import tessera.core.wire.WireException;
+import tessera.protocol.WireException;
+import tessera.protocol.encoding.Bytes;
 
 /** Reads what a {@link BitOutput} wrote. Each read is one load, wherever its bits lie. */
 final class BitInput {

@@ -2,7 +2,7 @@ package tessera.core.table.dense;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import tessera.core.table.primitive.Bytes;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * Writes numbers of any width to a stream, low bits first, in whole 64-bit words. Each write stores

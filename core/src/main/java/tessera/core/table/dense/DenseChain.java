@@ -7,7 +7,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Lifetime;
 import tessera.core.table.partition.Segment;
-import tessera.core.wire.WireException;
+import tessera.protocol.WireException;
 
 /**
  * The saved form of a {@link DensePartition}: one whole segment, then deltas until they add up to

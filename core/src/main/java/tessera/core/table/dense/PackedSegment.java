@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tessera.core.table.partition.Segment;
-import tessera.core.wire.Payload;
+import tessera.protocol.Payload;
 
 /**
  * A segment that is packed straight from a partition's live array, once, by whoever needs that

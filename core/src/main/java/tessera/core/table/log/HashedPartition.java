@@ -7,10 +7,10 @@ import java.util.Objects;
 import tessera.api.Lifetime;
 import tessera.core.step.Snapshot;
 import tessera.core.table.partition.NumberPartition;
-import tessera.core.table.primitive.Bytes;
 import tessera.core.table.primitive.Fold;
 import tessera.core.table.primitive.LongList;
 import tessera.core.table.primitive.LongMap;
+import tessera.protocol.encoding.Bytes;
 
 /** A partition of any long keys. The pending version is only this round's updates and removals. */
 public final class HashedPartition implements NumberPartition {

@@ -1,7 +1,7 @@
 package tessera.core.table.log;
 
 import java.util.Arrays;
-import tessera.core.table.primitive.Bytes;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * From a key's hash to its record in a {@link Log}, at 8 bytes a slot: 24 bits of the hash, and the

@@ -2,9 +2,9 @@ package tessera.core.table.log;
 
 import java.util.function.LongConsumer;
 import tessera.api.Partitioner;
-import tessera.core.table.primitive.Bytes;
 import tessera.core.table.primitive.LongList;
 import tessera.core.table.primitive.LongMap;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * A map of encoded keys and values, held as a {@link Log} that is also what gets saved. Records

@@ -1,6 +1,6 @@
 package tessera.core.table.log;
 
-import tessera.core.table.primitive.Bytes;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * The layout of one record in a {@link Log}: a state, the lengths of a key and a value, and those.

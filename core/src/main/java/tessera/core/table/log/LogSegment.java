@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Arrays;
-import tessera.core.table.primitive.Bytes;
 import tessera.core.table.primitive.LongList;
-import tessera.core.wire.WireException;
+import tessera.protocol.WireException;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * A segment of a {@link LogChain} as bytes: live records and removals in the log's order, an end

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Codec;
 import tessera.api.ObjectTable;
 import tessera.api.encoding.ByteSink;
-import tessera.core.table.primitive.Bytes;
-import tessera.core.wire.WireException;
+import tessera.protocol.WireException;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * Encoded writes to a table of objects, one after another. A write has the same bytes on its

@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Violation;
 import tessera.core.shuffle.CommandTree;
 import tessera.core.shuffle.EpochContext;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.EpochMessage.Command;
-import tessera.core.wire.EpochMessage.Report;
-import tessera.core.wire.EpochMessage.Save;
-import tessera.core.wire.Frames;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.EpochMessage.Command;
+import tessera.protocol.EpochMessage.Report;
+import tessera.protocol.EpochMessage.Save;
+import tessera.protocol.Frames;
 
 /** One worker's place in the barrier: it passes orders down, and gathers reports. */
 final class BarrierNode {

@@ -12,7 +12,7 @@ import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.output.WrittenParts;
 import tessera.core.output.OutputDirectory;
 import tessera.core.spi.Environment;
-import tessera.core.wire.Plan;
+import tessera.protocol.Plan;
 
 /**
  * What a worker keeps of a job from one epoch to the next: its code, the parts that it has written,

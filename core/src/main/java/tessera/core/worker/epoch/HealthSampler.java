@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import tessera.core.shuffle.EpochContext;
-import tessera.core.spi.MachineCounters;
-import tessera.core.spi.Scheduler;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.Health;
-import tessera.core.wire.Payload;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.Health;
+import tessera.protocol.Payload;
+import tessera.protocol.spi.MachineCounters;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * Measures one worker's {@link Health} twice a second, in every phase of an epoch. It judges

@@ -6,12 +6,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import tessera.core.shuffle.EpochContext;
-import tessera.core.spi.Scheduler;
-import tessera.core.step.Activity;
-import tessera.core.step.HotKey;
 import tessera.core.task.Ticks;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.Message;
+import tessera.protocol.Activity;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.HotKey;
+import tessera.protocol.Message;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * What a worker's heartbeats tell of its part in an epoch. The step's task says what it is doing;

@@ -4,8 +4,8 @@ import java.util.concurrent.CompletableFuture;
 import tessera.core.rpc.Streams;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.task.Scope;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.Plan;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.Plan;
 
 /**
  * Finds out through the tree whether anybody sent a message in a step. That takes two messages a

@@ -9,8 +9,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tessera.core.shuffle.Grid;
 import tessera.core.spi.PeerHosts;
-import tessera.core.wire.Member;
-import tessera.core.wire.Plan;
+import tessera.protocol.Member;
+import tessera.protocol.Plan;
 
 /**
  * Tells a store which machines a worker is connected to, and on which of them to put replicas.

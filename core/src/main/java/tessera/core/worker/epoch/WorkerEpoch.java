@@ -15,17 +15,17 @@ import tessera.core.shuffle.Shuffle;
 import tessera.core.shuffle.StepShuffle;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
-import tessera.core.spi.Network.Connection;
-import tessera.core.step.Activity;
 import tessera.core.step.Step;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.EpochMessage.Report;
-import tessera.core.wire.Failure;
-import tessera.core.wire.Message;
-import tessera.core.wire.Payload;
-import tessera.core.wire.Plan;
+import tessera.protocol.Activity;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.EpochMessage.Report;
+import tessera.protocol.Failure;
+import tessera.protocol.Message;
+import tessera.protocol.Payload;
+import tessera.protocol.Plan;
+import tessera.protocol.spi.Network.Connection;
 
 /**
  * One worker in one epoch of one job. Messages arrive on the loop; what they order runs on one task

@@ -19,13 +19,13 @@ import tessera.core.published.RowCollector;
 import tessera.core.rpc.Forwarder;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.spi.Environment;
-import tessera.core.step.Activity;
-import tessera.core.step.HotKey;
-import tessera.core.step.Placement;
 import tessera.core.step.Snapshot;
 import tessera.core.step.Step;
 import tessera.core.step.TableState;
-import tessera.core.wire.EpochMessage;
+import tessera.protocol.Activity;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.HotKey;
+import tessera.protocol.Placement;
 
 /**
  * One worker's tables in one epoch, and the steps that work on them. They come in three stages: the

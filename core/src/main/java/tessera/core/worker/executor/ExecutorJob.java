@@ -11,15 +11,15 @@ import tessera.core.checkpoint.CheckpointStore;
 import tessera.core.rpc.Forwarder;
 import tessera.core.rpc.Peers;
 import tessera.core.spi.Environment;
-import tessera.core.spi.Network.Connection;
-import tessera.core.step.Activity;
-import tessera.core.wire.Failure;
-import tessera.core.wire.Health;
-import tessera.core.wire.Message;
-import tessera.core.wire.Payload;
-import tessera.core.wire.Plan;
 import tessera.core.worker.epoch.CachedInputs;
 import tessera.core.worker.epoch.WorkerEpoch;
+import tessera.protocol.Activity;
+import tessera.protocol.Failure;
+import tessera.protocol.Health;
+import tessera.protocol.Message;
+import tessera.protocol.Payload;
+import tessera.protocol.Plan;
+import tessera.protocol.spi.Network.Connection;
 
 /** One job in its executor, through its epochs. Lives on the loop. */
 final class ExecutorJob {

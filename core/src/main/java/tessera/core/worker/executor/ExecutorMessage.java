@@ -1,9 +1,9 @@
 package tessera.core.worker.executor;
 
 import java.util.List;
-import tessera.core.wire.Member;
-import tessera.core.wire.Message;
-import tessera.core.wire.Plan;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
+import tessera.protocol.Plan;
 
 /** What a worker tells its executor. The executor answers with {@link Report}s. */
 public sealed interface ExecutorMessage {

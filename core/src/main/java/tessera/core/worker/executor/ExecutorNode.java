@@ -11,13 +11,13 @@ import tessera.core.process.ChildEndpoint;
 import tessera.core.rpc.Forwarder;
 import tessera.core.rpc.Peers;
 import tessera.core.spi.Environment;
-import tessera.core.spi.Network.Connection;
 import tessera.core.spi.ParentChannel;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.Message;
-import tessera.core.wire.Payload;
-import tessera.core.wire.Plan;
-import tessera.core.wire.Wire;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.Message;
+import tessera.protocol.Payload;
+import tessera.protocol.Plan;
+import tessera.protocol.Wire;
+import tessera.protocol.spi.Network.Connection;
 
 /**
  * An executor. It takes part in the epochs of the job that its worker has assigned to it, and

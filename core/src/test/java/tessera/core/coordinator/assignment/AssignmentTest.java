@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.core.metadata.JobMetadata.Owners;
-import tessera.core.wire.Member;
+import tessera.protocol.Member;
 
 class AssignmentTest {
   @Test

@@ -8,10 +8,10 @@ import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tessera.core.checkpoint.Manifest;
-import tessera.core.wire.CheckpointFileName;
-import tessera.core.wire.EpochMessage.ChainChange;
-import tessera.core.wire.EpochMessage.CheckpointFileReport;
-import tessera.core.wire.EpochMessage.SegmentRewrite;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.EpochMessage.ChainChange;
+import tessera.protocol.EpochMessage.CheckpointFileReport;
+import tessera.protocol.EpochMessage.SegmentRewrite;
 
 /** One partition, with a table that grows and one that is replaced by every checkpoint. */
 class ChainCompactionTest {

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tessera.core.checkpoint.Manifest;
-import tessera.core.wire.EpochMessage;
-import tessera.core.wire.JobSpec;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.JobSpec;
 
 /** The automatic interval, for a job whose rounds and checkpoints each take a second. */
 class CheckpointCoordinatorTest {

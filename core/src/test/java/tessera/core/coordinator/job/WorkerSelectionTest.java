@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tessera.core.wire.Member;
+import tessera.protocol.Member;
 
 class WorkerSelectionTest {
   private static final long HEAP_BYTES = 1000;

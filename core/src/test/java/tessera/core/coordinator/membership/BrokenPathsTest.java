@@ -8,12 +8,12 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import tessera.core.step.Activity;
-import tessera.core.wire.Health;
-import tessera.core.wire.Identity;
-import tessera.core.wire.Member;
-import tessera.core.wire.Message;
-import tessera.core.wire.Processes;
+import tessera.protocol.Activity;
+import tessera.protocol.Health;
+import tessera.protocol.Identity;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
+import tessera.protocol.Processes;
 
 class BrokenPathsTest {
   private static final long EPOCH = 7;

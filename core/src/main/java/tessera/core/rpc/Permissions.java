@@ -1,0 +1,65 @@
+package tessera.core.rpc;
+
+import java.util.Optional;
+import tessera.api.ServedTable;
+import tessera.api.TableRequest;
+import tessera.protocol.Failure;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Role;
+
+/** The least role that each request needs. */
+public final class Permissions {
+  private Permissions() {}
+
+  /** The answer to a request that the role does not allow; empty if it does. */
+  public static Optional<Reply> refusal(Role asker, Request request) {
+    if (asker == Role.NODE) {
+      return Optional.empty();
+    }
+    Role needed = leastRole(request);
+    String message =
+        "permission denied: this needs the role %s, and these credentials have the role %s";
+    return asker.includes(needed)
+        ? Optional.empty()
+        : Optional.of(
+            new Reply.Refused(
+                new Failure(
+                    Failure.Kind.ERROR, message.formatted(needed.label(), asker.label()), "")));
+  }
+
+  /** There is no default case, so that a new kind of request must be given a role. */
+  private static Role leastRole(Request request) {
+    return switch (request) {
+      case Request.Describe _, Request.ListJobs _, Request.Watch _, Request.Log _ -> Role.READ;
+      case Request.Call call -> onlyReads(call) ? Role.READ : Role.UPDATE;
+      // A job's jar and arguments may hold secrets. Clients find the leader by asking for no job.
+      case Request.Specify(String job) -> job.isEmpty() ? Role.READ : Role.SUBMIT;
+      case Request.Submit _, Request.Cancel _, Request.Resume _ -> Role.SUBMIT;
+      case Request.Drain _, Request.Revoke _, Request.ListRevoked _ -> Role.NODE;
+      case Request.ListTables _,
+          Request.DescribeTable _,
+          Request.Lookup _,
+          Request.ReadSegment _,
+          Request.ReadTableFiles _ ->
+          Role.READ;
+      case Request.DropTable _ -> Role.SUBMIT;
+      case Request.LocateShard _, Request.ReadReplica _ -> Role.NODE;
+    };
+  }
+
+  /** Only a served table's requests are understood here. Any other service may change anything. */
+  private static boolean onlyReads(Request.Call call) {
+    return call.service().startsWith(ServedTable.serviceName(""))
+        && call.requests().stream().allMatch(Permissions::isRead);
+  }
+
+  private static boolean isRead(byte[] encoded) {
+    try {
+      TableRequest request = TableRequest.CODEC.decode(encoded);
+      return request instanceof TableRequest.Get || request instanceof TableRequest.GetStamp;
+    } catch (RuntimeException _) {
+      return false;
+    }
+  }
+}

@@ -1,2 +1,0 @@
-/** Numbers as ASCII text, written straight into byte arrays. */
-package tessera.core.text;

@@ -1,0 +1,143 @@
+package tessera.protocol;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** What members of one epoch send each other: exactly once and in order, or the epoch ends. */
+public sealed interface EpochMessage {
+  /** Down the tree: the epoch's first step, after which every member is ready for the others. */
+  record Begin(Plan plan) implements EpochMessage {}
+
+  /**
+   * Down the tree: the next step. Each subtree is sent only its own workers' parts.
+   *
+   * @param columns the width of the grid that its messages take
+   * @param input which of the job's input tables it loads, if it is for loading
+   * @param common what every worker is told
+   * @param own what only certain workers are told, by worker
+   */
+  record Command(
+      long step, int columns, StepKind kind, int input, byte[] common, Map<Integer, byte[]> own)
+      implements EpochMessage {}
+
+  /** What kind of step an order is for. */
+  enum StepKind {
+    LOAD,
+    RESTORE,
+    ROUND,
+    /** A round that is expected to send no messages, and ends sooner if it does not. */
+    QUIET_ROUND,
+    /** Finds the column types of the rows that are to be published. */
+    FIND_SCHEMA,
+    /** Writes those rows as a table's files. */
+    WRITE_TABLE;
+
+    public boolean isRound() {
+      return this == ROUND || this == QUIET_ROUND;
+    }
+  }
+
+  /** Up the tree, in a quiet round: a subtree's sending is over, and whether it sent anything. */
+  record Vote(boolean sent) implements EpochMessage {}
+
+  /** Down the tree: whether anybody did. If so, the round is closed by counts as any other. */
+  record Verdict(boolean sent) implements EpochMessage {}
+
+  /**
+   * Up the tree: a subtree has finished a step. The times are those of the slowest worker, who is
+   * named.
+   */
+  record Report(
+      long step,
+      byte[] report,
+      long bytesSent,
+      long remoteReadBytes,
+      int slowest,
+      long computeMicros,
+      long exchangeMicros)
+      implements EpochMessage {}
+
+  /** Messages, in the payload. The last batch of a step on a hop says how many there were. */
+  record Batch(long step, int columns, int hop, int total) implements EpochMessage {
+    /** The total of every other batch. */
+    public static final int NOT_LAST = -1;
+
+    public boolean isLast() {
+      return total != NOT_LAST;
+    }
+  }
+
+  /** The sender has dealt with this many more bytes of the receiver's batches on a hop. */
+  record Credit(int columns, int hop, int bytes) implements EpochMessage {}
+
+  /** A read of a remote partition, which follows the same path as messages. */
+  record RemoteRead(int from, int to, long id, byte[] request) implements EpochMessage {}
+
+  /** The answer to a question. */
+  record RemoteReadReply(int to, long id, byte[] reply) implements EpochMessage {}
+
+  /** Down the tree, between steps: save the frozen version, and write some segments again. */
+  record Save(long checkpoint, Map<Integer, List<SegmentRewrite>> rewrites)
+      implements EpochMessage {}
+
+  /** Measures a round trip between two workers. One that is not a reply is answered at once. */
+  record Probe(boolean reply) implements EpochMessage {}
+
+  /** A segment for its partition's owner to write again, counted from the chain's oldest. */
+  record SegmentRewrite(int table, int partition, int position) {}
+
+  /**
+   * Up the tree: every copy of a subtree's checkpoint files is durable.
+   *
+   * @param reports each worker's {@link CheckpointFileReport}, encoded, so that no other worker
+   *     need read it
+   */
+  record Saved(long checkpoint, List<byte[]> reports) implements EpochMessage {
+    /** The worker whose report came last. */
+    public int lastWriter() {
+      return Wire.decode(CheckpointFileReport.class, reports.get(reports.size() - 1))
+          .checkpointFile()
+          .writer();
+    }
+  }
+
+  /**
+   * The next bytes of a copy or stripe of a checkpoint file, in the payload. Offset 0 starts it
+   * afresh.
+   */
+  record Append(long id, long dataset, CheckpointFileName checkpointFile, long offset, boolean last)
+      implements EpochMessage {}
+
+  /** An append was written, and if it was the last, is durable; or else why not. */
+  record Appended(long id, String problem) implements EpochMessage {}
+
+  /**
+   * Says nothing. Sent at the start of an epoch, so that paths are tried before they are needed.
+   */
+  record Greeting() implements EpochMessage {}
+
+  /**
+   * What one worker saved, and who holds it. A checkpoint file with no holders is in shared
+   * storage.
+   *
+   * @param cellBytes of its stripes, or 0 if every holder has it whole
+   */
+  record CheckpointFileReport(
+      CheckpointFileName checkpointFile,
+      List<String> holders,
+      int cellBytes,
+      List<ChainChange> changes) {}
+
+  /** How a checkpoint changes one chain. The new segment is absent if it has no bytes. */
+  record ChainChange(
+      int table,
+      int partition,
+      boolean lasting,
+      Optional<Integer> rewrites,
+      int dropsOldest,
+      int dropsNewest,
+      long offset,
+      long bytes,
+      int crc) {}
+}

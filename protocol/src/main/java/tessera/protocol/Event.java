@@ -1,0 +1,64 @@
+package tessera.protocol;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Something that happened to a job.
+ *
+ * @param serial rises through a job's events, also across a change of leader
+ */
+public record Event(long serial, String kind, List<Field> fields) {
+  /** A named value: text, or a number as JSON writes it. */
+  public record Field(String name, String value, boolean text) {
+    public static Field of(String name, String value) {
+      return new Field(name, value, true);
+    }
+
+    public static Field of(String name, long value) {
+      return new Field(name, Long.toString(value), false);
+    }
+
+    public static Field of(String name, double value) {
+      return new Field(name, Double.toString(value), !Double.isFinite(value));
+    }
+
+    /** A duration in seconds, to the microsecond. */
+    public static Field seconds(String name, long nanos) {
+      return new Field(name, BigDecimal.valueOf(nanos / 1000, 6).toPlainString(), false);
+    }
+  }
+
+  /**
+   * The fields that a round or a pass has whatever its job. The others are the job's aggregates.
+   */
+  private static final Set<String> ROUND_FIELDS =
+      Set.of(
+          "round",
+          "seconds",
+          "at",
+          "bytes_sent",
+          "compute_seconds",
+          "exchange_seconds",
+          "kernel",
+          "expected_rounds",
+          "kept_parts",
+          "published_rows",
+          "slowest_worker");
+
+  /** Of a round or a pass: the job's aggregates that it updated. */
+  public List<Field> aggregates() {
+    return fields.stream().filter(field -> !ROUND_FIELDS.contains(field.name)).toList();
+  }
+
+  public Optional<String> get(String name) {
+    return fields.stream().filter(field -> field.name.equals(name)).map(Field::value).findFirst();
+  }
+
+  /** One line of JSON, without its newline. */
+  public String toJson() {
+    return Json.of(this).toString();
+  }
+}

@@ -1,0 +1,95 @@
+package tessera.protocol;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletionException;
+import tessera.api.BadInputException;
+import tessera.api.Violation;
+
+/**
+ * Why a job, or one epoch of it, could not go on. The stack may be empty.
+ *
+ * <p>Both texts are a job's own, of any length, and yet ride on every heartbeat and go into the
+ * record. So a very long one loses its middle.
+ */
+public record Failure(Kind kind, String message, String stack) {
+  private static final int MOST_MESSAGE_CHARS = 16 << 10;
+  private static final int MOST_STACK_CHARS = 64 << 10;
+  private static final String GAP = " [...] ";
+
+  public Failure {
+    message = shortened(message, MOST_MESSAGE_CHARS);
+    stack = shortened(stack, MOST_STACK_CHARS);
+  }
+
+  /** What follows from a failure. */
+  public enum Kind {
+    /** The job stops, and its command exits with 2. */
+    BAD_INPUT,
+    /** The job stops and keeps its checkpoint. */
+    ERROR,
+    /** The job stops and cannot be resumed. */
+    VIOLATION,
+    /** A disk or store failed. The job recovers, and stops only if this keeps happening. */
+    STORAGE,
+    /** As an error: the job outgrew its memory. */
+    MEMORY
+  }
+
+  /** Adds a place, such as a round and partition, to whatever was thrown there. */
+  public static final class At extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public At(String place, Throwable cause) {
+      super(place, cause, false, false);
+    }
+  }
+
+  /** An error that is nobody's bug, so that its message is shown alone. */
+  public static final class Expected extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    public Expected(String message) {
+      super(message);
+    }
+  }
+
+  public boolean isViolation() {
+    return kind == Kind.VIOLATION;
+  }
+
+  public static Failure of(Throwable thrown) {
+    if (thrown.getCause() != null && thrown instanceof CompletionException) {
+      return of(thrown.getCause());
+    }
+    if (thrown.getCause() != null && thrown instanceof At) {
+      Failure cause = of(thrown.getCause());
+      return cause.kind == Kind.BAD_INPUT
+          ? cause
+          : new Failure(cause.kind, thrown.getMessage() + ": " + cause.message, cause.stack);
+    }
+    StringWriter stack = new StringWriter();
+    thrown.printStackTrace(new PrintWriter(stack));
+    String message = String.valueOf(thrown.getMessage());
+    if (thrown instanceof BadInputException) {
+      return new Failure(Kind.BAD_INPUT, message, "");
+    } else if (thrown instanceof Expected) {
+      return new Failure(Kind.ERROR, message, "");
+    } else if (thrown instanceof Violation) {
+      return new Failure(Kind.VIOLATION, message, stack.toString());
+    } else if (thrown instanceof IOException || thrown instanceof UncheckedIOException) {
+      return new Failure(Kind.STORAGE, thrown.toString(), stack.toString());
+    }
+    Kind kind = thrown instanceof OutOfMemoryError ? Kind.MEMORY : Kind.ERROR;
+    return new Failure(kind, thrown.toString(), stack.toString());
+  }
+
+  private static String shortened(String text, int mostChars) {
+    int each = (mostChars - GAP.length()) / 2;
+    return text.length() <= mostChars
+        ? text
+        : text.substring(0, each) + GAP + text.substring(text.length() - each);
+  }
+}

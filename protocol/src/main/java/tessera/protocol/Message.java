@@ -1,0 +1,218 @@
+package tessera.protocol;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** What one node sends another. Any of these may be lost; an {@link Envelope} is then resent. */
+public sealed interface Message {
+  /**
+   * The first frame from whoever made a connection, the answer to that, and a keep-alive.
+   *
+   * @param address where it listens; empty for a client
+   */
+  record Hello(String address) implements Message {}
+
+  /**
+   * One message in the reliable stream between two members of an epoch.
+   *
+   * @param sender its number in the epoch, or {@link Plan#CONTROLLER}
+   * @param sequence from 1; 0 if this only acknowledges, and then there is no body
+   * @param received how many messages the sender has had from the receiver
+   */
+  record Envelope(
+      long job, long epoch, int sender, long sequence, long received, Optional<EpochMessage> body)
+      implements Message {}
+
+  /**
+   * From a worker to every controller, directly or through heartbeat relays, about every second or
+   * more often.
+   *
+   * @param beat counts this process's heartbeats, so that copies and late ones can be told
+   */
+  record Heartbeat(
+      Member worker,
+      Identity identity,
+      long beat,
+      long pid,
+      String stateDirectory,
+      Processes processes,
+      MetadataVersion seen,
+      List<JobProgress> jobs,
+      List<ReplicaReport> replicaReports,
+      String diskProblem)
+      implements Message {}
+
+  /**
+   * The leader's answer to a heartbeat.
+   *
+   * @param horizon a job or a table's dataset whose id is below this and that is not listed has
+   *     been forgotten
+   */
+  record Directive(
+      String leader,
+      MetadataVersion version,
+      long horizon,
+      int heartbeatTicks,
+      HeartbeatRoute route,
+      List<JobDirective> jobs,
+      List<Retention> tables,
+      List<ReplicaTask> replicaTasks,
+      Processes.Requests executors)
+      implements Message {
+    public Optional<JobDirective> about(long job) {
+      return jobs.stream().filter(each -> each.job() == job).findFirst();
+    }
+  }
+
+  /**
+   * From a heartbeat relay to every controller: what it has heard since its last bundle.
+   *
+   * @param refusing workers whose connections to it closed, and whose ports then refused another
+   */
+  record Heartbeats(String heartbeatRelay, List<Heartbeat> heartbeats, List<Member> refusing)
+      implements Message {}
+
+  /** From the leader to a heartbeat relay, and from there to the workers that they are for. */
+  record Directives(List<Directive> directives) implements Message {}
+
+  /** From a controller that misses a worker's heartbeats: it is to send them directly. */
+  record HeartbeatProbe(String controller) implements Message {}
+
+  /** A controller's sign of life: to the others, and from a standby in answer to a heartbeat. */
+  record ControllerHeartbeat(Status.Controller controller, Optional<SidecarJobs> sidecars)
+      implements Message {}
+
+  /** From the leader of a term: the jobs that have a process beside every controller. */
+  record SidecarJobs(long term, List<JobSpec> jobs) {}
+
+  /**
+   * Asks any worker for part of a checkpoint file.
+   *
+   * @param onward the address of the worker that it is to ask in turn; empty for its own disk
+   */
+  record Fetch(
+      long id, String onward, long job, CheckpointFileName checkpointFile, long offset, int length)
+      implements Message {}
+
+  /** The bytes asked for are the payload. */
+  record Fetched(long id, boolean found) implements Message {}
+
+  /**
+   * From a client, or from the leader on behalf of one. The answer comes on the same connection,
+   * with the same id.
+   */
+  record ClientRequest(long id, Request request) implements Message {}
+
+  /** To a client. */
+  record ClientReply(long id, Reply reply) implements Message {}
+
+  /** A whole frame on its way round a broken path. All three are workers' addresses. */
+  record Detour(String from, String via, String to, byte[] frame) implements Message {}
+
+  /** Asks a neighbour which of these addresses it has connections to. */
+  record DetourRequest(List<String> addresses) implements Message {}
+
+  /** The sender could carry a detour to these addresses. */
+  record DetourOffer(String via, List<String> addresses) implements Message {}
+
+  /**
+   * Where a worker is to send its heartbeats.
+   *
+   * @param beat the heartbeat that this answers
+   * @param direct whether to the controllers themselves, besides any heartbeat relays
+   * @param working the heartbeat relays through which the leader has lately heard the worker
+   */
+  record HeartbeatRoute(
+      Member worker,
+      long beat,
+      boolean direct,
+      List<String> heartbeatRelays,
+      List<String> working) {
+    /** A worker relies on heartbeat relays alone only while it can lose one. */
+    public static final int MIN_RELAYS = 2;
+  }
+
+  /**
+   * How far the metadata store has come: the leader's term, and how many writes there have ever
+   * been.
+   *
+   * @param author tells this term from one of the same number, in a record since lost or rolled
+   *     back
+   */
+  record MetadataVersion(long term, long revision, long author) {}
+
+  /**
+   * What a worker must keep of one job.
+   *
+   * @param epoch all before this one have ended
+   * @param member whether the worker has, or may yet have, a part in the job
+   * @param settled checkpoint files of checkpoints before this one can go, but for those in {@code
+   *     keep}
+   * @param slowHosts machines whose replicas of input and output files are to be avoided
+   */
+  record JobDirective(
+      long job,
+      long epoch,
+      boolean member,
+      long settled,
+      List<CheckpointFileName> keep,
+      List<String> slowHosts) {}
+
+  /**
+   * What a worker must keep of one directory of checkpoint files.
+   *
+   * @param settled checkpoint files whose names have a lower stamp can go, but for those in {@code
+   *     keep}
+   */
+  record Retention(long dataset, long settled, List<CheckpointFileName> keep) {}
+
+  /**
+   * A checkpoint file for a worker to copy or check. It is repeated until its result has been
+   * heard.
+   */
+  record ReplicaTask(long id, byte[] work) {}
+
+  /** The result of a {@link ReplicaTask}. It is repeated for as long as the task is. */
+  record ReplicaReport(long task, Outcome outcome, String problem) {
+    /** How a task ended. */
+    public enum Outcome {
+      DONE,
+      /**
+       * The checkpoint file that was to be copied or checked is missing, corrupt or out of reach.
+       */
+      UNREADABLE,
+      /** The worker could not do it, as on a full disk. */
+      FAILED,
+      /**
+       * Of no task: the worker lacks a checkpoint file of a published table. The problem is its
+       * file's name.
+       */
+      MISSING
+    }
+  }
+
+  /**
+   * How one job stands on one worker.
+   *
+   * @param health the latest sample of its machine
+   * @param hotKeys the few that this worker sends most updates to
+   * @param unreachable workers, by name, that have long acknowledged nothing; the controller is ""
+   * @param saveProblem why the checkpoint in flight is delayed here, or empty
+   */
+  record JobProgress(
+      long job,
+      long epoch,
+      long step,
+      Activity activity,
+      List<Timing> timings,
+      Health health,
+      Map<String, Long> tableBytes,
+      List<HotKey> hotKeys,
+      List<String> unreachable,
+      String saveProblem,
+      Optional<Failure> failure) {}
+
+  /** How long one of a worker's latest steps spent in its own work, and then until it was whole. */
+  record Timing(long step, long computeMicros, long exchangeMicros, long bytesReceived) {}
+}

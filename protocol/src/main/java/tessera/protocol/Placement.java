@@ -1,0 +1,42 @@
+package tessera.protocol;
+
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Who owns what in one epoch. Workers are numbered from 0 within the epoch: a later epoch may give
+ * the same worker another number, so nothing that outlives an epoch may hold one.
+ *
+ * @param owners the worker that owns each partition; a worker may own none
+ * @param machines each worker's machine
+ */
+public record Placement(int[] owners, List<Machine> machines) {
+  /** A worker's host, as it advertises it, its threads, and the heap that it has in all. */
+  public record Machine(String host, int threads, long heapBytes) {}
+
+  public int partitions() {
+    return owners.length;
+  }
+
+  public int workers() {
+    return machines.size();
+  }
+
+  public int ownerOf(int partition) {
+    return owners[partition];
+  }
+
+  /** How many partitions each worker has. */
+  public int[] partitionCounts() {
+    int[] counts = new int[workers()];
+    for (int owner : owners) {
+      counts[owner]++;
+    }
+    return counts;
+  }
+
+  /** A worker's partitions, ascending. */
+  public int[] partitionsOf(int worker) {
+    return IntStream.range(0, owners.length).filter(p -> owners[p] == worker).toArray();
+  }
+}

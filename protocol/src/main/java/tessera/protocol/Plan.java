@@ -1,0 +1,61 @@
+package tessera.protocol;
+
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * One epoch of a job: who takes part, and who owns what.
+ *
+ * @param staging what the directory that output is staged in is named by
+ * @param controller the leader's address
+ * @param executors the job's executor on each member
+ * @param owners each partition's owner, as a place in {@code members}
+ * @param loadEpoch the epoch that settled how the input is cut; input loaded otherwise is useless
+ * @param columns the width of the grid; with more than one, messages take two hops
+ * @param windowBytes the most that a worker may have unmerged at one neighbour
+ */
+public record Plan(
+    long job,
+    JobSpec spec,
+    long staging,
+    String controller,
+    List<Member> members,
+    List<Executor> executors,
+    int[] owners,
+    long loadEpoch,
+    int fanOut,
+    int columns,
+    int windowBytes) {
+  /** The controller's number among an epoch's members. */
+  public static final int CONTROLLER = -1;
+
+  /**
+   * The process that does a member's work.
+   *
+   * @param id tells it from its worker's earlier executors, which may have had the same address
+   */
+  public record Executor(long id, String address, long heapBytes) {}
+
+  public Placement placement() {
+    return new Placement(
+        owners,
+        IntStream.range(0, members.size())
+            .mapToObj(
+                member ->
+                    new Placement.Machine(
+                        members.get(member).host(),
+                        members.get(member).threads(),
+                        executors.get(member).heapBytes()))
+            .toList());
+  }
+
+  /** Where a member's executor listens, or the controller. */
+  public String addressOf(int member) {
+    return member == CONTROLLER ? controller : executors.get(member).address();
+  }
+
+  /** A member's name; the controller's is empty. */
+  public String nameOf(int member) {
+    return member == CONTROLLER ? "" : members.get(member).name();
+  }
+}

@@ -1,0 +1,25 @@
+package tessera.protocol;
+
+/**
+ * How a process ended.
+ *
+ * @param description follows the process's name, as in "called System.exit"
+ * @param place the round and partition that it was at, or empty if that is not known
+ * @param stack of the thread that ended it, or empty
+ */
+public record ProcessExit(Cause cause, String description, String place, String stack) {
+  public ProcessExit(Cause cause, String description) {
+    this(cause, description, "", "");
+  }
+
+  /** Why a process ended, in rising order of how surely its job is to blame. */
+  public enum Cause {
+    /** By a signal from outside, or by its node because it had stopped answering. */
+    KILLED,
+    /** The JVM crashed or halted, which bad hardware can cause too. */
+    CRASHED,
+    /** The job's code called {@code System.exit}. */
+    EXITED,
+    OUT_OF_MEMORY
+  }
+}

@@ -1,0 +1,75 @@
+package tessera.protocol;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What a worker's heartbeat says of its executors, and of the memory that it has for them.
+ *
+ * @param pids of all its child processes, idle ones included
+ * @param followed the stamp of the {@link Requests} that it follows
+ * @param freeBytes the memory that no job has reserved or is using
+ */
+public record Processes(
+    List<Long> pids, long memoryBytes, long freeBytes, long followed, List<Report> executors) {
+  public static final Processes NONE = new Processes(List.of(), 0, 0, 0, List.of());
+
+  /**
+   * What the leader wants of a worker's executors.
+   *
+   * @param stamp rises at least whenever {@code wanted} changes, so that a late directive kills
+   *     nothing
+   * @param wanted oldest job first
+   * @param finished jobs that ran to their end, so that their executors may be used again
+   */
+  public record Requests(long stamp, List<Request> wanted, List<Long> finished) {}
+
+  /**
+   * The leader wants an executor for a job on every worker.
+   *
+   * @param since the stamp at which it was first wanted, or wanted again
+   * @param code the job's {@link JobSpec#codeId}
+   * @param budgetBytes its {@link JobSpec#memoryBytes}
+   * @param serves whether it holds outside updates, and so is the last to be killed for memory
+   */
+  public record Request(
+      long job,
+      long since,
+      String name,
+      long code,
+      long budgetBytes,
+      boolean vectorApi,
+      boolean serves) {
+    private static final long MOST_DEFAULT_RESERVATION_BYTES = 256 << 20;
+    private static final int DEFAULT_RESERVATIONS = 16;
+
+    /** What must be free for it to start on a worker with so much memory, and is then its own. */
+    public long reservation(long memoryBytes) {
+      return budgetBytes != JobSpec.DEFAULT_MEMORY
+          ? budgetBytes
+          : Math.min(MOST_DEFAULT_RESERVATION_BYTES, memoryBytes / DEFAULT_RESERVATIONS);
+    }
+  }
+
+  /**
+   * One job's executor on one worker.
+   *
+   * @param reserved whether the job has its memory here
+   * @param ready the executor, once it can join an epoch
+   * @param silent whether it is late with its reports to the worker
+   * @param exited the last one that ended without being told to
+   */
+  public record Report(
+      long job,
+      boolean reserved,
+      Optional<Plan.Executor> ready,
+      boolean silent,
+      Optional<Exited> exited) {}
+
+  /** How the executor with this {@link Plan.Executor#id} ended. */
+  public record Exited(long id, ProcessExit exit) {}
+
+  public Optional<Report> of(long job) {
+    return executors.stream().filter(each -> each.job == job).findFirst();
+  }
+}

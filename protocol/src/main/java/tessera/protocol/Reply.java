@@ -1,0 +1,77 @@
+package tessera.protocol;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** What a controller answers a client. */
+public sealed interface Reply {
+  /** Try another controller. The problem is why this one cannot lead, if it knows of a reason. */
+  record NotLeader(String problem) implements Reply {
+    public NotLeader() {
+      this("");
+    }
+  }
+
+  /** Not yet: ask again shortly. */
+  record Busy() implements Reply {}
+
+  /** Asking again cannot help. */
+  record Refused(Failure failure) implements Reply {}
+
+  /** Done and recorded. */
+  record Accepted() implements Reply {}
+
+  /** A job's next events. A state that is final comes only with its last event. */
+  record Progress(
+      List<Event> events, JobState state, Optional<Failure> failure, Optional<Status.OpenStep> step)
+      implements Reply {}
+
+  /** The whole cluster. */
+  record Described(Status status) implements Reply {}
+
+  /** What was submitted. */
+  record Specified(JobSpec spec) implements Reply {}
+
+  /** One encoded reply for each request of a call. */
+  record Served(List<byte[]> replies) implements Reply {
+    /** The most that a round's replies take together, which leaves its aggregates room too. */
+    public static final int MOST_BYTES = 40 << 20;
+
+    /** What one reply takes, with its number and its length. */
+    public static long bytesOf(byte[] reply) {
+      return 8L + reply.length;
+    }
+  }
+
+  /** The call was handled and saved, but its replies alone are over {@link Served#MOST_BYTES}. */
+  record Oversized() implements Reply {}
+
+  /** The jobs, without their events or what they wait for. */
+  record Listed(List<Status.Job> jobs) implements Reply {}
+
+  /** Entries of a log, oldest first. Each begins with its time, and may have several lines. */
+  record Logged(List<String> entries) implements Reply {}
+
+  /** The serials of all revoked certificates. */
+  record Revoked(List<Long> serials) implements Reply {}
+
+  /** Published tables, in the order of their names. */
+  record Tables(List<TableInfo> tables) implements Reply {}
+
+  /** Encoded rows or values of a published table. */
+  record Rows(byte[] bytes) implements Reply {}
+
+  /** Small files, by name. */
+  record Files(Map<String, byte[]> files) implements Reply {}
+
+  /** Where a shard of a published table is, encoded. */
+  record Located(byte[] location) implements Reply {}
+
+  /** That version of a published table has been replaced or dropped. */
+  record VersionGone() implements Reply {}
+
+  static Reply badInput(String message) {
+    return new Refused(new Failure(Failure.Kind.BAD_INPUT, message, ""));
+  }
+}

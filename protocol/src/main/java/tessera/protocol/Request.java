@@ -1,0 +1,126 @@
+package tessera.protocol;
+
+import java.util.List;
+
+/**
+ * What a client asks of the leader. Any may be answered by {@link Reply.NotLeader} or {@link
+ * Reply.Refused}, or not at all, and any may be sent again.
+ */
+public sealed interface Request {
+  /** Answered by {@link Reply.Accepted} once the job is recorded. */
+  record Submit(JobSpec spec) implements Request {}
+
+  /**
+   * Asks for a job's events after the one with this serial, 0 for all. Answered by {@link
+   * Reply.Progress} as soon as there is news, or within a second.
+   */
+  record Watch(String job, long afterSerial) implements Request {}
+
+  /** Answered by {@link Reply.Described}. */
+  record Describe() implements Request {}
+
+  /** Answered by {@link Reply.Accepted} once that is recorded. */
+  record Cancel(String job) implements Request {}
+
+  /** Continues the job if it has failed. Answered by {@link Reply.Accepted}. */
+  record Resume(String job) implements Request {}
+
+  /** Answered by {@link Reply.Specified}. */
+  record Specify(String job) implements Request {}
+
+  /**
+   * Encoded requests to one of a job's services. Answered by {@link Reply.Served} or {@link
+   * Reply.Oversized} once all are saved, or by {@link Reply.Busy}, which does not say whether they
+   * were handled. A refusal means that this copy of the call changed nothing.
+   */
+  record Call(String job, String service, List<byte[]> requests) implements Request {
+    /** The leader refuses a call of more {@link #bytes}. */
+    public static final int MOST_BYTES = 8 << 20;
+
+    /** Counted for the call and for each request, so that empty ones are bounded too. */
+    public static final int OVERHEAD_BYTES = 48;
+
+    public long bytes() {
+      return OVERHEAD_BYTES + requests.stream().mapToLong(Call::bytesOf).sum();
+    }
+
+    /** What one request adds to a call's {@link #bytes}. */
+    public static long bytesOf(byte[] request) {
+      return (long) OVERHEAD_BYTES + request.length;
+    }
+  }
+
+  /**
+   * Moves a worker's partitions away without a rollback, and gives it no more until it restarts.
+   * Answered by {@link Reply.Accepted} once nothing needs the worker, and {@link Reply.Busy}
+   * before.
+   */
+  record Drain(String worker) implements Request {}
+
+  /** Answered by {@link Reply.Listed}, at a cost that does not grow with the workers. */
+  record ListJobs() implements Request {}
+
+  /**
+   * Asks for the end of a worker's or a controller's log. Answered by {@link Reply.Logged}.
+   *
+   * @param job only what concerns this job; empty for all
+   */
+  record Log(String node, String job, int entries) implements Request {}
+
+  /**
+   * Revokes a certificate for good. Answered by {@link Reply.Accepted} once that is recorded.
+   *
+   * @param force even if a node still uses it
+   */
+  record Revoke(long serial, boolean force) implements Request {}
+
+  /** Answered by {@link Reply.Revoked}. */
+  record ListRevoked() implements Request {}
+
+  /**
+   * About published tables. One that names a version may be answered by {@link Reply.VersionGone}.
+   */
+  sealed interface OfTables extends Request {}
+
+  /** Answered by {@link Reply.Tables}, with the latest version of each. */
+  record ListTables() implements OfTables {}
+
+  /** Answered by {@link Reply.Tables}, with the table's latest version alone. */
+  record DescribeTable(String name) implements OfTables {}
+
+  /**
+   * Answered by {@link Reply.Accepted} once that is recorded. It names the version so that a repeat
+   * cannot drop a later one.
+   */
+  record DropTable(String name, long version) implements OfTables {}
+
+  /**
+   * Answered by {@link Reply.Rows} with the keys' values.
+   *
+   * @param latestOnly whether a version that has been replaced counts as gone
+   * @param replyBytes the most that the reply can take, which is reserved for it
+   */
+  record Lookup(long version, boolean latestOnly, long replyBytes, byte[] keys)
+      implements OfTables {
+    public static final int MOST_KEYS = 1 << 14;
+
+    /** The leader refuses a lookup of more {@link #bytes}. */
+    public static final int MOST_BYTES = 2 << 20;
+
+    public long bytes() {
+      return keys.length + Math.max(0, Math.min(replyBytes, MOST_BYTES + 1));
+    }
+  }
+
+  /** Answered by {@link Reply.Rows} with the segment's first rows. */
+  record ReadSegment(long version, int shard, int segment, int maxRows) implements OfTables {}
+
+  /** Answered by {@link Reply.Files} with those that the publishing job's program wrote. */
+  record ReadTableFiles(long version) implements OfTables {}
+
+  /** From an executor. Answered by {@link Reply.Located}. */
+  record LocateShard(long version, int shard) implements OfTables {}
+
+  /** From the leader or an executor, to a worker. Answered by {@link Reply.Rows}. */
+  record ReadReplica(byte[] read) implements OfTables {}
+}

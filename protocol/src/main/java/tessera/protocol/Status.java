@@ -1,0 +1,95 @@
+package tessera.protocol;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The cluster as its leader sees it. Only workers that are answering are listed. */
+public record Status(List<Controller> controllers, List<Worker> workers, List<Job> jobs) {
+  /** The certificate that each node uses for new connections, by the node's name. */
+  public Map<String, Identity> identities() {
+    Map<String, Identity> identities = new LinkedHashMap<>();
+    controllers.forEach(controller -> identities.put(controller.id(), controller.identity()));
+    workers.forEach(worker -> identities.put(worker.member().name(), worker.identity()));
+    return identities;
+  }
+
+  /**
+   * A controller.
+   *
+   * @param dashboard its URL, or empty
+   * @param problem why it cannot vote or lead, in words that follow its name; or empty
+   */
+  public record Controller(
+      String id,
+      String address,
+      Identity identity,
+      long pid,
+      List<Long> childPids,
+      String stateDirectory,
+      String dashboard,
+      boolean leader,
+      String problem) {
+    public Controller standingBy() {
+      return new Controller(
+          id, address, identity, pid, childPids, stateDirectory, dashboard, false, problem);
+    }
+  }
+
+  /**
+   * A worker.
+   *
+   * @param excluded why it is given no partitions for now, or empty
+   * @param slow which resource of its machine is slow or lately was, or empty
+   * @param problem why its disk takes no writes, or empty
+   * @param jobs its latest word on each job, by {@link Job#id}
+   */
+  public record Worker(
+      Member member,
+      Identity identity,
+      long pid,
+      Processes processes,
+      String stateDirectory,
+      int partitions,
+      String excluded,
+      String slow,
+      String problem,
+      List<Message.JobProgress> jobs) {}
+
+  /**
+   * A job.
+   *
+   * @param round the last to reach its barrier
+   * @param detail what holds the job up or what stopped it, or empty
+   * @param ageMillis since it was submitted, not counting time without a leader
+   */
+  public record Job(
+      String name,
+      long id,
+      String code,
+      JobState state,
+      long round,
+      long savedRound,
+      String detail,
+      long ageMillis,
+      Optional<OpenStep> step,
+      List<Waiting> waitingFor,
+      List<EventCount> events) {}
+
+  /**
+   * The step that a job's workers are in.
+   *
+   * @param place such as "loading", or "round 7, kernel spread"
+   * @param number counts the epoch's steps
+   * @param percent how much of it the average worker has done
+   * @param millis its age
+   */
+  public record OpenStep(String place, long number, int percent, long millis) {}
+
+  /** How many events of one kind a job's record has had, and the last of them. */
+  public record EventCount(long count, Event last) {}
+
+  /** A worker that the barrier is waiting for, what it is doing, and the age of the step. */
+  public record Waiting(String worker, Activity activity, long millis) {}
+}

@@ -1,0 +1,56 @@
+package tessera.protocol;
+
+import java.util.List;
+import tessera.api.Row;
+
+/**
+ * One version of a published table.
+ *
+ * @param version counts the cluster's publications from 1, so no two versions of any tables share
+ *     one
+ * @param job the name of the job that published it
+ * @param columns the key's type, and then the others'; empty if there are no rows
+ * @param bytes of one copy
+ * @param maxValueBytes the most that a row takes without its key, which bounds a lookup's reply
+ * @param copies the fewest good copies that any part had when this was asked for; 0 if it cannot be
+ *     read
+ */
+public record TableInfo(
+    String name,
+    long version,
+    String job,
+    List<Row.Type> columns,
+    long bytes,
+    int maxValueBytes,
+    List<Shard> shards,
+    int copies) {
+  /**
+   * The rows of one range of key hashes, which are one file.
+   *
+   * @param segments how many segments hold the rows
+   * @param blocks how many blocks each of them has
+   */
+  public record Shard(long rows, int segments, int blocks) {
+    /** The number of the extra segment, which repeats the rows with the greatest values. */
+    public int topSegment() {
+      return segments;
+    }
+  }
+
+  public long rows() {
+    return shards.stream().mapToLong(Shard::rows).sum();
+  }
+
+  public boolean hasTextKeys() {
+    return !columns.isEmpty() && columns.get(0) == Row.Type.TEXT;
+  }
+
+  public TableInfo withCopies(int count) {
+    return new TableInfo(name, version, job, columns, bytes, maxValueBytes, shards, count);
+  }
+
+  /** The error for a name that no table has. */
+  public static String noSuchTable(String name) {
+    return "there is no published table named " + name + "; \"table list\" lists them";
+  }
+}

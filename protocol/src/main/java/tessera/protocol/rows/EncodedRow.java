@@ -1,0 +1,207 @@
+package tessera.protocol.rows;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tessera.api.Output;
+import tessera.api.Row;
+import tessera.protocol.encoding.Bytes;
+import tessera.protocol.encoding.Decimal;
+
+/**
+ * A view of one row in an array that never changes. A row is its key and then its value, each with
+ * its length in front. The value is the other columns, end to end. A number takes 8 bytes, and text
+ * in a value has its own length in front.
+ */
+public final class EncodedRow implements Row {
+  /** The size limit of a row. It must fit in one message between workers. */
+  public static final int MAX_BYTES = 60 << 10;
+
+  private final List<Type> columns;
+  private final byte[] bytes;
+  private final int start;
+  private final int keyAt;
+  private final int keyLength;
+  private final int valueAt;
+  private final int end;
+
+  /** Reads the input's next row. */
+  public EncodedRow(List<Type> columns, ByteInput in) {
+    this.columns = columns;
+    bytes = in.array();
+    start = in.position();
+    keyLength = in.readLength();
+    keyAt = in.skip(keyLength);
+    valueAt = in.skip(in.readLength());
+    end = in.position();
+  }
+
+  /** Visits rows that lie end to end. */
+  public static void forEach(
+      List<Type> columns, byte[] rows, Consumer<? super EncodedRow> visitor) {
+    for (ByteInput in = new ByteInput(rows); in.hasRemaining(); ) {
+      visitor.accept(new EncodedRow(columns, in));
+    }
+  }
+
+  /** The order of {@code top}: the greatest value in column 1 first, and then the least key. */
+  public static int compareForTop(EncodedRow one, EncodedRow other) {
+    int byValue = one.size() > 1 ? other.compareColumn(one, 1) : 0;
+    return byValue != 0 ? byValue : one.compareColumn(other, 0);
+  }
+
+  public int compareColumn(EncodedRow other, int column) {
+    return switch (type(column)) {
+      case INT64, INT32, UINT32 -> Long.compare(bits(column), other.bits(column));
+      case UINT64 -> Long.compareUnsigned(bits(column), other.bits(column));
+      case DOUBLE -> Double.compare(getDouble(column), other.getDouble(column));
+      case TEXT -> Arrays.compareUnsigned(getBytes(column), other.getBytes(column));
+    };
+  }
+
+  /** The key's place in the {@link TableLayout}. */
+  public long hash() {
+    return TableLayout.hash(type(0) == Type.TEXT, bytes, keyAt, keyLength);
+  }
+
+  public int encodedBytes() {
+    return end - start;
+  }
+
+  public int valueBytes() {
+    return end - valueAt;
+  }
+
+  public void appendTo(ByteOutput out) {
+    out.write(bytes, start, end - start);
+  }
+
+  /** The same row, without a reference to its neighbours' bytes. */
+  public EncodedRow copy() {
+    return new EncodedRow(columns, new ByteInput(Arrays.copyOfRange(bytes, start, end)));
+  }
+
+  @Override
+  public int size() {
+    return columns.size();
+  }
+
+  @Override
+  public Type type(int column) {
+    return columns.get(column);
+  }
+
+  @Override
+  public long getLong(int column) {
+    require(type(column).isInteger(), column, "an integer");
+    return bits(column);
+  }
+
+  @Override
+  public double getDouble(int column) {
+    require(type(column) != Type.TEXT, column, "a number");
+    return type(column) == Type.DOUBLE
+        ? Double.longBitsToDouble(bits(column))
+        : ((Number) get(column)).doubleValue();
+  }
+
+  @Override
+  public String getText(int column) {
+    return new String(getBytes(column), UTF_8);
+  }
+
+  @Override
+  public byte[] getBytes(int column) {
+    if (type(column) == Type.TEXT) {
+      ByteInput in = inputAt(column);
+      int from = in.skip(column == 0 ? keyLength : in.readLength());
+      return Arrays.copyOfRange(bytes, from, in.position());
+    }
+    byte[] text = new byte[Decimal.ROOM_BYTES];
+    int length =
+        switch (type(column)) {
+          case DOUBLE -> Decimal.writeDouble(text, 0, getDouble(column));
+          case UINT64 -> Decimal.writeUnsigned(text, 0, bits(column));
+          default -> Decimal.writeSigned(text, 0, bits(column));
+        };
+    return Arrays.copyOf(text, length);
+  }
+
+  @Override
+  public Object get(int column) {
+    if (type(column) == Type.TEXT) {
+      return getText(column);
+    }
+    long bits = bits(column);
+    if (type(column) == Type.DOUBLE) {
+      return Double.longBitsToDouble(bits);
+    }
+    return type(column) == Type.UINT64 && bits < 0 ? new BigInteger(getText(column)) : bits;
+  }
+
+  @Override
+  public void writeTo(Output.Lines lines) {
+    ByteInput key = inputAt(0);
+    ByteInput value = new ByteInput(bytes, valueAt, end);
+    for (int column = 0; column < size(); column++) {
+      ByteInput in = column == 0 ? key : value;
+      switch (type(column)) {
+        case INT64 -> lines.add(in.readLong());
+        case UINT64 -> lines.addUnsigned(in.readLong());
+        case INT32 -> lines.addInt32((int) in.readLong());
+        case UINT32 -> lines.addUnsignedInt32((int) in.readLong());
+        case DOUBLE -> lines.add(Double.longBitsToDouble(in.readLong()));
+        case TEXT -> {
+          int length = column == 0 ? keyLength : in.readLength();
+          lines.add(bytes, in.skip(length), length);
+        }
+      }
+    }
+    lines.endLine();
+  }
+
+  private long bits(int column) {
+    return Bytes.getLong(
+        bytes, column == 0 ? keyAt : column == 1 ? valueAt : inputAt(column).position());
+  }
+
+  private ByteInput inputAt(int column) {
+    Objects.checkIndex(column, size());
+    ByteInput in = new ByteInput(bytes, column == 0 ? keyAt : valueAt, end);
+    for (int before = 1; before < column; before++) {
+      in.skip(type(before) == Type.TEXT ? in.readLength() : Long.BYTES);
+    }
+    return in;
+  }
+
+  private void require(boolean holds, int column, String what) {
+    if (!holds) {
+      throw new IllegalArgumentException(
+          "column %d is of type %s, not %s".formatted(column, type(column), what));
+    }
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof EncodedRow row
+        && columns.equals(row.columns)
+        && Arrays.equals(bytes, start, end, row.bytes, row.start, row.end);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(hash());
+  }
+
+  /** The row's line in a text file. */
+  @Override
+  public String toString() {
+    return IntStream.range(0, size()).mapToObj(this::getText).collect(Collectors.joining(" "));
+  }
+}

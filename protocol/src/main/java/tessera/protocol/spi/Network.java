@@ -1,0 +1,64 @@
+package tessera.protocol.spi;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import tessera.protocol.Identity;
+
+/**
+ * Connections that carry whole frames in order. A connection may break or fall silent at any time,
+ * losing any suffix of what was sent; the engine resends and deduplicates.
+ */
+public interface Network {
+  /** The most bytes in one frame. A peer that announces more is disconnected. */
+  int MAX_FRAME_BYTES = 64 << 20;
+
+  /** The {@code host:port} at which others reach this node; empty if it does not listen. */
+  String address();
+
+  /** Starts handing connections made to {@link #address} to the receiver. Called at most once. */
+  void accept(Receiver receiver);
+
+  /** Returns at once. Frames sent meanwhile wait; a failure shows as {@link Receiver#closed}. */
+  Connection connect(String address, Receiver receiver);
+
+  /** What this process's own certificate says. It changes when that is replaced. */
+  default Identity identity() {
+    return Identity.ANY_NODE;
+  }
+
+  /** Why the cluster no longer accepts this process's certificate, if that is known to be so. */
+  default Optional<String> refusal() {
+    return Optional.empty();
+  }
+
+  /**
+   * Ends and refuses the connections of the certificates with these serials: here at once, and on
+   * every other node as soon as it has a path to this one.
+   */
+  default void revoke(List<Long> serials) {}
+
+  /** One end of a connection, compared by identity. */
+  interface Connection {
+    /** Who is at the other end. Empty until that is known, and again once it has been revoked. */
+    Optional<Identity> peer();
+
+    /**
+     * Sends the remaining bytes of both buffers as one frame, copying them before it returns. Never
+     * blocks, and does nothing on a closed connection. Called by one thread at a time.
+     */
+    void send(ByteBuffer head, ByteBuffer body);
+
+    /** Closes the connection without waiting for the other end. */
+    void close();
+  }
+
+  /** Called on any thread, but one call at a time for each connection. */
+  interface Receiver {
+    /** The frame is valid only during the call. */
+    void received(Connection connection, ByteBuffer frame);
+
+    /** The last call for a connection, whichever end closed it or if it never opened. */
+    void closed(Connection connection);
+  }
+}

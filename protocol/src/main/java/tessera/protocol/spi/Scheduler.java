@@ -1,0 +1,54 @@
+package tessera.protocol.spi;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A node's time and threads.
+ *
+ * <p>Protocol state belongs to the <em>loop</em>, which runs one action at a time and never blocks.
+ * Whatever computes or blocks runs as a <em>task</em>. A task waits for other tasks and for the
+ * loop only through {@link #await}, and holds no lock while it waits or uses a {@link
+ * tessera.core.spi.FileStore}, so that a simulator can run all of a cluster's tasks on one thread.
+ */
+public interface Scheduler {
+  /** Monotonic time from an arbitrary origin. Callable from anywhere. */
+  long nowNanos();
+
+  /** Runs an action on the loop, after those posted before it. Callable from anywhere. */
+  void post(Runnable action);
+
+  /** Runs an action on the loop once the delay has passed. Callable from anywhere. */
+  void schedule(Duration delay, Runnable action);
+
+  /** Starts a task at once; callers bound how many they start. Callable from anywhere. */
+  Task start(String name, Runnable task);
+
+  /**
+   * Suspends the calling task until the future completes. An interrupt does not end the wait.
+   *
+   * @throws java.util.concurrent.CompletionException as {@link CompletableFuture#join} does
+   */
+  <T> T await(CompletableFuture<T> future);
+
+  /** Renames the calling task. If its process ends, the name says where it was. */
+  default void renameTask(String name) {}
+
+  /** Says that much memory has just become garbage. Returns at once. */
+  default void releaseMemory() {}
+
+  /**
+   * On the loop: the totals that show how well the machine serves this process.
+   *
+   * @param mostTasks how many tasks at a time are counted as ready to run, at most
+   */
+  default MachineCounters counters(int mostTasks) {
+    return MachineCounters.NONE;
+  }
+
+  /** A task that was started. */
+  interface Task {
+    /** Breaks the task out of blocking I/O. Does nothing once the task has ended. */
+    void interrupt();
+  }
+}

@@ -1,0 +1,2 @@
+/** The network and the scheduler. Real processes and the simulator each implement them. */
+package tessera.protocol.spi;
