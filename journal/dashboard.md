@@ -33,3 +33,20 @@ where rounds are dear, which I have not measured.
 | A PageRank round of 100M `web` links, 4 runs | 51, 60, 78 ms | 58, 63, 70 ms |
 
 The noise is about 10%, and no difference is outside it.
+
+## Progress within a step
+
+A user saw nothing for the 110 s in which 40 billion links load, and the dashboard's clock stood still during a long round, because both were drawn from events alone.
+Three sources of progress were considered:
+
+| Source | Why it was or was not taken |
+|---|---|
+| More events | They are replicated and kept with the job, which is too costly for something that is stale in a second |
+| Each kind of step counts its own bytes | The most exact, but every input table and every library would have to do it |
+| The share of a step's first parallel loop that is done, sent with heartbeats | Taken. It costs one volatile field, and every step has such a loop. A step may override it |
+
+The bar therefore moves by whole partitions or splits. Loading shows a bar for each of its steps, not one for all: the number of steps depends on what the
+first ones find, and one bar would have needed invented weights. The number of rounds is known only to the program, so it says so with `expectRounds`.
+
+An aggregate that a round did not update used to be shown with its identity, such as 9223372036854775807 for a minimum. Hiding values that equal the identity would also have hidden
+a real count of 0, so workers now report which aggregates they updated.

@@ -91,6 +91,9 @@ public final class OptionListing implements Options {
   }
 
   private static String range(double least, double most) {
+    if (least <= Integer.MIN_VALUE && most >= Integer.MAX_VALUE) {
+      return "any number";
+    }
     return most >= Integer.MAX_VALUE ? "from " + plain(least) : plain(least) + " to " + plain(most);
   }
 
