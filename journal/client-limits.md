@@ -35,7 +35,7 @@ Now the gateway closes the crawler's connections at 300 MiB. A crawler beside it
 A wrong guess: we expected the well-behaved crawler to fail on the old build, and took three passing runs of it to mean that the attack was too weak. In fact it went on working there too, for as long as those runs lasted.
 The error showed when the attack was run alone and the controller's log was read.
 
-## The controller (`bench/node/HostileClient.java`)
+## The controller (`bench/server/HostileClient.java`)
 
 Twenty connections of a `read` client send requests as fast as they can and read nothing, while another client makes one update at a time. Each process has 1 GB of heap.
 

@@ -5,7 +5,7 @@ it also moves the bytes. With more threads, bytes get loops of their own, so tha
 delay heartbeats. A separate loop on one core was not built or measured.
 
 A frame is copied once into a pooled segment, which small frames share, and at most once on arrival.
-From `bench/node/run`, with both ends in one process on a busy machine:
+From `bench/server/run`, with both ends in one process on a busy machine:
 
 | | One core for both ends | Four threads at each end |
 |---|--:|--:|

@@ -77,7 +77,7 @@ controller at its address with an empty state directory ends the wait.
 ## Evidence
 
 `faults/model/check`; `EmbeddedEnsembleIT`, whose old-disk and empty-disk tests fail with the guard
-switched off; and `faults/record/soak`, which runs three members in network namespaces under kills,
+switched off; and `faults/ensemble/soak`, which runs three members in network namespaces under kills,
 pauses, cuts and old disks. `soak SCRATCH 1 80 one-way kill-all` lost 230 of 2,027 confirmed writes
 before f00a78a, and none of 2,010 after. Since then seven runs, the seeds that had failed among them,
 have lost none of 22,641.

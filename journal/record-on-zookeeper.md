@@ -1,6 +1,6 @@
 # Leadership and the record on ZooKeeper
 
-Figures are from `bench/node/run`, on a 32-core machine whose load average was about 30.
+Figures are from `bench/server/run`, on a 32-core machine whose load average was about 30.
 
 **Who leads.** The usual recipe is an ephemeral node. But the controller that dies often holds
 ZooKeeper's own leader too: the survivors elect, restart every session's timer, and only then expire

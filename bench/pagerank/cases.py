@@ -5,7 +5,7 @@ from typing import Callable
 import faults
 import systems
 from systems import CHECKPOINTS, LAYOUT, on_cluster, tessera
-from workshop import Graph
+from workspace import Graph
 
 RMAT = Graph("rmat")
 WEB = Graph("web", "--shape web")

@@ -5,7 +5,7 @@ import sys
 from dataclasses import dataclass
 from pathlib import Path
 
-from workshop import fields
+from workspace import fields
 
 
 class NotMeasured(Exception):

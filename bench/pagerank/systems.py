@@ -11,7 +11,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from workshop import ROOT, Graph, Workshop, fields, output_of
+from workspace import ROOT, Graph, Workspace, fields, output_of
 
 LAYOUT = "--workers 4 --threads 4"
 CHECKPOINTS = "--checkpoint-every 5"
@@ -20,7 +20,7 @@ PATIENCE_SECONDS = 400
 
 @dataclass
 class Trial:
-    shop: Workshop
+    shop: Workspace
     graph: Graph
     scratch: Path
 

@@ -54,7 +54,7 @@ class Disk:
         self._sync()
 
     def make_rotten(self, draw=None):
-        """Flips a bit in every 16 bytes of every checkpoint piece, and leaves the rest alone."""
+        """Flips a bit in every 16 bytes of every checkpoint file, and leaves the rest alone."""
         for path in self._files(self.state / "checkpoint-files"):
             content = bytearray(path.read_bytes())
             content[::16] = bytes(byte ^ 4 for byte in content[::16])

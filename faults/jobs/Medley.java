@@ -38,7 +38,7 @@ public final class Medley implements Job {
   private static final int ACTORS = 60;
   private static final int CELLS = 16;
 
-  /** Enough for a table that changes little, and whose pieces are large. */
+  /** Enough for a table that changes little, and whose checkpoint files are large. */
   private static final int BULK = 400_000;
 
   private static final int ROUNDS = 30;

@@ -1,7 +1,7 @@
 /*
- * Backup writes of one piece (core.checkpoint.CheckpointWriter and Copies).
+ * Backup writes of one checkpoint file (core.checkpoint.CheckpointWriter and ReplicaWriter).
  *
- * The piece has two slots, whose bytes differ, and there are three holders. A slot is sent as two
+ * The file has two slots, whose bytes differ, and there are three holders. A slot is sent as two
  * appends. The writer may at any time give an upload up, plan a backup, or start again with another
  * layout under the same file name. A holder takes one writer's appends in order, and any may fail.
  */
@@ -10,7 +10,7 @@
 #define ATTEMPTS 2
 #define NOBODY 9
 
-/* Which bytes an upload carries. Another attempt may cut the piece differently. */
+/* Which bytes an upload carries. Another attempt may cut the file differently. */
 #define CONTENT(attempt, slot) (1 + (attempt) * SLOTS + (slot))
 
 /* To each holder: the content, and whether this is the last append. */

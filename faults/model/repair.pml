@@ -1,21 +1,21 @@
 /*
- * Re-replication of one piece, and a drain (core.coordinator.checkpoint.Rereplication).
+ * Re-replication of one checkpoint file, and a drain (core.coordinator.checkpoint.Rereplication).
  *
  * Two controllers each lead for a term, and neither learns that its term is over. Each may copy the
- * piece to new holders, and may confirm the drain of worker 0. Tasks and directives reach the workers
- * at any later time, and power may fail at any moment. record.pml covers the fence itself.
+ * file to new holders, and may confirm the drain of worker 0. Tasks and directives reach the workers
+ * at any later time, and power may fail at any moment. checkpoint.pml covers the fence itself.
  *
- * A piece has two holders among three workers here. A set of workers is a bit mask.
+ * A file has two holders among three workers here. A set of workers is a bit mask.
  */
 #define WORKERS 3
 #define NAMES 6
 #define BIT(n) (1 << (n))
 
-/* The record: the piece's name and holders, and whether worker 0 is drained. */
+/* The metadata store: the file's name and holders, and whether worker 0 is drained. */
 byte term, name = 1, holders = 3;
 bool drainRecorded;
 
-/* By name, the workers that have been told to write the piece, have written it, and have synced it. */
+/* By name, the workers that have been told to write the file, have written it, and have synced it. */
 byte told[NAMES], unsynced[NAMES], durable[NAMES];
 
 /* The operator was told that worker 0 can be switched off. */
@@ -96,7 +96,7 @@ proctype controller(byte me) {
   /* The reply waits for a write that shows that this controller still leads. */
   atomic {
     if
-#if defined(DRAIN_IGNORES_PIECES)
+#if defined(DRAIN_IGNORES_FILES)
     :: drained && term == myTerm -> drainConfirmed = true
 #elif defined(DRAIN_UNFENCED)
     :: !(myHolders & 1) -> drainConfirmed = true

@@ -63,7 +63,7 @@ def submitted_and_cancelled(setting):
             with faults.power_loss(cluster.machines):
                 for machine in sleepers:
                     faults.damage(machine, "old")
-            counters.expect_working("cancel", "with the cancelled job's pieces back on two disks")
+            counters.expect_working("cancel", "with the cancelled job's checkpoint files back on two disks")
 
             blackout_after("cancel", "counters")
             expect_cancelled("counters")

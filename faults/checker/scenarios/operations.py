@@ -210,14 +210,14 @@ def commands(setting):
         claim("output-untouched", "_SUCCESS" not in files.names("ranks"), "and leaves no _SUCCESS")
 
         job = _long_ledger(cluster, files, "cancelled", rounds=1000)
-        held = _bytes_of_pieces(cluster)
+        held = _checkpoint_bytes(cluster)
         job.cancel()
         claim("cancel", job.finish() == 1, "a job that is cancelled stops")
-        freed = held and wait_until(lambda: not _bytes_of_pieces(cluster), 60, interval=0.5)
-        claim("pieces-removed", freed, f"{held} bytes of pieces go once no job needs them")
+        freed = held and wait_until(lambda: not _checkpoint_bytes(cluster), 60, interval=0.5)
+        claim("checkpoint-files-removed", freed, f"{held} bytes of checkpoint files go once no job needs them")
 
 
-def _bytes_of_pieces(cluster):
+def _checkpoint_bytes(cluster):
     total = 0
     for worker in cluster.workers:
         with contextlib.suppress(FileNotFoundError):

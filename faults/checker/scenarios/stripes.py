@@ -10,11 +10,11 @@ SMALLEST_STRIPED = 512 * 1024
 ROUNDS = 60
 
 
-def large_pieces(setting):
+def large_checkpoint_files(setting):
     _lose_pairs(setting, count=7, size=1, jobs=3)
 
 
-def large_pieces_on_racks(setting):
+def large_checkpoint_files_on_racks(setting):
     _lose_pairs(setting, count=5, size=2, jobs=2)
 
 
@@ -74,4 +74,4 @@ def _await_striped_checkpoint(cluster, job):
             and event["bytes"] > SMALLEST_STRIPED * len(cluster.workers)
         ]
 
-    cluster.recorder.claim("check", job.wait(saved), f"{job.name} runs, with large pieces saved")
+    cluster.recorder.claim("check", job.wait(saved), f"{job.name} runs, with large checkpoint files saved")

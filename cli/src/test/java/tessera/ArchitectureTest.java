@@ -151,7 +151,7 @@ class ArchitectureTest {
   }
 
   @Test
-  void theCoreHasNoClockOrChanceOfItsOwn() {
+  void coreHasNoClockOrRandomnessOfItsOwn() {
     noClasses()
         .that()
         .resideInAnyPackage("tessera.protocol..", "tessera.core..", "tessera.graph..")

@@ -67,7 +67,7 @@ public interface Options {
     throw expected(name, "a number from " + least + " to " + most, text.orElseThrow());
   }
 
-  /** A required page id: an unsigned 64-bit number. */
+  /** A required vertex id: an unsigned 64-bit number. */
   default long id(String name) {
     try {
       return Long.parseUnsignedLong(text(name));

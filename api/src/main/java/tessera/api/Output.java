@@ -112,7 +112,7 @@ public record Output(
     /** Adds a field in signed decimal. */
     Lines add(long value);
 
-    /** Adds a field in unsigned decimal, as page ids are written. */
+    /** Adds a field in unsigned decimal, as vertex ids are written. */
     Lines addUnsigned(long value);
 
     /** As {@link #add(long)}, but in Parquet the column is an int32. */

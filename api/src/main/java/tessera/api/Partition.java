@@ -3,7 +3,7 @@ package tessera.api;
 import java.util.List;
 
 /**
- * A kernel's hold on its partition and the rest of the job. It and its views may be used only on
+ * A kernel's handle on its partition and the rest of the job. It and its views may be used only on
  * the kernel's own thread, and only until the kernel returns. A read, update or output line from
  * another thread, such as one of a parallel stream, fails the job even if the exception is caught.
  */

@@ -153,7 +153,7 @@ class RecoveryIT {
   /** Takes a worker's checkpoint files away, and puts a file in the place of their directory. */
   private Path blockCheckpointFilesOf(long worker) throws Exception {
     Path checkpointFiles = cluster.stateOf(worker).resolve("checkpoint-files");
-    Files.move(checkpointFiles, checkpointFiles.resolveSibling(name + "-checkpoint files"));
+    Files.move(checkpointFiles, checkpointFiles.resolveSibling(name + "-checkpoint-files"));
     return Files.createFile(checkpointFiles);
   }
 

@@ -50,7 +50,7 @@ class VersionsIT {
   }
 
   @Test
-  void aRecordOfAnotherFormatIsRefusedAndLeftAsItWas() throws Exception {
+  void metadataOfAnotherFormatIsRefusedAndLeftUnchanged() throws Exception {
     String term =
         Files.readString(
             Markdown.ROOT.resolve("core/src/main/java/tessera/core/metadata/Term.java"));

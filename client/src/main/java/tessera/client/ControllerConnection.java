@@ -11,14 +11,14 @@ import tessera.protocol.WireException;
 import tessera.protocol.spi.Network;
 import tessera.protocol.spi.Scheduler;
 
-/** The connection to one controller, made again whenever it is needed. Belongs to the loop. */
+/** The connection to one controller, made again whenever it is needed. Runs on the event loop. */
 final class ControllerConnection implements Network.Receiver {
   /** The id of a probe: a request that changes nothing, and that only a leader looks at. */
   static final long PROBE = 0;
 
   private static final long DEAD_NANOS = Duration.ofSeconds(4).toNanos();
 
-  /** Hears what a line hears, on the loop. */
+  /** Gets the connection's events, on the event loop. */
   interface Listener {
     void answered(ControllerConnection connection, long id, Reply reply);
 

@@ -62,7 +62,7 @@ final class LeaderConnection implements ControllerConnection.Listener {
 
   /**
    * Asks until there is an answer other than "not the leader" or "not yet". Callable from anywhere.
-   * The result completes on the loop, or fails there with a {@link RequestException}.
+   * The result completes on the event loop, or fails there with a {@link RequestException}.
    */
   CompletableFuture<Reply> ask(Request request, Duration timeout) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();

@@ -84,7 +84,7 @@ class LeaderConnectionTest {
   }
 
   @Test
-  void aRefusalSpeaksOnlyForItsOwnCopy() {
+  void refusalOfARetryDoesNotProveThatTheFirstAttemptFailed() {
     Optional<Reply> refusal = Optional.of(Reply.badInput("the job has stopped"));
     cluster.leads("a", _ -> cluster.deliveries.size() == 1 ? Optional.empty() : refusal);
     assertThat(reason(ask(TIMEOUT))).isEqualTo(Reason.OUTCOME_UNKNOWN);

@@ -56,7 +56,7 @@ class StampsTest {
   }
 
   @Test
-  void oneWhoWaitedLongForItsTurnGetsTheLatestStamp() {
+  void callerThatWaitedLongGetsTheLatestStamp() {
     List<Runnable> line = new ArrayList<>();
     callbacks = line::add;
     CompletableFuture<Long> first = stamps.next();

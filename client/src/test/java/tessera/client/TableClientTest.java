@@ -22,14 +22,14 @@ class TableClientTest {
   }
 
   @Test
-  void oneThatIsAnsweredInTimeIsSaved() {
+  void updateThatIsAnsweredInTimeIsSaved() {
     CompletableFuture<Void> update = updateAfterWaiting(Duration.ofDays(1_000_000));
     reply.complete(new Reply.Served(List.of(TableReply.CODEC.encode(new TableReply.Saved()))));
     assertThat(update).isCompleted();
   }
 
   @Test
-  void oneThatIsRefusedSaysSo() {
+  void refusedUpdateReportsTheRefusal() {
     CompletableFuture<Void> update = updateAfterWaiting(Duration.ofDays(1));
     reply.completeExceptionally(new RequestException(Reason.REFUSED, "it is not running"));
     assertFailsAs(update, Reason.REFUSED);

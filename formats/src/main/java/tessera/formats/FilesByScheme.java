@@ -42,7 +42,9 @@ final class FilesByScheme implements FileStore {
     return OptionalLibraries.instance(FileStore.class, "tessera.formats.hdfs.HadoopFiles");
   }
 
-  /** It hears of the company only when it is used, because its libraries load slowly. */
+  /**
+   * A store is told the peer hosts only when it is first used, because its libraries load slowly.
+   */
   private FileStore hdfs() {
     FileStore hdfs = OptionalLibraries.instance(FileStore.class, "tessera.formats.hdfs.HdfsFiles");
     usedHdfs = hdfs;

@@ -13,7 +13,7 @@ import tessera.formats.edges.EdgeReader;
 import tessera.formats.local.TemporaryFiles;
 import tessera.formats.optional.OptionalLibraries;
 
-/** Makes the real implementations of the engine's storage ports. */
+/** Makes the real implementations of the core's storage interfaces. */
 public final class Storage {
   private static final FileStore FILES = new FilesByScheme();
 
@@ -24,7 +24,7 @@ public final class Storage {
     return FILES;
   }
 
-  /** Links from the files of any store, and from {@code generated:} graphs. */
+  /** Edges from the files of any store, and from {@code generated:} graphs. */
   public static EdgeReader links(FileStore files) {
     return new EdgeFiles(files);
   }

@@ -28,7 +28,7 @@ class OutputDirectoryTest {
   }
 
   @Test
-  void anOutputThatAnotherProgramWroteMeanwhileKeepsItsMark() throws IOException {
+  void outputThatAnotherProgramWroteMeanwhileKeepsItsSuccessFile() throws IOException {
     OutputDirectory output = claim();
     String staged = output.stage("part-00000", new byte[1], 1);
     Publication publication = output.prepare(Map.of("part-00000", staged), false, 1);

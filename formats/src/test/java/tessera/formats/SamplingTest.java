@@ -21,7 +21,7 @@ class SamplingTest {
   }
 
   @Test
-  void aSampleThatNeverComesIsDoneWithout() throws IOException {
+  void sampleThatNeverArrivesIsSkipped() throws IOException {
     assertThat(Sampling.mean(List.of(NEVER, () -> 3.0), LONG, Duration.ZERO)).hasValue(3);
     assertThat(Sampling.mean(List.of(NEVER), Duration.ZERO, LONG)).isEmpty();
   }

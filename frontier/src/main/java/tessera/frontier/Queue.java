@@ -67,7 +67,8 @@ final class Queue {
   private boolean freshGoesFirst = true;
   @Nullable RankHeap ranked;
 
-  // Kept here for the Rota and for Queues, which would otherwise need a map entry for each queue.
+  // Kept here for the scheduler and for Queues, which would otherwise need a map entry for each
+  // queue.
   QueueScheduler.Place place = QueueScheduler.Place.NONE;
   long wake;
   boolean unsaved;

@@ -3,7 +3,10 @@ package tessera.frontier;
 import java.util.List;
 import tessera.api.Partition;
 
-/** One partition's drafts of the {@link FrontierTables} for one round, and the monotonic time. */
+/**
+ * One partition's write overlays on the {@link FrontierTables} for one round, and the monotonic
+ * time.
+ */
 record RoundWrites(
     long nanos,
     WriteOverlay<StoredUrl> urls,

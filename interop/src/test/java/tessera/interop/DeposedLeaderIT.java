@@ -48,13 +48,13 @@ class DeposedLeaderIT {
 
   @ParameterizedTest
   @EnumSource(names = {"LOCAL", "S3"})
-  void itChangesNothingOnceItsSuccessorHasPublished(Store store) throws IOException {
+  void deposedLeaderChangesNothingOnceItsSuccessorHasPublished(Store store) throws IOException {
     assertThat(tryEveryPause(store, true)).isGreaterThan(30);
   }
 
   @ParameterizedTest
   @EnumSource(names = {"LOCAL", "S3"})
-  void itChangesNothingOfALaterJobsAfterItsOwnHasFailed(Store store) throws IOException {
+  void deposedLeaderChangesNoneOfALaterJobsOutput(Store store) throws IOException {
     assertThat(tryEveryPause(store, false)).isGreaterThan(20);
   }
 

@@ -92,7 +92,7 @@ class FileStoreIT {
   }
 
   @Test
-  void deletingADirectoryLeavesItsNamesakesAlone() throws IOException {
+  void deletingADirectoryLeavesSimilarNamesAlone() throws IOException {
     String directory = store.freshDirectory();
     FILES.makeDirectory(directory + "/job/inner");
     Store.write(directory + "/job/inner/file", new byte[1]);

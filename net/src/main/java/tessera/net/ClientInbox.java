@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 import tessera.protocol.spi.Scheduler;
 
 /**
- * Frames from clients, waiting for the loop. Each is handed over only once the loop has dealt with
- * the last. So they wait as bytes, which can be counted and dropped, and a flood of them never
+ * Frames from clients, waiting for the event loop. Each is handed over only once the loop has dealt
+ * with the last. So they wait as bytes, which can be counted and dropped, and a flood of them never
  * stands between the loop and a heartbeat. Certificates take turns, and so do the connections of
  * each. Safe for any thread.
  */
@@ -27,7 +27,7 @@ final class ClientInbox {
     this.scheduler = scheduler;
   }
 
-  /** The queue of one connection, whose frames go to the receiver on the loop. */
+  /** The queue of one connection, whose frames go to the receiver on the event loop. */
   Queue newQueue(long serial, Consumer<byte[]> receiver) {
     return new Queue(serial, receiver);
   }
@@ -98,7 +98,9 @@ final class ClientInbox {
       }
     }
 
-    /** Drops the frames, and runs the action on the loop after any that is being handed over. */
+    /**
+     * Drops the frames, and runs the action on the event loop after any that is being handed over.
+     */
     void close(Runnable last) {
       synchronized (ClientInbox.this) {
         if (!frames.isEmpty()) {

@@ -12,7 +12,7 @@ import tessera.protocol.spi.Network;
  * copied once, into a pooled buffer of its announced size.
  */
 final class FrameAssembler {
-  /** Set in the length of a frame that lists revoked certificates, and is not for the engine. */
+  /** Set in the length of a frame that lists revoked certificates, and is not for the core. */
   static final int REVOCATIONS = 1 << 31;
 
   /** Each frame is valid only during the call. */

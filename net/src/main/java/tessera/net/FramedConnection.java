@@ -41,7 +41,7 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
   /** Lets a sender that keeps the queue full share the loop with reads and timers. */
   private static final int DRAIN_BYTES = 1 << 20;
 
-  /** A client's connection is not read while this much from it waits for the loop. */
+  /** A client's connection is not read while this much from it waits for the event loop. */
   private static final int MAX_WAITING_BYTES = 256 << 10;
 
   /** For a client that cannot submit jars. Above the largest call, which is refused in words. */
@@ -114,7 +114,7 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
         onLoop(drain);
       }
     } catch (OutOfMemoryError e) {
-      // Half a frame may be queued. The engine recovers from a broken connection by resending.
+      // Half a frame may be queued. The core recovers from a broken connection by resending.
       outgoing.close();
       close();
       LOG.warn("no memory for a frame to {}", address);

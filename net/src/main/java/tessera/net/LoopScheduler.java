@@ -33,7 +33,8 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   private final Consumer<Throwable> broken;
   private final Set<Thread> taskThreads = ConcurrentHashMap.newKeySet();
 
-  // Made on the loop when first needed: most kinds of process never ask, and should start quickly.
+  // Made on the event loop when first needed: most kinds of process never ask, and should start
+  // quickly.
   private @Nullable ProcessorDemand processor;
   private @Nullable DiskStatistics disks;
 

@@ -10,7 +10,8 @@ import java.util.Set;
 import tessera.protocol.spi.Scheduler;
 
 /**
- * Compares the processor time that a process's tasks ask for with what it gets. Lives on the loop.
+ * Compares the processor time that a process's tasks ask for with what it gets. Runs on the event
+ * loop.
  *
  * <p>Demand is sampled from the threads' states. The operating system's run queue statistics would
  * be exact, but they leave out a process that is stopped or frozen, and only Linux has them.

@@ -5,7 +5,7 @@ import java.lang.management.ManagementFactory;
 
 /**
  * Gives unused heap back to the system. Left to itself, the collector keeps whatever loading once
- * needed, which is twice what a job's links take afterwards.
+ * needed, which is twice what a graph's edges take afterwards.
  */
 final class SpareHeap {
   private static final long WORTH_RELEASING_BYTES = 512 << 20;

@@ -28,7 +28,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 public final class Transport {
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
-  /** A path that acknowledges nothing for this long is closed, so that the engine dials again. */
+  /** A path that acknowledges nothing for this long is closed, so that the core dials again. */
   private static final int SILENCE_MILLIS = 5_000;
 
   private static final int IDLE_SECONDS_BEFORE_PROBE = 10;

@@ -2,13 +2,15 @@ package tessera.protocol;
 
 import java.util.Optional;
 
-/** The file that one worker wrote for one checkpoint. No name is ever used for other content. */
+/**
+ * Names the file that one worker wrote for one checkpoint. No name is ever used for other content.
+ */
 public record CheckpointFileName(long checkpoint, int writer) {
   public String fileName() {
     return Long.toHexString(checkpoint) + "-" + writer;
   }
 
-  /** The checkpoint file that a file holds, unless the file is something else. */
+  /** Empty if the name is not that of a checkpoint file. */
   public static Optional<CheckpointFileName> parse(String fileName) {
     if (!fileName.matches("[0-9a-f]{1,15}-[0-9]{1,9}")) {
       return Optional.empty();

@@ -21,7 +21,7 @@ public sealed interface EpochMessage {
       long step, int columns, StepKind kind, int input, byte[] common, Map<Integer, byte[]> own)
       implements EpochMessage {}
 
-  /** What kind of step an order is for. */
+  /** What kind of step a command starts. */
   enum StepKind {
     LOAD,
     RESTORE,
@@ -74,7 +74,7 @@ public sealed interface EpochMessage {
   /** A read of a remote partition, which follows the same path as messages. */
   record RemoteRead(int from, int to, long id, byte[] request) implements EpochMessage {}
 
-  /** The answer to a question. */
+  /** The reply to a {@link RemoteRead}. */
   record RemoteReadReply(int to, long id, byte[] reply) implements EpochMessage {}
 
   /** Down the tree, between steps: save the frozen version, and write some segments again. */
@@ -113,7 +113,8 @@ public sealed interface EpochMessage {
   record Appended(long id, String problem) implements EpochMessage {}
 
   /**
-   * Says nothing. Sent at the start of an epoch, so that paths are tried before they are needed.
+   * An empty message. Sent at the start of an epoch, so that paths are tried before they are
+   * needed.
    */
   record Greeting() implements EpochMessage {}
 

@@ -11,8 +11,8 @@ import tessera.api.Violation;
 /**
  * Why a job, or one epoch of it, could not go on. The stack may be empty.
  *
- * <p>Both texts are a job's own, of any length, and yet ride on every heartbeat and go into the
- * record. So a very long one loses its middle.
+ * <p>Both texts are a job's own, of any length, and they are sent with every heartbeat and stored
+ * in the metadata store. So the middle of a very long one is cut out.
  */
 public record Failure(Kind kind, String message, String stack) {
   private static final int MOST_MESSAGE_CHARS = 16 << 10;

@@ -1,7 +1,7 @@
 package tessera.protocol;
 
 /**
- * One life of a worker. The name belongs to its disk and outlasts a restart; the incarnation does
+ * One worker process. The name belongs to its disk and outlasts a restart; the incarnation does
  * not, so a restarted process is never mistaken for the one that held tables.
  *
  * @param heapBytes the heap of an executor whose job has no memory budget

@@ -44,7 +44,7 @@ public sealed interface Message {
       implements Message {}
 
   /**
-   * The leader's answer to a heartbeat.
+   * The leader's reply to a heartbeat: everything that the worker should run, keep and copy.
    *
    * @param horizon a job or a table's dataset whose id is below this and that is not listed has
    *     been forgotten
@@ -66,7 +66,8 @@ public sealed interface Message {
   }
 
   /**
-   * From a heartbeat relay to every controller: what it has heard since its last bundle.
+   * From a heartbeat relay to every controller: the heartbeats that it has received since its last
+   * such message.
    *
    * @param refusing workers whose connections to it closed, and whose ports then refused another
    */
@@ -79,7 +80,7 @@ public sealed interface Message {
   /** From a controller that misses a worker's heartbeats: it is to send them directly. */
   record HeartbeatProbe(String controller) implements Message {}
 
-  /** A controller's sign of life: to the others, and from a standby in answer to a heartbeat. */
+  /** A controller's heartbeat: to the others, and from a standby in answer to a heartbeat. */
   record ControllerHeartbeat(Status.Controller controller, Optional<SidecarJobs> sidecars)
       implements Message {}
 
@@ -134,11 +135,10 @@ public sealed interface Message {
   }
 
   /**
-   * How far the metadata store has come: the leader's term, and how many writes there have ever
-   * been.
+   * A version of the metadata store: the leader's term, and how many writes there have ever been.
    *
-   * @param author tells this term from one of the same number, in a record since lost or rolled
-   *     back
+   * @param author tells this term from one of the same number, in a store that was since erased or
+   *     rolled back
    */
   record MetadataVersion(long term, long revision, long author) {}
 
@@ -147,7 +147,7 @@ public sealed interface Message {
    *
    * @param epoch all before this one have ended
    * @param member whether the worker has, or may yet have, a part in the job
-   * @param settled checkpoint files of checkpoints before this one can go, but for those in {@code
+   * @param settled files of checkpoints before this one may be deleted, except those in {@code
    *     keep}
    * @param slowHosts machines whose replicas of input and output files are to be avoided
    */
@@ -162,7 +162,7 @@ public sealed interface Message {
   /**
    * What a worker must keep of one directory of checkpoint files.
    *
-   * @param settled checkpoint files whose names have a lower stamp can go, but for those in {@code
+   * @param settled files whose names have a lower stamp may be deleted, except those in {@code
    *     keep}
    */
   record Retention(long dataset, long settled, List<CheckpointFileName> keep) {}
@@ -213,6 +213,8 @@ public sealed interface Message {
       String saveProblem,
       Optional<Failure> failure) {}
 
-  /** How long one of a worker's latest steps spent in its own work, and then until it was whole. */
+  /**
+   * How long one of a worker's latest steps spent in its own work, and then waiting for messages.
+   */
   record Timing(long step, long computeMicros, long exchangeMicros, long bytesReceived) {}
 }

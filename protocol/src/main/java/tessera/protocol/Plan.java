@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 /**
  * One epoch of a job: who takes part, and who owns what.
  *
- * @param staging what the directory that output is staged in is named by
+ * @param staging the number of the job's claim on its output directory
  * @param controller the leader's address
  * @param executors the job's executor on each member
  * @param owners each partition's owner, as a place in {@code members}
@@ -26,7 +26,7 @@ public record Plan(
     int fanOut,
     int columns,
     int windowBytes) {
-  /** The controller's number among an epoch's members. */
+  /** The leader's rank among an epoch's members. */
   public static final int CONTROLLER = -1;
 
   /**

@@ -43,7 +43,7 @@ public record Status(List<Controller> controllers, List<Worker> workers, List<Jo
    * @param excluded why it is given no partitions for now, or empty
    * @param slow which resource of its machine is slow or lately was, or empty
    * @param problem why its disk takes no writes, or empty
-   * @param jobs its latest word on each job, by {@link Job#id}
+   * @param jobs its latest report on each job, by {@link Job#id}
    */
   public record Worker(
       Member member,
@@ -87,7 +87,7 @@ public record Status(List<Controller> controllers, List<Worker> workers, List<Jo
    */
   public record OpenStep(String place, long number, int percent, long millis) {}
 
-  /** How many events of one kind a job's record has had, and the last of them. */
+  /** How many events of one kind a job has had, and the last of them. */
   public record EventCount(long count, Event last) {}
 
   /** A worker that the barrier is waiting for, what it is doing, and the age of the step. */

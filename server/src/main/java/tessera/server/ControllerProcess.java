@@ -100,7 +100,7 @@ public final class ControllerProcess extends NodeProcess {
     return process;
   }
 
-  /** The node, which is made on the loop before anything else runs there. */
+  /** The node, which is made on the event loop before anything else runs there. */
   private static final class Candidate implements Leadership.Candidate {
     private static final int MOST_TICKS_ALONE = 5 * Ticks.PER_SECOND;
 
@@ -118,7 +118,7 @@ public final class ControllerProcess extends NodeProcess {
       Ticks.every(scheduler, this::tick);
     }
 
-    /** A leader that reaches only its ensemble would keep the seat, and stop all work. */
+    /** A leader that reaches only its ensemble would keep the leadership, and stop all work. */
     private void tick() {
       ticksAlone = node.resultNow().leadsNobody() ? ticksAlone + 1 : 0;
       if (ticksAlone == MOST_TICKS_ALONE) {

@@ -56,7 +56,7 @@ final class JarClassLoader extends ClassLoader {
 
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
-    // Even if the jar bundles the API: the engine must recognise the job's classes.
+    // Even if the jar bundles the API: the core must recognise the job's classes.
     if (API_PACKAGES.contains(name.substring(0, Math.max(0, name.lastIndexOf('.'))))) {
       return Class.forName(name, false, Job.class.getClassLoader());
     }

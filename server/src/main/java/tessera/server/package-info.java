@@ -1,2 +1,4 @@
-/** The real processes: each hands the engine its threads, network, files and record. */
+/**
+ * The real processes: each gives the core real threads, a network, files and the metadata store.
+ */
 package tessera.server;

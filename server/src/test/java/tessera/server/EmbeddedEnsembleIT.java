@@ -26,7 +26,7 @@ import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.ControllerPorts;
 import tessera.net.cluster.Credentials;
 import tessera.protocol.Role;
-import tessera.server.Keepers.Keeper;
+import tessera.server.EnsembleProcesses.Member;
 
 /** The metadata store in real processes that are killed, paused, and given back old disks. */
 class EmbeddedEnsembleIT {
@@ -35,31 +35,31 @@ class EmbeddedEnsembleIT {
   @TempDir Path directory;
 
   @Test
-  void aPausedLeaderIsReplacedAndRecordsNothingWhenItWakes() throws IOException {
-    try (Keepers keepers = new Keepers(directory, 3)) {
-      Keeper first = keepers.leader();
+  void pausedLeaderIsReplacedAndWritesNothingWhenItResumes() throws IOException {
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
+      Member first = ensemble.leader();
       first.write("before", 10);
       first.pause();
       first.tell("write stale 10");
-      Keeper second = keepers.leader();
+      Member second = ensemble.leader();
       assertThat(second.term()).isGreaterThan(first.term());
       assertThat(second.keys()).containsExactly("before");
       second.write("after", 300_000);
 
       first.resume();
-      assertThat(keepers.leader()).isSameAs(second);
+      assertThat(ensemble.leader()).isSameAs(second);
       second.kill();
-      assertThat(keepers.leader().keys()).containsExactly("after", "before");
+      assertThat(ensemble.leader().keys()).containsExactly("after", "before");
       assertThat(first.said("written stale")).isFalse();
     }
   }
 
   @Test
   void anOldDiskFormsNoMajorityWithALaggingMember() throws IOException {
-    try (Keepers keepers = new Keepers(directory, 3)) {
-      Keeper leader = keepers.leader();
-      Keeper lagging = keepers.except(leader).get(0);
-      Keeper forgetful = keepers.except(leader).get(1);
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
+      Member leader = ensemble.leader();
+      Member lagging = ensemble.except(leader).get(0);
+      Member forgetful = ensemble.except(leader).get(1);
       leader.write("early", 10);
       Path old = forgetful.backUp();
       lagging.pause();
@@ -72,180 +72,180 @@ class EmbeddedEnsembleIT {
 
       lagging.resume();
       forgetful.start();
-      expectNoQuorum(keepers, forgetful, lagging);
+      expectNoQuorum(ensemble, forgetful, lagging);
       leader.start();
-      assertThat(keepers.leader().keys()).containsExactly("early", "filler", "late");
+      assertThat(ensemble.leader().keys()).containsExactly("early", "filler", "late");
     }
   }
 
   @Test
   void emptyDisksFormNoEnsembleButCatchUpFromTheOneThatIsLeft() throws IOException {
-    try (Keepers keepers = new Keepers(directory, 3)) {
-      Keeper leader = keepers.leader();
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
+      Member leader = ensemble.leader();
       leader.write("kept", 10);
-      keepers.all.forEach(Keeper::kill);
-      List<Keeper> emptied = keepers.except(leader);
-      emptied.forEach(Keeper::wipe);
+      ensemble.all.forEach(Member::kill);
+      List<Member> emptied = ensemble.except(leader);
+      emptied.forEach(Member::wipe);
 
-      emptied.forEach(Keeper::start);
-      expectNoQuorum(keepers, emptied.get(0), emptied.get(1));
+      emptied.forEach(Member::start);
+      expectNoQuorum(ensemble, emptied.get(0), emptied.get(1));
       leader.start();
-      assertThat(keepers.leader().keys()).containsExactly("kept");
+      assertThat(ensemble.leader().keys()).containsExactly("kept");
     }
   }
 
   @Test
   void withOneMemberDeadEitherOfTheOthersCanRestartEvenWithAnOldDisk() throws IOException {
-    try (Keepers keepers = new Keepers(directory, 3)) {
-      Keeper leader = keepers.leader();
-      Keeper follower = keepers.except(leader).get(0);
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
+      Member leader = ensemble.leader();
+      Member follower = ensemble.except(leader).get(0);
       Path leadersOld = leader.backUp();
       Path followersOld = follower.backUp();
-      keepers.except(leader).get(1).kill();
+      ensemble.except(leader).get(1).kill();
       leader.write("first", 10);
 
-      keepers.await(() -> follower.said("vouching for controller-" + leader.id));
+      ensemble.await(() -> follower.said("vouching for controller-" + leader.id));
       leader.kill();
       leader.restore(leadersOld);
       leader.start();
-      assertThat(keepers.leader().keys()).containsExactly("first");
-      keepers.leader().write("second", 10);
+      assertThat(ensemble.leader().keys()).containsExactly("first");
+      ensemble.leader().write("second", 10);
 
-      keepers.await(() -> leader.said("vouching for controller-" + follower.id));
+      ensemble.await(() -> leader.said("vouching for controller-" + follower.id));
       follower.kill();
       follower.restore(followersOld);
       follower.start();
-      assertThat(keepers.leader().keys()).containsExactly("first", "second");
+      assertThat(ensemble.leader().keys()).containsExactly("first", "second");
     }
   }
 
   @Test
   void allMembersRestartUnaidedAndADamagedDiskIsReplaced() throws IOException {
-    try (Keepers keepers = new Keepers(directory, 3)) {
-      keepers.leader().write("kept", 10);
-      keepers.all.forEach(Keeper::kill);
-      keepers.all.forEach(Keeper::start);
-      Keeper leader = keepers.leader();
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
+      ensemble.leader().write("kept", 10);
+      ensemble.all.forEach(Member::kill);
+      ensemble.all.forEach(Member::start);
+      Member leader = ensemble.leader();
       assertThat(leader.keys()).containsExactly("kept");
 
-      Keeper damaged = keepers.except(leader).get(0);
+      Member damaged = ensemble.except(leader).get(0);
       damaged.kill();
       damaged.corrupt();
       damaged.start();
-      keepers.leader().kill();
-      assertThat(keepers.leader().keys()).containsExactly("kept");
+      ensemble.leader().kill();
+      assertThat(ensemble.leader().keys()).containsExactly("kept");
     }
   }
 
   @Test
   void aDamagedDiskDoesNotHoldUpARestartOfAll() throws IOException {
-    try (Keepers keepers = new Keepers(directory, 3)) {
-      Keeper leader = keepers.leader();
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
+      Member leader = ensemble.leader();
       leader.write("kept", 10);
-      keepers.all.forEach(Keeper::kill);
+      ensemble.all.forEach(Member::kill);
       leader.corrupt();
-      keepers.all.forEach(Keeper::start);
-      assertThat(keepers.leader().keys()).containsExactly("kept");
+      ensemble.all.forEach(Member::start);
+      assertThat(ensemble.leader().keys()).containsExactly("kept");
     }
   }
 
   @Test
   void damagedEpochsDoNotLetAStaleHistoryWin() throws IOException {
-    try (Keepers keepers = new Keepers(directory, 3)) {
-      Keeper leader = keepers.leader();
-      Keeper stale = keepers.except(leader).get(0);
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
+      Member leader = ensemble.leader();
+      Member stale = ensemble.except(leader).get(0);
       stale.kill();
       leader.write("kept", 10);
-      keepers.all.forEach(Keeper::kill);
+      ensemble.all.forEach(Member::kill);
       for (String name : List.of("currentEpoch", "acceptedEpoch")) {
         Path file = stale.disk.resolve("version-2").resolve(name);
         Files.writeString(file, "9" + Files.readString(file).substring(1));
       }
-      keepers.all.forEach(Keeper::start);
-      assertThat(keepers.leader().keys()).containsExactly("kept");
+      ensemble.all.forEach(Member::start);
+      assertThat(ensemble.leader().keys()).containsExactly("kept");
     }
   }
 
   @Test
   void catchingUpReplacesAMembersHistoryAndSurvivesACrashAtItsEnd() throws IOException {
-    try (Keepers keepers = new Keepers(directory, 3)) {
-      Keeper first = keepers.leader();
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
+      Member first = ensemble.leader();
       first.write("early", 10);
       first.kill();
       Path files = first.disk.resolve("version-2");
       String oldEpoch = Files.readString(files.resolve("currentEpoch"));
-      keepers.leader().write("missed", 10);
+      ensemble.leader().write("missed", 10);
       first.start();
-      keepers.leader();
+      ensemble.leader();
       // A log from before the snapshot would lack "missed", and could be passed on as whole.
       assertThat(files.resolve("log.100000001")).doesNotExist();
 
-      keepers.all.forEach(Keeper::kill);
+      ensemble.all.forEach(Member::kill);
       Files.writeString(files.resolve("currentEpoch"), oldEpoch);
-      keepers.all.forEach(Keeper::start);
-      assertThat(keepers.leader().keys()).containsExactly("early", "missed");
+      ensemble.all.forEach(Member::start);
+      assertThat(ensemble.leader().keys()).containsExactly("early", "missed");
     }
   }
 
   @Test
   void ofFiveMembersOneRejoinsWhileAnotherIsDown() throws IOException {
-    try (Keepers keepers = new Keepers(directory, 5)) {
-      Keeper leader = keepers.leader();
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 5)) {
+      Member leader = ensemble.leader();
       leader.write("kept", 10);
-      keepers.except(leader).get(0).kill();
-      Keeper emptied = keepers.except(leader).get(1);
+      ensemble.except(leader).get(0).kill();
+      Member emptied = ensemble.except(leader).get(1);
       emptied.kill();
       emptied.wipe();
       emptied.start();
-      keepers.leader().kill();
-      assertThat(keepers.leader().keys()).containsExactly("kept");
+      ensemble.leader().kill();
+      assertThat(ensemble.leader().keys()).containsExactly("kept");
     }
   }
 
   @Test
-  void aLoneControllerOutlastsAFullDiskAndKeepsItsOwnBounded() throws IOException {
+  void singleControllerSurvivesAFullDiskAndBoundsItsDiskUse() throws IOException {
     assumeTrue(Files.isExecutable(Path.of("/usr/bin/prlimit")));
-    try (Keepers keepers = new Keepers(directory, 1)) {
-      Keeper lone = keepers.leader();
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 1)) {
+      Member lone = ensemble.leader();
       lone.write("before", 10);
       lone.limitFileSize("1");
       lone.tell("write refused 10");
-      keepers.await(() -> lone.said("standby"));
+      ensemble.await(() -> lone.said("standby"));
       assertThat(lone.said("written refused")).isFalse();
       lone.limitFileSize("unlimited");
-      assertThat(keepers.leader().keys()).contains("before");
+      assertThat(ensemble.leader().keys()).contains("before");
 
       for (int i = 0; i < 99; i++) {
         lone.tell("write large 4000000");
         lone.write("mark-" + i, 1);
       }
-      keepers.await(() -> bytesIn(lone.disk) < 280_000_000);
+      ensemble.await(() -> bytesIn(lone.disk) < 280_000_000);
       lone.kill();
       lone.start();
-      assertThat(keepers.leader().keys()).contains("before", "large", "mark-98");
+      assertThat(ensemble.leader().keys()).contains("before", "large", "mark-98");
     }
   }
 
   @Test
   void aMemberWithAFullDiskStaysOutOfElectionsUntilItHasRoom() throws IOException {
-    try (Keepers keepers = new Keepers(directory, 3)) {
-      keepers.leader().write("before", 10);
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
+      ensemble.leader().write("before", 10);
       // Of members with equal logs, ZooKeeper elects the one with the highest id.
-      Keeper full = keepers.all.getLast();
-      List<Keeper> others = keepers.except(full);
-      keepers.leader();
+      Member full = ensemble.all.getLast();
+      List<Member> others = ensemble.except(full);
+      ensemble.leader();
       full.limitFileSize("1");
-      others.forEach(Keeper::kill);
-      others.forEach(Keeper::start);
-      keepers.await(() -> others.stream().anyMatch(Keeper::leads));
-      keepers.await(() -> full.said("cannot write to its disk"));
+      others.forEach(Member::kill);
+      others.forEach(Member::start);
+      ensemble.await(() -> others.stream().anyMatch(Member::leads));
+      ensemble.await(() -> full.said("cannot write to its disk"));
 
       full.limitFileSize("unlimited");
-      Keeper next = keepers.leader();
+      Member next = ensemble.leader();
       assertThat(next.keys()).contains("before");
       next.limitFileSize("1");
       next.tell("write refused 10");
-      keepers.await(() -> keepers.except(next).stream().anyMatch(Keeper::leads));
+      ensemble.await(() -> ensemble.except(next).stream().anyMatch(Member::leads));
     }
   }
 
@@ -253,12 +253,13 @@ class EmbeddedEnsembleIT {
   void everyPortRefusesAPeerWithoutTheClustersKey() throws Exception {
     Credentials strangers =
         ClusterDirectory.createLocal(directory.resolve("other"), 1, "").credentials();
-    try (Keepers keepers = new Keepers(directory, 3)) {
-      Keeper leader = keepers.leader();
-      Credentials ours = keepers.cluster.credentials();
-      keepers.cluster.grant("client", Role.SUBMIT, Duration.ofDays(1), directory.resolve("client"));
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
+      Member leader = ensemble.leader();
+      Credentials ours = ensemble.cluster.credentials();
+      ensemble.cluster.grant(
+          "client", Role.SUBMIT, Duration.ofDays(1), directory.resolve("client"));
       Credentials client = ClusterDirectory.open(directory.resolve("client")).credentials();
-      ControllerPorts ports = keepers.cluster.ports().get(leader.id);
+      ControllerPorts ports = ensemble.cluster.ports().get(leader.id);
       for (Address port : List.of(ports.quorum(), ports.election(), ports.recovery())) {
         assertThat(admits(port, ours, new ClusterKey(ours))).as("a member at " + port).isTrue();
         assertThat(admits(port, ours, new ClusterKey(strangers))).as("a stranger").isFalse();
@@ -271,8 +272,8 @@ class EmbeddedEnsembleIT {
   }
 
   /** The first member must say that it waits, rather than either of them leading. */
-  private static void expectNoQuorum(Keepers keepers, Keeper restarted, Keeper other) {
-    keepers.await(() -> restarted.said(WAITING) || restarted.leads() || other.leads());
+  private static void expectNoQuorum(EnsembleProcesses ensemble, Member restarted, Member other) {
+    ensemble.await(() -> restarted.said(WAITING) || restarted.leads() || other.leads());
     assertThat(restarted.leads() || other.leads()).isFalse();
   }
 

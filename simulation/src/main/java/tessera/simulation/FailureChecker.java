@@ -47,7 +47,7 @@ final class FailureChecker {
     }
   }
 
-  /** Runs the action when a job that serves has failed, and stays so until the faults are over. */
+  /** Runs the action when a serving job has failed, and stays so until the faults are over. */
   void onServiceLeftFailed(Runnable action) {
     whenServiceLeftFailed = action;
   }
@@ -118,7 +118,7 @@ final class FailureChecker {
     }
   }
 
-  /** No engine can tell a holder that is gone from one that is late, so it may wait for ever. */
+  /** No system can tell a holder that is gone from one that is late, so it may wait for ever. */
   private boolean waitsForLostDisks(Workload workload) {
     return workload.submission().state() != JobState.RUNNING && isBeyondRepair(workload);
   }

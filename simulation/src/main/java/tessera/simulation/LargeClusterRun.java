@@ -20,14 +20,14 @@ import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
 
 /**
- * The ledger on a large cluster with the default tuning, one of whose workers dies silently
- * halfway. It counts what must not grow with the cluster. Times are simulated, and say nothing of
- * speed.
+ * The ledger on a large cluster with the default shuffle settings, one of whose workers dies
+ * silently halfway. It counts what must not grow with the cluster. Times are simulated, and say
+ * nothing of speed.
  *
  * @param controllerConnections the most that it has from when the cluster has settled
  * @param roundMessages the controller's messages for each round and its checkpoint, sent and
  *     received, in the median
- * @param heartbeatsPerSecond the heartbeats and bundles of them that the controller receives
+ * @param heartbeatsPerSecond the heartbeats and batches of them that the controller receives
  */
 public record LargeClusterRun(
     int workers,

@@ -46,7 +46,7 @@ public final class Simulate {
 
   private static int runLargeCluster(long workers) {
     if (workers < 2 || workers > MOST_WORKERS) {
-      return refuse("a rehearsal takes 2 to " + MOST_WORKERS + " workers, not " + workers);
+      return refuse("--rehearse takes 2 to " + MOST_WORKERS + " workers, not " + workers);
     }
     LargeClusterRun result = LargeClusterRun.run((int) workers);
     System.out.println(result);

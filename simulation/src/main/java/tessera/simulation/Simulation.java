@@ -36,7 +36,7 @@ import tessera.simulation.world.World;
  * One seed's run.
  *
  * <pre>
- * jobs run while faults strike --> faults end --> jobs must finish --> checkpoint files must go
+ * jobs run under faults --> faults end --> jobs must finish --> checkpoint files must be deleted
  * </pre>
  */
 public final class Simulation {
@@ -74,7 +74,7 @@ public final class Simulation {
    */
   public record Result(
       long seed, Optional<Throwable> failure, Map<String, Long> reached, long fingerprint) {
-    /** The invariant that was broken, or the kind of exception that escaped from the engine. */
+    /** The invariant that was broken, or the kind of exception that escaped from the core. */
     public String verdict() {
       return failure
           .map(

@@ -10,7 +10,7 @@ import tessera.simulation.world.Machine;
 import tessera.simulation.world.Observer;
 import tessera.simulation.world.World;
 
-/** Logs every message, file and record, for whoever is replaying a failure. */
+/** Logs every message, file operation and metadata write, for whoever is replaying a failure. */
 record Tracer(World world) implements Observer {
   @Override
   public void sent(Machine from, Machine to, ByteBuffer frame) {

@@ -146,7 +146,7 @@ class HeartbeatRelaysTest {
   }
 
   @Test
-  void aRecordThatWasErasedIsRefusedOnTheWordOfWorkersBehindHeartbeatRelays() {
+  void erasedMetadataIsDetectedFromRelayedHeartbeats() {
     List<Machine> heartbeatRelays = recorder.heartbeatRelays();
 
     cluster.controllers().forEach(Machine::kill);

@@ -44,7 +44,7 @@ class LastEventTest {
   }
 
   @Test
-  void aFailedJobsLateCheckpointIsToldOfWhenItIsResumed() {
+  void failedJobsLateCheckpointIsReportedWhenItIsResumed() {
     Submission job =
         submit(
             () -> {

@@ -79,7 +79,7 @@ class OutputFaultsTest {
   /** The ledger's last pass reads from the dead worker, so some survivors' parts wait for it. */
   @ParameterizedTest
   @ValueSource(ints = {0, 7, 39})
-  void survivorsThatWaitForTheDeadWriteNoPartTwiceEither(int victim) {
+  void survivorsThatWaitForADeadWorkerWriteNoPartTwice(int victim) {
     var size = new LedgerWorkload.Size(2, PARTS, 100, KEYS);
     var ledger = new SingleJobRun(Ledger::new, size.options(), Map.of());
     SingleJobRun.Ending ending =

@@ -49,7 +49,7 @@ class RefusalsTest {
   }
 
   @Test
-  void aRecordThatWentBackInTimeIsRefusedAndNoCheckpointFileIsRemoved() {
+  void rolledBackMetadataIsRefusedAndNoCheckpointFileIsRemoved() {
     Map<String, byte[]> backup = new HashMap<>();
     Map<String, byte[]> latest = new HashMap<>();
     List<Machine> workers = new ArrayList<>();

@@ -125,8 +125,7 @@ class StripesTest {
   /** Four and six workers have no spare holder, and write fewer stripes or none. */
   @ParameterizedTest
   @CsvSource({"4, hung", "4, full", "6, hung", "6, full", "9, hung", "9, full"})
-  void checkpointFilesGoRoundADiskThatTakesNoWritesAndStillSurviveTwoLosses(
-      int workers, String trouble) {
+  void checkpointsAvoidAnUnwritableDiskAndStillSurviveTwoLosses(int workers, String trouble) {
     List<Manifest> recorded = new ArrayList<>();
     SingleJobRun.Ending ending =
         JOB.run(

@@ -46,7 +46,7 @@ class SubmissionsTest {
 
   /** Once its name is taken, nobody can cancel it any more. */
   @Test
-  void aFailedJobsSharedCheckpointGoesWhenANamesakeReplacesIt() {
+  void failedJobsSharedCheckpointIsDeletedWhenItsNameIsReused() {
     Submission failed =
         runNightly(
             (tables, options) -> {

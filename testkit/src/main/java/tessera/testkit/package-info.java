@@ -1,5 +1,5 @@
 /**
- * Tests a job on the real engine, in one JVM, with no processes, ports or files.
+ * Tests a job on Tessera's real core, in one JVM, with no processes, ports or files.
  *
  * {@snippet :
  * @ExtendWith(TesseraExtension.class)

@@ -62,7 +62,7 @@ class SendAlongTest {
 
   @ParameterizedTest
   @ValueSource(doubles = {-0.5, Double.NaN, Double.POSITIVE_INFINITY})
-  void everyLinkCountsTowardsTheBoundOfAnExactSum(double value, JobTester tester) {
+  void everyEdgeCountsTowardsTheBoundOfAnExactSum(double value, JobTester tester) {
     tester.file("links", "1 2\n".repeat(5)).crashRuns(0);
     Job job =
         (tables, options) -> {
@@ -105,7 +105,7 @@ class SendAlongTest {
   }
 
   @Test
-  void aKernelCannotHideThatTheMergeOfAPagesUpdatesThrew(JobTester tester) {
+  void kernelCannotHideThatTheMergeOfAVertexsUpdatesThrew(JobTester tester) {
     tester.file("links", "1 2\n").crashRuns(0);
     Job job =
         (tables, options) -> {

@@ -16,7 +16,7 @@ class ObjectsBesideLinksTest {
   private static final int PAGES = 100;
 
   @Test
-  void eachObjectLiesInThePartitionOfItsPage() {
+  void eachObjectIsInThePartitionOfItsVertex() {
     Job job =
         (tables, options) -> {
           Graph links =

@@ -1,2 +1,4 @@
-/** Reusable buffers that codecs write to and read from. For the engine; jobs cannot see them. */
+/**
+ * Reusable buffers that codecs write to and read from. Internal to Tessera; jobs cannot see them.
+ */
 package tessera.api.encoding;

@@ -23,8 +23,8 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * The processes of a cluster on one machine, however they were started.
  *
- * <p>Each signs a file named by its pid and locks it for life. The system drops the lock when the
- * process dies, so a pid that was reused is never taken for ours, and never killed.
+ * <p>Each creates a file named by its pid, and keeps it locked while it runs. The system drops the
+ * lock when the process dies, so a pid that was reused is never taken for ours, and never killed.
  */
 final class LocalProcesses {
   /** Keeps this process's lock from being collected. */
@@ -101,7 +101,8 @@ final class LocalProcesses {
   }
 
   /**
-   * Waits for the children of nodes that have ended. One that has lost its command is past work.
+   * Waits for the children of nodes that have ended. One that has no command line any more is
+   * already exiting.
    */
   static void awaitEnd(List<ProcessHandle> children) {
     for (ProcessHandle child : children) {

@@ -24,7 +24,10 @@ final class NodeOptions {
   @Option(names = "--tied", hidden = true, description = "Ends when standard input does.")
   boolean tied;
 
-  /** Opens the cluster's directory, makes the state directory, and signs the roll. */
+  /**
+   * Opens the cluster's directory, makes the state directory, and registers this process in {@link
+   * LocalProcesses}.
+   */
   ClusterDirectory enter() throws IOException {
     ClusterDirectory directory = cluster.open();
     if (Files.exists(state) && !Files.isDirectory(state)) {

@@ -25,10 +25,7 @@ public record CheckpointDirectory(FileStore files, String location) {
     return location + "/" + checkpointFile.fileName();
   }
 
-  /**
-   * Reads up to a payload's worth of a checkpoint file; nothing if the checkpoint file is missing
-   * or too short.
-   */
+  /** Reads at most one payload of a file. Empty if the file is missing or too short. */
   Optional<Payload> read(CheckpointFileName checkpointFile, long offset, int length)
       throws IOException {
     try (FileStore.Reader reader = files.open(locationOf(checkpointFile))) {
@@ -48,8 +45,8 @@ public record CheckpointDirectory(FileStore files, String location) {
   }
 
   /**
-   * Removes the checkpoint files of checkpoints before {@code settled} that are not to be kept.
-   * This is safe however late it runs: every later manifest needs only those kept, and newer ones.
+   * Deletes the files of checkpoints before {@code settled}, except those in {@code keep}. This is
+   * safe however late it runs, because later manifests refer only to kept files and newer ones.
    */
   public void sweep(long settled, Collection<CheckpointFileName> keep) throws IOException {
     Set<CheckpointFileName> kept = new HashSet<>(keep);

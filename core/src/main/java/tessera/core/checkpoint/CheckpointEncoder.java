@@ -11,8 +11,8 @@ import tessera.protocol.EpochMessage.ChainChange;
 import tessera.protocol.Payload;
 
 /**
- * Lays snapshots end to end as the segments of a checkpoint file, and cuts that into rows of
- * stripes.
+ * Concatenates snapshots as the segments of one checkpoint file, and splits the file into rows of
+ * {@link Stripes}.
  */
 final class CheckpointEncoder extends OutputStream {
   /** Takes each row in turn. It may wait. */
@@ -21,12 +21,12 @@ final class CheckpointEncoder extends OutputStream {
     void accept(Row row) throws IOException;
   }
 
-  /** The next bytes of one holder's file. Whoever gets it owns the payload. */
+  /** The next bytes of one holder's file. The receiver owns the payload. */
   record Chunk(long offset, Payload bytes, boolean last) {}
 
   /** A row of cells, valid until the sink returns. Only the last row may be short. */
   record Row(Stripes stripes, long offset, byte[] bytes, int length, boolean isLast) {
-    /** What a whole copy gets. */
+    /** The chunks for a holder of a full copy. */
     List<Chunk> whole() {
       List<Chunk> chunks = new ArrayList<>();
       for (int at = 0; at < length; at += Payload.CAPACITY) {
@@ -36,7 +36,7 @@ final class CheckpointEncoder extends OutputStream {
       return chunks;
     }
 
-    /** What a stripe gets. The parity is the stripe after the last. */
+    /** The chunk for the holder of one stripe. The parity is the stripe after the last. */
     Chunk cell(int stripe) {
       int cellBytes = stripes.cellBytes();
       Payload cell = stripe < stripes.width() ? part(stripe * cellBytes, cellBytes) : parity();
@@ -62,7 +62,7 @@ final class CheckpointEncoder extends OutputStream {
     }
   }
 
-  /** Most checkpoint files of a job that serves are tiny, and it writes many a second. */
+  /** Small, because a serving job writes many tiny files a second. */
   private static final int FIRST_BUFFER_BYTES = 4 << 10;
 
   private final Stripes stripes;

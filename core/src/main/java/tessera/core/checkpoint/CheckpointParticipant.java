@@ -21,14 +21,16 @@ import tessera.protocol.Wire;
 import tessera.protocol.spi.Scheduler;
 
 /**
- * One worker's part in an epoch's checkpoints: it writes its checkpoint file in the background, and
- * reports once its whole subtree has. A write that no spare holder can take is tried again until it
- * works or the epoch ends, with the one snapshot still pinned. Lives on the loop.
+ * A worker's side of the checkpoint protocol, which {@link
+ * tessera.core.coordinator.checkpoint.CheckpointCoordinator} describes. It writes this worker's
+ * checkpoint file in the background, and reports to its parent in the command tree once its whole
+ * subtree has done so. If a write fails and no spare holder can take it, it is retried until it
+ * succeeds or the epoch ends, and the snapshots stay pinned meanwhile. Runs on the event loop.
  */
 public final class CheckpointParticipant {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  /** Its own scope, so that a recovery need not wait for a slow disk. */
+  /** Separate from the epoch's scope, so that a recovery need not wait for a slow disk. */
   private final Scope scope;
 
   private final EpochContext context;
@@ -79,7 +81,7 @@ public final class CheckpointParticipant {
    *     third lost disk is ten times as likely to destroy stripes as copies
    */
   public void save(long checkpoint, List<Snapshot> snapshots, boolean replaceable) {
-    // A job that serves saves a little at a time, and more tasks would only delay it.
+    // A serving job saves a little at a time, and more tasks would only delay it.
     if (replaceable && context.member().threads() > 1) {
       snapshots.forEach(snapshot -> packing.add(_ -> snapshot.prepare()));
     }
@@ -96,9 +98,8 @@ public final class CheckpointParticipant {
   }
 
   /**
-   * From a step's task: writes this worker's checkpoint file of another dataset, and returns once
-   * it is durable. It goes to the workers' disks as whole copies, wherever the job's checkpoints
-   * go.
+   * From a step's task: writes this worker's file of a published table, and returns once it is
+   * durable. It goes to the workers' disks as whole copies, wherever the job's checkpoints go.
    */
   public CheckpointFileReport writeOnWorkers(long dataset, List<Snapshot> segments)
       throws IOException {

@@ -24,8 +24,8 @@ import tessera.protocol.Payload;
 import tessera.protocol.Plan;
 
 /**
- * Reads checkpoint files wherever they are, for one worker: on its own disk, in shared storage or
- * on another worker's. Safe to use from any task.
+ * Reads checkpoint files for one worker: from its own disk, from shared storage, or from another
+ * worker. Safe to use from any task.
  */
 final class CheckpointReader {
   private static final int FETCHES_AHEAD = 16;
@@ -39,7 +39,7 @@ final class CheckpointReader {
    */
   private record Reader(List<String> relays, Grid grid, int self) {}
 
-  /** One that has timed out is not made again for other segments. */
+  /** An attempt that has timed out is not repeated for other segments. */
   private record Attempt(FetchClient.Route route, boolean lastTry) {}
 
   private final Scope scope;
@@ -101,7 +101,7 @@ final class CheckpointReader {
         scope, store.fetchClient(), store.onDisk(dataset), dataset, reader, addresses);
   }
 
-  /** A checkpoint file's places, in the order in which to ask them. */
+  /** The file's holders, in the order in which to try them. */
   List<String> bestFirst(Manifest.CheckpointFile checkpointFile) {
     List<String> places = new ArrayList<>(checkpointFile.places());
     if (!checkpointFile.isStriped()) {
@@ -115,7 +115,7 @@ final class CheckpointReader {
   }
 
   /**
-   * As much of a stretch as a holder has, or nothing if it does not answer.
+   * Reads as much of a range as the holder has. Empty if the holder does not answer.
    *
    * @param lastTry whether every holder has been tried once already
    */
@@ -152,7 +152,7 @@ final class CheckpointReader {
     return holder.equals(reader.relays.get(reader.self));
   }
 
-  /** A disk that hangs or crawls is passed over like a silent holder, and waited for last. */
+  /** A hung or very slow local disk is skipped like a silent holder, and tried again last. */
   private Optional<List<Payload>> readOwnDisk(boolean lastTry, FileRange range) throws IOException {
     if (lastTry) {
       return Optional.of(readHere(range, false));

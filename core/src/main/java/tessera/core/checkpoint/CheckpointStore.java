@@ -18,8 +18,8 @@ import tessera.protocol.Plan;
 import tessera.protocol.spi.Network.Connection;
 
 /**
- * The checkpoint files on one worker's disk. It hands them to whoever asks, in or out of an epoch,
- * and removes those that the leader says are no longer needed. Lives on the loop.
+ * The checkpoint files on one worker's disk. It serves reads of them, during and between epochs,
+ * and deletes those that the leader no longer needs (a <em>sweep</em>). Runs on the event loop.
  */
 public final class CheckpointStore {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointStore.class);
@@ -71,7 +71,7 @@ public final class CheckpointStore {
     if (fetch.onward().isEmpty()) {
       reads.add(_ -> serve(from, fetch));
     } else {
-      // Silence is passed on as silence: "not found" would condemn a copy that may be good.
+      // A timeout gets no reply: "not found" would mark a copy as bad that may be good.
       var _ =
           fetchClient
               .passOn(fetch)
@@ -84,7 +84,7 @@ public final class CheckpointStore {
     }
   }
 
-  /** Removes, in the background, what the directive leaves no use for. */
+  /** Deletes, in the background, the files that the directive does not retain. */
   public void sweep(Message.Directive directive) {
     List<Message.Retention> kept = new ArrayList<>(directive.tables());
     directive

@@ -20,7 +20,7 @@ import tessera.protocol.Plan;
 import tessera.protocol.spi.Scheduler;
 
 /**
- * One attempt at making a checkpoint file durable, on the saving task. The checkpoint file has a
+ * One attempt to make a checkpoint file durable. Runs on the task that saves. The file has a
  * <em>slot</em> for each copy or stripe, and is durable once each slot has one finished {@link
  * Upload} to some holder.
  *
@@ -68,8 +68,8 @@ final class CheckpointWriter {
   private static final int HEAP_FRACTION = 32;
 
   /**
-   * No cell is larger than a neighbour's window, which tests shrink to have small checkpoint files
-   * cut.
+   * No cell is larger than a neighbour's window, which tests shrink so that small files are striped
+   * too.
    */
   private static final int LEAST_CELL_BYTES = 16;
 
@@ -83,7 +83,7 @@ final class CheckpointWriter {
       SpareHolders spares,
       Consumer<String> delayed) {}
 
-  /** Unwinds a pass when the checkpoint file has to be laid out differently. */
+  /** Unwinds a pass when the file must be striped differently. */
   private static final class Restart extends IOException {
     private static final long serialVersionUID = 1;
   }
@@ -113,9 +113,7 @@ final class CheckpointWriter {
   private final Stripes stripes;
   private final long begunNanos;
 
-  /**
-   * Empty until the first row has shown whether the checkpoint file is large enough for stripes.
-   */
+  /** Empty until the first row has shown whether the file is large enough for stripes. */
   private final List<Slot> slots = new ArrayList<>();
 
   private final List<Upload> planned = new ArrayList<>();
@@ -143,8 +141,8 @@ final class CheckpointWriter {
   }
 
   /**
-   * Returns once the checkpoint file is durable; or nothing, if it should be tried again at once on
-   * other holders. An empty checkpoint file is never written.
+   * Returns once the file is durable. An empty result means that the caller should retry at once,
+   * on other holders. A file without content is never written.
    *
    * @throws IOException if a holder cannot write, and no other can take its place
    */
@@ -282,10 +280,7 @@ final class CheckpointWriter {
         checkpointFile.fileName());
   }
 
-  /**
-   * Each restart past the first few needs twice the wait, or a slow checkpoint file might never
-   * finish.
-   */
+  /** Each restart past the first few needs twice the wait, or a slow write might never finish. */
   private boolean mayRestartFor(Upload upload) {
     return restarts < FREE_RESTARTS
         || upload.heldUpNanos() > LEAST_PATIENCE_NANOS << Math.min(restarts, MOST_DOUBLINGS);

@@ -21,7 +21,7 @@ import tessera.protocol.spi.Scheduler;
 
 /**
  * One worker's requests for bytes from other workers' disks. They belong to no epoch's streams,
- * since a holder need not be a member of the epoch that restores. Lives on the loop.
+ * since a holder need not be a member of the epoch that restores. Runs on the event loop.
  */
 final class FetchClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -107,7 +107,7 @@ final class FetchClient {
         answer.id(), new Outcome(true, answer.found() ? Optional.of(payload) : Optional.empty()));
   }
 
-  /** Asks again, a tick later, for what may have been lost on its way to an address. */
+  /** After a connection was lost: resends the address's open requests at the next tick. */
   void lost(String address) {
     if (!unanswered.isEmpty() && toAskAgain.add(address)) {
       scheduler.schedule(Ticks.LENGTH, () -> askAgain(address));

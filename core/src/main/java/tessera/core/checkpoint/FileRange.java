@@ -4,7 +4,7 @@ import java.util.List;
 import tessera.protocol.CheckpointFileName;
 import tessera.protocol.Payload;
 
-/** Part of the file that one holder has of a checkpoint file, to be read in chunks of one size. */
+/** A byte range of one holder's copy or stripe of a checkpoint file, read in equal chunks. */
 record FileRange(CheckpointFileName checkpointFile, long offset, long bytes, int chunkBytes) {
   /** A segment in a whole copy. */
   static FileRange of(Manifest.Segment segment) {

@@ -16,12 +16,12 @@ import tessera.protocol.CheckpointFileName;
 import tessera.protocol.EpochMessage;
 
 /**
- * A checkpoint: where every partition's bytes are, and where the program stood.
+ * Describes one checkpoint: where every partition's bytes are, and how far the program had run.
  *
  * @param round the last numbered round that it includes
  * @param history what the program had observed, encoded
  * @param checkpointFiles all that the chains refer to, some perhaps from earlier checkpoints
- * @param bytes how many this checkpoint wrote, copies aside
+ * @param bytes written by this checkpoint, not counting replicas
  */
 public record Manifest(
     long id,
@@ -38,7 +38,7 @@ public record Manifest(
    */
   public record CheckpointFile(
       CheckpointFileName name, List<String> holders, int cellBytes, long bytes) {
-    /** Stands for shared storage where a holder's name is wanted. */
+    /** The holder name that means shared storage. */
     public static final String SHARED = "";
 
     /** The holders, or else {@link #SHARED}. */
@@ -65,12 +65,12 @@ public record Manifest(
   }
 
   /**
-   * The segments that, applied in order, give one partition of one table. A lasting chain goes on
-   * in the next epoch.
+   * The segments that, applied in order, give one partition of one table. A <em>lasting</em> chain
+   * is continued by the next epoch; any other is started afresh.
    */
   public record Chain(int table, int partition, boolean lasting, List<Segment> segments) {}
 
-  /** A stretch of a checkpoint file, with its CRC-32C. */
+  /** A byte range of a checkpoint file, with its CRC-32C. */
   public record Segment(CheckpointFileName checkpointFile, long offset, long bytes, int crc) {
     long end() {
       return offset + bytes;
@@ -85,13 +85,13 @@ public record Manifest(
   }
 
   /**
-   * A checkpoint file that stands in for another, on other disks.
+   * A file that replaces another after re-replication.
    *
    * @param segments where each segment of the source that was still in use now lies
    */
   public record Relocation(
       CheckpointFileName source, CheckpointFile checkpointFile, Map<Segment, Segment> segments) {
-    /** Lays the segments end to end, in a checkpoint file that each holder has whole. */
+    /** Concatenates the segments in a new file, of which each holder has a full copy. */
     public static Relocation of(
         CheckpointFileName source,
         List<Segment> live,
@@ -152,7 +152,7 @@ public record Manifest(
         nextId, nextRound, nextHistory, neededBy(kept, nextCheckpointFiles), kept, written);
   }
 
-  /** The same checkpoint, with some of its checkpoint files elsewhere. */
+  /** The same checkpoint, with some of its files replaced. */
   public Manifest relocated(List<Relocation> relocations) {
     Map<Segment, Segment> moved = new HashMap<>();
     List<CheckpointFile> all = new ArrayList<>(checkpointFiles);

@@ -14,13 +14,14 @@ import tessera.protocol.Member;
 
 /**
  * The workers on whose disks one worker's checkpoint files go, itself first. They come from small
- * fixed groups, so that losing several disks at random seldom loses anything. Each group spans as
- * many racks as it can, and is otherwise made of neighbours in the grid, so that saving opens no
- * new path and a death changes the groups of one row only.
+ * fixed groups (as in Cidon et al., "Copysets", 2013), so that losing several disks at random
+ * seldom loses anything. Each group spans as many racks as it can, and is otherwise made of
+ * neighbours in the grid, so that saving opens no new path and a death changes the groups of one
+ * row only.
  *
- * @param copies those that get a checkpoint file whole
- * @param striped those that get it as {@link Stripes}; none if that would save nothing, or would
- *     survive fewer lost racks than copies do
+ * @param copies the holders of a full copy
+ * @param striped the holders if the file is written as {@link Stripes}; none if that would save
+ *     nothing, or would survive fewer lost racks than copies do
  */
 public record ReplicaSet(List<Integer> copies, List<Integer> striped) {
   /** Three copies survive any two lost disks. */
@@ -51,8 +52,8 @@ public record ReplicaSet(List<Integer> copies, List<Integer> striped) {
   }
 
   /**
-   * The workers that may stand in for a holder: its neighbours, and then a few others. Each writer
-   * starts after itself, so that those who share a holder choose different stand-ins.
+   * The spare holders: the worker's neighbours, and then a few others. Each writer starts after its
+   * own rank, so that writers which share a holder choose different spares.
    */
   static List<Integer> spares(int workers, Grid grid, int self) {
     List<Integer> all = IntStream.range(0, workers).mapToObj(i -> (self + i) % workers).toList();
@@ -73,7 +74,7 @@ public record ReplicaSet(List<Integer> copies, List<Integer> striped) {
         : all.stream().filter(other -> other % columns == self % columns).toList();
   }
 
-  /** The worker and others of its group: first those on further racks, then any. */
+  /** The worker and others of its group, on as many racks as possible. */
   private static List<Integer> choose(
       List<Member> members, List<Integer> among, int self, int count) {
     List<Integer> left = groupOf(members, among, self, count);
@@ -81,7 +82,9 @@ public record ReplicaSet(List<Integer> copies, List<Integer> striped) {
     return acrossRacks(left, member -> rack(members.get(member)), count);
   }
 
-  /** The first few, in order, but those on further racks before any that share one. */
+  /**
+   * Takes {@code count} items in order of preference, but uses every rack before it repeats one.
+   */
   public static <T> List<T> acrossRacks(List<T> preferred, Function<T, String> rackOf, int count) {
     List<T> left = new ArrayList<>(preferred);
     List<T> chosen = new ArrayList<>();
@@ -99,7 +102,9 @@ public record ReplicaSet(List<Integer> copies, List<Integer> striped) {
     return chosen;
   }
 
-  /** Deals the members out in rack order, which keeps a rack's machines apart. */
+  /**
+   * Assigns members to groups round-robin in rack order, which spreads each rack over the groups.
+   */
   private static List<Integer> groupOf(
       List<Member> members, List<Integer> among, int self, int size) {
     List<Integer> order =

@@ -20,9 +20,9 @@ import tessera.protocol.Payload;
 import tessera.protocol.Plan;
 
 /**
- * Writes copies of checkpoint files for one epoch: this worker's to wherever they go, and its
- * group's to its own disk. A copy is acknowledged as whole only once it is durable. Lives on the
- * loop.
+ * Transfers replicas of checkpoint files during one epoch. It sends this worker's files to their
+ * holders, and writes other workers' files to the local disk. The last append is acknowledged only
+ * once the replica is durable. Runs on the event loop.
  */
 final class ReplicaWriter {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaWriter.class);
@@ -38,7 +38,7 @@ final class ReplicaWriter {
   /** A writer may be saving a checkpoint and a published table at once. */
   private record Source(int writer, long dataset) {}
 
-  /** The scope is the {@link CheckpointParticipant}'s, and not the seat's. */
+  /** The scope is the {@link CheckpointParticipant}'s, not the epoch's. */
   ReplicaWriter(Scope scope, EpochContext context, CheckpointStore store) {
     this.scope = scope;
     this.store = store;
@@ -47,7 +47,10 @@ final class ReplicaWriter {
     plan = context.plan();
   }
 
-  /** From a task: hands over the next bytes of a copy. The loop answers with a problem, or "". */
+  /**
+   * From a task: sends the next bytes of a replica. The callback gets an error message, or "" on
+   * success.
+   */
   void append(
       int holder,
       long dataset,
@@ -107,7 +110,10 @@ final class ReplicaWriter {
       directory = checkpoint ? store.directoryFor(plan) : store.onDisk(dataset);
     }
 
-    /** Returns a problem, or "". After one, appends are refused until the writer starts afresh. */
+    /**
+     * Returns an error message, or "". After an error, appends are refused until the writer starts
+     * afresh.
+     */
     String write(Append append, Payload bytes) {
       try {
         if (append.offset() == 0) {
@@ -132,7 +138,7 @@ final class ReplicaWriter {
 
     private void start(CheckpointFileName checkpointFile) throws IOException {
       discard();
-      // Only the controller makes a shared one, or a stale worker could bring it back.
+      // Workers never create a shared directory: a stale one could re-create it after removal.
       if ((!checkpoint || plan.spec().savesOnWorkers()) && !directoryMade) {
         directory.files().makeDirectory(directory.location());
         directoryMade = true;

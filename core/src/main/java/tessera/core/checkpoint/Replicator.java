@@ -24,16 +24,15 @@ import tessera.protocol.spi.Scheduler;
 /**
  * A worker's part in {@link tessera.core.coordinator.checkpoint.Rereplication}: it copies
  * checkpoint files to its own disk, and checks those that it has. It does one task at a time, and
- * holds a bounded part of one segment in memory. Lives on the loop.
+ * holds a bounded part of one segment in memory. Runs on the event loop.
  */
 public final class Replicator {
   /**
    * One task.
    *
-   * @param segments those of the checkpoint file that are still in use, in order
-   * @param copyAs the name of the copy to make; empty to check this worker's part of the checkpoint
-   *     file
-   * @param addresses of the checkpoint file's live holders, and of others that can relay a read
+   * @param segments those of the file that are still in use, in order
+   * @param copyAs the name of the copy to make; empty to verify this worker's replica instead
+   * @param addresses of the file's live holders, and of others that can relay a read
    */
   public record Work(
       long dataset,

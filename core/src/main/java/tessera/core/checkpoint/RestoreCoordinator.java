@@ -12,7 +12,7 @@ import tessera.protocol.CheckpointFileName;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
-/** The controller's side of the step that fills every worker's tables from a checkpoint. */
+/** The driver's side of the step that fills every worker's tables from a checkpoint. */
 public final class RestoreCoordinator {
   /** One worker's chains, and the addresses of the live holders of their checkpoint files. */
   record Command(
@@ -29,7 +29,7 @@ public final class RestoreCoordinator {
    * How a restore went.
    *
    * @param lost checkpoint files of which too many copies or stripes are bad
-   * @param unavailable checkpoint files whose only hope is a holder that did not answer
+   * @param unavailable files that could not be read, but have a holder that did not answer
    */
   public record Result(
       List<BadCopy> bad, List<CheckpointFileName> lost, List<CheckpointFileName> unavailable) {
@@ -83,7 +83,7 @@ public final class RestoreCoordinator {
     return commands;
   }
 
-  /** A checkpoint file that cannot be had because too few of its holders are alive. */
+  /** Any file that cannot be read because too few of its holders are alive. */
   public static Optional<Manifest.CheckpointFile> outOfReach(Manifest manifest, Set<String> alive) {
     return manifest.checkpointFiles().stream()
         .filter(

@@ -31,7 +31,7 @@ public final class RestoreStep implements Step {
   private final Queue<CheckpointFileName> lost = new ConcurrentLinkedQueue<>();
   private final Queue<CheckpointFileName> unavailable = new ConcurrentLinkedQueue<>();
 
-  /** An empty order restores nothing. */
+  /** An empty command restores nothing. */
   public RestoreStep(
       EpochContext context, CheckpointStore store, TableState tableState, byte[] command) {
     this.tableState = tableState;

@@ -10,9 +10,9 @@ import tessera.core.checkpoint.Manifest.Segment;
 import tessera.protocol.Payload;
 
 /**
- * Cuts a segment that may not fit a worker's small heap into parts with checksums of their own, so
- * that a {@link SegmentSearch} can find each. The checksums come from one reading of the whole
- * segment that passes its own. For one task.
+ * Splits a segment that may not fit in a worker's small heap into parts with their own checksums,
+ * so that a {@link SegmentSearch} can fetch each. The checksums are computed during one read of the
+ * whole segment, which must itself pass the segment's checksum. Used by one task.
  */
 final class SegmentParts {
   /** One way of reading a part, whose checksum is not yet known. */

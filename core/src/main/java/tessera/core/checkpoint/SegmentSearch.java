@@ -15,8 +15,9 @@ import tessera.core.checkpoint.RestoreCoordinator.BadCopy;
 import tessera.protocol.Payload;
 
 /**
- * The search for one segment among its checkpoint file's holders. It comes from the first copy that
- * passes its checksum, or else from stripes; no byte is handed on unchecked. For one task.
+ * Fetches one segment from the holders of its file. It takes the first full copy that passes the
+ * checksum, or else rebuilds the segment from stripes. It never returns unverified bytes. Used by
+ * one task.
  */
 final class SegmentSearch {
   private final CheckpointReader reader;
@@ -48,7 +49,7 @@ final class SegmentSearch {
     // The only good copy may lie beyond a path that is still being repaired, or on a slow disk.
     for (boolean lastTry : List.of(false, true)) {
       for (String holder : List.copyOf(unheard)) {
-        // The writer comes first, and has even a striped checkpoint file whole.
+        // The first holder is the writer, which has a full copy even of a striped file.
         int stripe = checkpointFile.holders().indexOf(holder) - 1;
         Optional<List<ByteBuffer>> bytes =
             checkpointFile.isStriped() && stripe >= 0
@@ -85,7 +86,7 @@ final class SegmentSearch {
         .flatMap(cells -> stripes.add(stripe, cells, corrupt -> blame(holderOf(corrupt))));
   }
 
-  /** Returns what a holder has, if it answers and that is sound. */
+  /** Returns the holder's bytes, if it answers and they are valid. */
   private Optional<List<Payload>> ask(
       String holder, boolean lastTry, FileRange range, Predicate<List<Payload>> isSound)
       throws IOException {

@@ -13,20 +13,19 @@ import tessera.protocol.Member;
 import tessera.protocol.Plan;
 
 /**
- * Who stands in for one worker's usual {@link ReplicaSet}, and for how long. A holder that failed
- * or was slow is left out of the next checkpoint files too, so that only one checkpoint pays for
- * finding out. This only places one worker's files; it takes nobody out of a job. For the saving
- * task.
+ * Chooses replacements for holders in a worker's usual {@link ReplicaSet}. A holder that failed or
+ * was slow is avoided for a while, so that only one checkpoint is delayed by it. This affects only
+ * where this worker's files go, and removes nobody from the job. Used by the task that saves.
  */
 final class SpareHolders {
   private static final long LEAST_AVOIDED_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long MOST_AVOIDED_NANOS = Duration.ofMinutes(10).toNanos();
   private static final int MOST_DOUBLINGS = 7;
 
-  /** Trying a slow holder again then takes at most a tenth of its time. */
+  /** So retries of a slow holder cost at most a tenth of the time. */
   private static final int AVOIDED_PER_LATE_NANO = 10;
 
-  /** An upload that was given up, when, and how many were just before it. */
+  /** An abandoned upload, and how many to the same holder were abandoned in a row before it. */
   private record Abandoned(Upload upload, long atNanos, int earlier) {}
 
   private final List<Member> members;
@@ -57,8 +56,9 @@ final class SpareHolders {
   }
 
   /**
-   * The holders of the next checkpoint file. An avoided holder without a stand-in keeps its copy,
-   * since there are never fewer copies; but it loses its stripe, since fewer stripes are as safe.
+   * The holders of the next file. An avoided holder that has no replacement still gets its full
+   * copy, because the number of copies is never reduced. It does lose its stripe, because a file
+   * with fewer stripes is just as safe.
    */
   ReplicaSet place(boolean mayStripe) {
     List<Integer> copies = substituted(usual.copies(), false);
@@ -67,12 +67,12 @@ final class SpareHolders {
   }
 
   /**
-   * A stand-in for one of a checkpoint file's holders. The checkpoint file stays on as many racks,
-   * unless that would leave a copy unwritten.
+   * A replacement for one of a file's holders. The file stays on as many racks, unless that would
+   * leave a copy unwritten.
    */
   Optional<Integer> replacement(
       List<Integer> holders, int slot, boolean striped, List<Integer> excluded) {
-    // A stripe can be done without, but a copy cannot, so for a copy even a slow spare will do.
+    // A stripe can be dropped but a copy cannot, so even a slow spare may take a copy.
     boolean required = !striped && hasFailed(holders.get(slot));
     return candidates.stream()
         .filter(spare -> !excluded.contains(spare))

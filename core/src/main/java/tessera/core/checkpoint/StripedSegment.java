@@ -10,8 +10,8 @@ import java.util.function.IntConsumer;
 import tessera.protocol.Payload;
 
 /**
- * Puts one segment together from its checkpoint file's {@link Stripes}. Stripes have no checksums
- * of their own: a corrupt one is the one without which the segment passes its checksum.
+ * Reassembles one segment from its file's {@link Stripes}. Stripes have no checksums of their own:
+ * a corrupt one is the one without which the segment passes its checksum.
  */
 final class StripedSegment {
 
@@ -43,7 +43,8 @@ final class StripedSegment {
   }
 
   /**
-   * Takes a whole {@link #stretchOf} a stripe, and returns the segment if that completes it.
+   * Takes all the cells of {@link #rangeOf} for a stripe, and returns the segment if that completes
+   * it.
    *
    * @param corrupt is told of a stripe that had to be left out
    */

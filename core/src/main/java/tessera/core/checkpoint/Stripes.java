@@ -6,9 +6,10 @@ import tessera.protocol.Payload;
 import tessera.protocol.encoding.Bytes;
 
 /**
- * How a large checkpoint file is spread, so that it survives any two lost disks for little more
- * than one copy sent. Its writer keeps it whole. It is also cut into cells, which are dealt out to
- * {@code width} other workers, and one more gets the exclusive or of each row of cells:
+ * The erasure code for large checkpoint files: it survives any two lost disks, and sends little
+ * more than one copy over the network. The writer keeps a full copy. The file is also cut into
+ * cells, which go round-robin to {@code width} other workers, and one more worker gets the XOR of
+ * each row of cells (as in RAID 4):
  *
  * <pre>
  * writer   stripe 0   stripe 1   stripe 2   parity
@@ -16,7 +17,7 @@ import tessera.protocol.encoding.Bytes;
  *          D          E                     D^E
  * </pre>
  *
- * <p>Two lost disks either spare the writer's, or take at most one of the others.
+ * <p>After two disks are lost, either the writer's copy remains or at most one stripe is missing.
  */
 record Stripes(int width, int cellBytes) {
   /**

@@ -5,7 +5,8 @@ import tessera.core.task.Scope;
 import tessera.protocol.CheckpointFileName;
 
 /**
- * One copy or stripe on its way to one holder. The saving task sends, and the loop takes answers.
+ * One copy or stripe that is being written to one holder. The saving task sends, and the loop takes
+ * answers.
  */
 final class Upload {
   private final int holder;
@@ -26,7 +27,7 @@ final class Upload {
     answeredNanos = scope.nowNanos();
   }
 
-  /** Sends the next bytes. The action runs on the loop once they are answered. */
+  /** Sends the next bytes. The action runs on the event loop once they are answered. */
   void append(
       ReplicaWriter replicaWriter,
       long dataset,

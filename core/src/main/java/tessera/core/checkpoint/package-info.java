@@ -1,12 +1,12 @@
 /**
- * Saving and restoring. Each worker writes its partitions as one checkpoint file, copied or striped
- * within a fixed group; the controller records a manifest of all checkpoint files once every copy
- * is durable; only then do older checkpoint files go.
+ * The workers' side of checkpoints. Each worker writes its partitions as one checkpoint file, which
+ * is copied or striped within a fixed group of workers. The leader records a manifest of all the
+ * files once every replica is durable, and only then are older files deleted.
  *
  * <p><b>Saving.</b> A worker's {@link tessera.core.checkpoint.CheckpointParticipant} has a {@code
- * CheckpointWriter} send its snapshots to the checkpoint file's {@link
- * tessera.core.checkpoint.ReplicaSet}, or to {@code SpareHolders} if those fail or are slow, whose
- * {@code ReplicaWriter} put them on disk. From the reports, the leader's {@link
+ * CheckpointWriter} send its snapshots to the file's {@link tessera.core.checkpoint.ReplicaSet}, or
+ * to {@code SpareHolders} if those fail or are slow. Each holder's {@code ReplicaWriter} puts them
+ * on disk. From the reports, the leader's {@link
  * tessera.core.coordinator.checkpoint.CheckpointCoordinator} makes the next {@link
  * tessera.core.checkpoint.Manifest}.
  *

@@ -22,14 +22,17 @@ import tessera.protocol.Status;
 import tessera.protocol.Wire;
 
 /**
- * Jobs that are being checked before they are recorded. That runs their {@code declare}, so it is
- * done by a driver. One that hangs there shows in the status, and can be cancelled. Lives on the
- * loop.
+ * Submitted jobs that are being validated and are not yet in the metadata store. Validation runs
+ * the job's {@code declare}, so it happens in a driver. A job that hangs there shows in the status
+ * and can be cancelled. Runs on the event loop.
  */
 final class Admissions {
   private static final int MOST_ABORTED = 50;
 
-  /** One that was cancelled or lost its driver. It is in no record, so a new leader forgets it. */
+  /**
+   * An admission that was cancelled or lost its driver. It is not stored, so a new leader forgets
+   * it.
+   */
   private record Aborted(long submission, Failure failure, Status.Job status) {}
 
   private final LeaderContext cluster;
@@ -50,7 +53,7 @@ final class Admissions {
     open.put(spec.name(), new Attempt(spec, request, onAdmitted, onRefused));
   }
 
-  /** Why this very submission was given up, for a client that has sent it again. */
+  /** Why this submission was aborted, for a client that has sent it again. */
   Optional<Failure> abortOf(JobSpec spec) {
     return Optional.ofNullable(aborted.get(spec.name()))
         .filter(each -> each.submission == spec.submission())

@@ -36,9 +36,9 @@ import tessera.protocol.Request;
 import tessera.protocol.spi.Network.Connection;
 
 /**
- * A controller. It always listens to workers, so that it knows them if it is elected, and has a
- * {@link Leader} while it leads. It runs no job's code: that is for its drivers and sidecars. Lives
- * on the loop.
+ * A controller process. It receives workers' heartbeats even as a standby, so that it knows the
+ * workers as soon as it is elected. While it leads, it has a {@link Leader}. It runs no job code:
+ * drivers and sidecars do. Runs on the event loop.
  */
 public final class ControllerNode {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerNode.class);
@@ -61,10 +61,10 @@ public final class ControllerNode {
   private long termsLed;
 
   /**
-   * Makes a controller that stands by.
+   * Creates a controller that starts as a standby.
    *
    * @param quorumParticipant until this first votes, the others do not list the controller, because
-   *     whoever restarts controllers in turn takes that as leave to go on
+   *     a rolling restart moves on to the next controller as soon as this one is listed
    */
   public ControllerNode(
       Environment environment,
@@ -136,7 +136,7 @@ public final class ControllerNode {
     List<Member> silent = failureDetector.tick();
     if (failureDetector.names().size() > shuffleSettings.mostHeardDirectly()) {
       silent.forEach(worker -> peers.hangUp(worker.address()));
-      // It has no path of its own to most workers, and one may be slow to open.
+      // It has no connection to most workers, and one may be slow to open.
       peers.tick(settings.controllers());
     }
     Message probe = new Message.HeartbeatProbe(environment.network().address());

@@ -3,7 +3,7 @@ package tessera.core.coordinator;
 import java.util.List;
 
 /**
- * Who a controller is.
+ * A controller's identity and configuration.
  *
  * @param incarnation a random number for this process
  * @param dashboard its dashboard's URL, or empty

@@ -14,14 +14,16 @@ import tessera.protocol.Status;
 import tessera.protocol.spi.Network;
 
 /**
- * The controllers that this one hears from, and its own word to them. This only informs clients:
- * who leads is settled by the metadata store. Lives on the loop.
+ * Exchanges heartbeats with the other controllers. The result is only reported to clients: the
+ * metadata store decides who leads. Runs on the event loop.
  */
 final class Controllers {
   private static final int HEARTBEAT_TICKS = 3;
   private static final int ABSENT_TICKS = 3 * Ticks.PER_SECOND;
 
-  /** A connection to one that is absent may have died silently, so it is opened anew this often. */
+  /**
+   * A connection to an absent controller may have died silently, so it is opened anew this often.
+   */
   private static final int RECONNECT_TICKS = 20 * HEARTBEAT_TICKS;
 
   private record Heard(Status.Controller controller, long tick) {}
@@ -96,7 +98,7 @@ final class Controllers {
         quorumParticipant.problem());
   }
 
-  /** All of them by name, in the leader's own view, in which nobody else leads. */
+  /** All controllers in name order, as the leader reports them: every other one is a standby. */
   List<Status.Controller> asLeaderSees() {
     return Stream.concat(
             Stream.of(self(true)),

@@ -58,7 +58,9 @@ final class Drains {
     cluster.term().write(new Term.Changes().put(KEY, Listed.class, new Listed(drained)));
   }
 
-  /** Accepts once this very process answers. If it is gone instead, the client is to ask again. */
+  /**
+   * Replies "accepted" once this same process has answered. If it has ended, the client must retry.
+   */
   void confirm(Member worker, Consumer<Reply> client) {
     unconfirmed.add(new Unconfirmed(worker, newStamp.getAsLong(), client));
   }

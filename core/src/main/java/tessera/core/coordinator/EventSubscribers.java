@@ -11,7 +11,7 @@ import tessera.protocol.JobState;
 import tessera.protocol.Reply;
 import tessera.protocol.spi.Scheduler;
 
-/** Clients that are waiting for a job's next events. Lives on the loop. */
+/** Clients that are waiting for a job's next events. Runs on the event loop. */
 final class EventSubscribers {
   /** Short enough to feel immediate, and long enough that fast rounds share an answer. */
   private static final Duration POLL = Duration.ofMillis(10);

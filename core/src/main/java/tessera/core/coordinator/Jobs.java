@@ -9,7 +9,7 @@ import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.LeaderContext;
 import tessera.core.metadata.JobMetadata;
 
-/** The leader's jobs, by name and oldest first, stopped ones included. Lives on the loop. */
+/** The leader's jobs, by name and oldest first, stopped ones included. Runs on the event loop. */
 final class Jobs {
   private final LeaderContext cluster;
   private final Map<String, JobRun> byName = new LinkedHashMap<>();
@@ -26,9 +26,9 @@ final class Jobs {
   }
 
   /**
-   * Lists a job that the metadata store has, in the place of any namesake.
+   * Lists a job that the metadata store has, replacing any job of the same name.
    *
-   * @param cause why it is not running already, should it have run before
+   * @param cause what interrupted the job, if it has run before
    */
   JobRun add(JobMetadata metadata, String cause) {
     JobRun job = new JobRun(cluster, metadata, cause);

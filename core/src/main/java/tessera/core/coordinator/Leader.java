@@ -28,10 +28,11 @@ import tessera.protocol.Request;
 import tessera.protocol.spi.Network.Connection;
 
 /**
- * The leading controller, for one term. It ticks the jobs, hands them what workers say, and answers
- * each heartbeat with a directive. Clients go to its {@link Requests}. Lives on the loop.
+ * The leading controller's state for one term. It drives the jobs' timers, routes workers' messages
+ * to them, and answers each heartbeat with a directive. {@link Requests} handles clients. Runs on
+ * the event loop.
  *
- * <p>If {@link RollbackCheck} halts it, it does nothing more but tell clients why.
+ * <p>If {@link RollbackCheck} halts it, it only tells clients why.
  */
 final class Leader {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
@@ -213,8 +214,7 @@ final class Leader {
   }
 
   /**
-   * The members of the largest job. They count while it recovers: that is when heartbeat relays
-   * change.
+   * The members of the largest job. A recovering job counts too, since that is when relays change.
    */
   private Optional<List<Member>> largestJobMembers() {
     return jobs.underWay()

@@ -9,9 +9,9 @@ import tessera.protocol.Reply;
 import tessera.protocol.Request;
 
 /**
- * Holds back replies that a client would take as final until the metadata store shows that this
- * controller still leads. One that is deposed and does not know it would say that a running job
- * does not exist, or that a worker in use can be taken away. Lives on the loop.
+ * Delays replies that a client would take as final until a write to the metadata store shows that
+ * this controller still leads, as Raft's ReadIndex does. Otherwise a deposed leader could say that
+ * a running job does not exist, or that a worker in use can be removed. Runs on the event loop.
  */
 final class LeadershipCheck {
   private final Term term;
@@ -21,7 +21,7 @@ final class LeadershipCheck {
     this.term = term;
   }
 
-  /** The same client, told nothing final that is not current. */
+  /** Wraps the client's callback so that it gets no stale final reply. */
   Consumer<Reply> guard(Request request, Consumer<Reply> client) {
     return reply -> {
       if (mayBeStale(request, reply)) {
@@ -44,8 +44,8 @@ final class LeadershipCheck {
   }
 
   /**
-   * "Done" and the first events may be an earlier namesake's. Served replies have a write of their
-   * own.
+   * "Done" and the first events may belong to an earlier job of the same name. Replies to service
+   * calls need no check, because they already wait for a checkpoint's write.
    */
   private static boolean mayBeStale(Request request, Reply reply) {
     return switch (reply) {

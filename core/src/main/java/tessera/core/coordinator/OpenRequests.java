@@ -9,8 +9,8 @@ import tessera.protocol.spi.Network.Connection;
 
 /**
  * Bounds the requests that a controller has taken and not yet answered. Each kind has a quota,
- * which is shared by certificate, so opening more connections gains a client nothing. Lives on the
- * loop.
+ * which is shared by certificate, so opening more connections gains a client nothing. Runs on the
+ * event loop.
  */
 final class OpenRequests {
   /** Counted for each call, so that their number is bounded too. */
@@ -41,7 +41,7 @@ final class OpenRequests {
       Consumer<Reply> client,
       Consumer<Consumer<Reply>> handler) {
     if (asker.isNode() && request instanceof Request.Call) {
-      // A gateway bounds its own calls, and the job bounds those of all gateways.
+      // A sidecar bounds its own calls, and the job bounds those of all sidecars.
       handler.accept(client);
       return;
     }

@@ -1,9 +1,6 @@
 package tessera.core.coordinator;
 
-/**
- * This controller's member of the ensemble that stores the metadata store. Callable from any
- * thread.
- */
+/** This controller's member of the ZooKeeper ensemble. Callable from any thread. */
 public interface QuorumParticipant {
   /** Whether its copy of the metadata store has caught up, and counts towards a majority. */
   boolean isVoting();

@@ -18,7 +18,7 @@ import tessera.protocol.Status;
 
 /**
  * Answers what clients ask of the leader. "Busy" means that the client is to ask again, which is
- * also how it waits for a cancel or a drain to finish. Lives on the loop.
+ * also how it waits for a cancel or a drain to finish. Runs on the event loop.
  */
 final class Requests {
   private final LeaderContext cluster;

@@ -14,7 +14,7 @@ import tessera.protocol.spi.Network;
 /**
  * The leader's list of revoked certificates. It is kept in the metadata store, so every later
  * leader has it before it answers a client. The network enforces it, and tells the other nodes.
- * Lives on the loop.
+ * Runs on the event loop.
  */
 final class Revocations {
   private static final String KEY = "revoked";

@@ -7,8 +7,9 @@ import tessera.core.metadata.Term;
 import tessera.protocol.Message.MetadataVersion;
 
 /**
- * Whether a leader may act on the metadata store that it inherited. It may not if the metadata
- * store is of another format, or if a worker's mark shows that it is an old one. Lives on the loop.
+ * Decides whether a new leader may use the metadata that it found. It may not if the metadata has
+ * another format, or if a worker has seen a later version, which means that the store was rolled
+ * back or erased. Runs on the event loop.
  */
 final class RollbackCheck {
   /**
@@ -21,7 +22,7 @@ final class RollbackCheck {
   private final Term term;
   private final Controllers controllers;
 
-  /** Workers that have shown a mark of this term's own, and so had none that was ahead of it. */
+  /** Workers that have reported a version from this term, and so cannot have seen a later one. */
   private final Set<String> following = new HashSet<>();
 
   private Optional<Halt> halt;
@@ -37,7 +38,7 @@ final class RollbackCheck {
     return halt;
   }
 
-  /** Looks at a worker's mark, and returns the halt if that is what has caused it. */
+  /** Checks the version that a worker has seen. Returns the halt if this call caused it. */
   Optional<Halt> check(String worker, MetadataVersion seen) {
     if (halt.isPresent() || !isAhead(worker, seen)) {
       return Optional.empty();

@@ -17,10 +17,10 @@ import tessera.protocol.ProcessExit;
 import tessera.protocol.Wire;
 
 /**
- * Keeps a process running beside this controller for each job that serves outside clients in a
- * protocol of its own. The process is sent the job's {@link JobSpec}, and reaches the job as any
- * client does. The leader says which jobs those are; between leaders nothing changes. Lives on the
- * loop.
+ * Runs a sidecar process beside this controller for each job that serves clients in its own
+ * protocol, such as gRPC. The sidecar gets the job's {@link JobSpec}, and reaches the job as any
+ * client does. The leader lists those jobs; while there is no leader, the sidecars keep running.
+ * Runs on the event loop.
  */
 final class Sidecars {
   private static final Logger LOG = LoggerFactory.getLogger(Sidecars.class);

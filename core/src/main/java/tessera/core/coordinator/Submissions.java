@@ -24,14 +24,15 @@ import tessera.protocol.JobState;
 import tessera.protocol.Reply;
 
 /**
- * Takes in new jobs and resumes failed ones. Lives on the loop.
+ * Takes in new jobs and resumes failed ones. Runs on the event loop.
  *
  * <pre>
  * asked --name reserved--> checking, in a driver --> recording --> listed, and the client is told
  *                              `--> refused
  * </pre>
  *
- * <p>The write that records a new job also erases its namesake and the oldest stopped jobs.
+ * <p>The write that records a new job also erases any earlier job of the same name, and the oldest
+ * stopped jobs.
  */
 final class Submissions {
   private static final int MOST_STOPPED = 50;
@@ -97,8 +98,8 @@ final class Submissions {
   }
 
   /**
-   * Restarts a job that failed. To any other the client attaches, unless it would then report
-   * success for an output that is no longer there.
+   * Restarts a failed job. If the job has not failed, the client just attaches to it, unless it
+   * would then report success for an output that is no longer there.
    */
   void resume(JobRun job, Consumer<Reply> client) {
     JobMetadata metadata = job.metadata();

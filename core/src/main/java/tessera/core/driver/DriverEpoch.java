@@ -30,16 +30,19 @@ import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
 
 /**
- * What an epoch does if nothing goes wrong, as one task in the driver: gather the workers, load
- * what they lack, restore the checkpoint, run the program, and stage its output. If the epoch ends
- * first, the task unwinds at its next wait.
+ * The work of one epoch, as one task in the driver: have the workers join, load what they lack,
+ * restore the checkpoint, run the program, and stage its output. If the epoch ends first, the task
+ * unwinds at its next wait.
  */
 public final class DriverEpoch {
-  /** How far the script has come. Called on the loop, and never once the epoch has ended. */
+  /**
+   * Reports how far the epoch has come. Called on the event loop, and never once the epoch has
+   * ended.
+   */
   public interface Progress extends LiveRounds.Listener {
     void loaded(List<InputTable.Loaded> inputs);
 
-    /** The script goes on only if the result is whole. */
+    /** The epoch continues only if the restore was complete. */
     void restored(RestoreCoordinator.Result result);
 
     void finished(Optional<Publication> publication);
@@ -66,7 +69,7 @@ public final class DriverEpoch {
   record Handles(long epoch, Plan plan, Scope scope, StepRunner steps) {}
 
   /**
-   * What the epoch starts from, copied on the loop.
+   * What the epoch starts from, copied on the event loop.
    *
    * @param addresses of all live workers by name, since any of them may hold a checkpoint file
    */

@@ -79,7 +79,7 @@ public final class DriverMessage {
   /** The job may be recorded. */
   public record Admitted(JobMetadata.Submitted job) implements ToLeader {}
 
-  /** The admission or the script threw. */
+  /** The admission or the epoch's task threw. */
   public record Failed(Failure failure) implements ToLeader {}
 
   /** Have every executor join the epoch. */

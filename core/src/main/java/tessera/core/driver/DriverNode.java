@@ -15,7 +15,7 @@ import tessera.protocol.Wire;
 
 /**
  * A driver. Under each lease it admits one job, or runs one epoch of a job's program; {@link
- * DriverMessage} has the protocol. It talks only to its controller. Lives on the loop.
+ * DriverMessage} has the protocol. It talks only to its controller. Runs on the event loop.
  */
 public final class DriverNode implements ChildEndpoint.Role {
   /** Leaves room for the envelope around a message. */

@@ -17,7 +17,7 @@ import tessera.core.step.InputTable;
 import tessera.protocol.EpochMessage.Report;
 import tessera.protocol.Event.Field;
 
-/** What watchers are told of an epoch's steps. */
+/** The fields of the events that report an epoch's steps. */
 public final class EventFields {
   private static final String SLOWEST = "slowest_worker";
 

@@ -21,7 +21,7 @@ import tessera.protocol.TableInfo;
 /**
  * The leader as one epoch's {@link DriverEpoch} sees it from the driver: each call becomes a {@link
  * DriverMessage}, which {@link tessera.core.coordinator.job.DriverProxy} turns back into a call.
- * Lives on the driver's loop, but for the methods of {@link DriverEpoch.StepRunner}.
+ * Runs on the driver's event loop, except for the methods of {@link DriverEpoch.StepRunner}.
  */
 public final class LeaderProxy implements DriverEpoch.Progress, DriverEpoch.StepRunner {
   private static final int MOST_NOTE_CHARS = 16 << 10;
@@ -39,7 +39,7 @@ public final class LeaderProxy implements DriverEpoch.Progress, DriverEpoch.Step
     this.leader = leader;
   }
 
-  /** Starts the script, on a task of the scope. */
+  /** Starts the {@link DriverEpoch}, on a task of the scope. */
   public void start(Environment environment, DriverMessage.RunEpoch epoch) {
     DriverEpoch.Handles handles = new DriverEpoch.Handles(epoch.epoch(), epoch.plan(), scope, this);
     scope.start("program", () -> new DriverEpoch(environment, handles, this).run(epoch.start()));

@@ -43,7 +43,7 @@ public final class LiveRounds implements Rounds {
   }
 
   /**
-   * What a round has for its watchers, and for the clients whose calls it took.
+   * A round's event fields, and its replies to outside calls.
    *
    * @param hasRows whether executors now hold rows to publish, which a checkpoint would leave out
    */
@@ -58,10 +58,10 @@ public final class LiveRounds implements Rounds {
   private final Scope scope;
   private final Placement placement;
 
-  /** Whether a worker has so many neighbours that a trip through the tree beats telling each. */
+  /** Whether a vote through the tree is cheaper than sending a count to every neighbour. */
   private final boolean votingIsCheaper;
 
-  /** Those that sent no message when they last ran. */
+  /** The kernels that sent no message when they last ran. */
   private final Set<Integer> quietKernels = new HashSet<>();
 
   private Results latest = new Results(List.of(), List.of(), false);

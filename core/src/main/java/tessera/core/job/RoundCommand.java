@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What every worker is told about a round.
+ * The command that starts a round on every worker.
  *
  * @param round its number; for a pass, that of the round before it
  * @param kernel the kernel's index, or {@link #SERVE}
@@ -24,7 +24,7 @@ public record RoundCommand(
   /** In place of a kernel: each service handles the {@link Calls} that a worker alone is told. */
   public static final int SERVE = -1;
 
-  /** How a number stands in the name of an output file. */
+  /** Formats a number for the name of an output file. */
   public static String digitsOf(int partition) {
     String digits = Integer.toString(partition);
     return "0".repeat(Math.max(0, 5 - digits.length())) + digits;

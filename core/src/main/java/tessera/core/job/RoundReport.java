@@ -3,7 +3,7 @@ package tessera.core.job;
 import java.util.Map;
 
 /**
- * What came of a round.
+ * The result of a round.
  *
  * @param replies encoded, by {@link RoundCommand.Call#id}; without the last ones if they do not all
  *     fit

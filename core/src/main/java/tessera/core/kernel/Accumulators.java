@@ -17,11 +17,11 @@ import tessera.protocol.Reply;
 import tessera.protocol.WireException;
 
 /**
- * A {@link RoundReport} in the making, for a thread, a worker or many. Its magnitudes are those of
+ * Accumulates a {@link RoundReport}, for a thread, a worker or many. Its magnitudes are those of
  * the double aggregates and then those of the tables.
  */
 final class Accumulators {
-  /** Keeps what two threads write for every page out of one cache line. */
+  /** Keeps what two threads write for every key out of one cache line. */
   private static final int PADDING = 16;
 
   private final Declarations job;
@@ -100,7 +100,7 @@ final class Accumulators {
     magnitudes[index] = Fold.addMagnitudes(magnitudes[index], magnitude);
   }
 
-  /** Takes in a thread's tally, and its objects with it. */
+  /** Adds a thread's accumulators, and takes over their objects. */
   void add(Accumulators other) {
     addNumbers(other.longs, other.doubles, other.magnitudes);
     other.updatedIndexes().forEach(index -> updated[index] = true);

@@ -55,7 +55,7 @@ public interface KernelInput extends InputTable {
       throw new WireException("this input table has no remote reads");
     }
 
-    /** The same views, with other answers to questions. */
+    /** The same views, with another handler for remote reads. */
     default Views answering(Function<ByteBuffer, byte[]> answers) {
       Views views = this;
       return new Views() {

@@ -10,7 +10,7 @@ import tessera.core.job.Declarations;
 import tessera.core.job.RoundReport;
 import tessera.core.table.primitive.Fold;
 
-/** What the controller needs to make sense of a round's report. */
+/** Interprets a round's report in the driver. */
 public final class RoundResults {
   private RoundResults() {}
 

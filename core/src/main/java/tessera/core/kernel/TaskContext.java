@@ -15,7 +15,8 @@ import tessera.core.table.access.ThreadContext;
 import tessera.protocol.Placement;
 
 /**
- * What a worker's kernels work with, kept from round to round: tables, inputs, a bench a thread.
+ * What a worker's kernels work with, kept from round to round: tables, inputs, and a context for
+ * each thread.
  */
 final class TaskContext {
   private final Declarations job;

@@ -16,8 +16,9 @@ import tessera.protocol.Wire;
 import tessera.protocol.spi.Scheduler;
 
 /**
- * A job's events. They are recorded in pages, soon after they happen, so that they outlast a
- * leader. Old pages go, but their rarer events are kept a good while longer.
+ * A job's events. They are written to the metadata store in pages soon after they happen, so that
+ * they survive a change of leader. Old pages are deleted, but their rarer events are kept much
+ * longer.
  */
 public final class EventLog {
   private static final int PAGE_EVENTS = 200;

@@ -10,9 +10,10 @@ import tessera.protocol.Message;
 import tessera.protocol.Wire;
 
 /**
- * One leader's term: its fenced writes, and the stamps that name its jobs, epochs, checkpoints and
- * events. Each stamp is greater than all before it, in this term and in earlier ones, without any
- * being written down. Lives on the loop.
+ * One leader's term: its fenced writes to the metadata store, and its <em>stamps</em>. A stamp is a
+ * logical timestamp made of the term and a counter, like ZooKeeper's zxid. Stamps identify jobs,
+ * epochs, checkpoints and events. Each is greater than all earlier ones, in any term, without being
+ * stored. Runs on the event loop.
  */
 public final class Term {
   /** Of the metadata store, and of the checkpoints that it points at. */
@@ -57,7 +58,7 @@ public final class Term {
     return ++stamp;
   }
 
-  /** How far the metadata store has come, for workers to remember. */
+  /** The store's current version, which workers remember so that a rollback can be detected. */
   public Message.MetadataVersion version() {
     return new Message.MetadataVersion(metadata.term(), written, author);
   }

@@ -38,7 +38,7 @@ public final class Lease {
    * Starts renewing the lease of a claim that has not begun to publish.
    *
    * @param stamp differs from that of every other lease on this claim
-   * @param onRevoked runs on the loop if the claim is found to be gone
+   * @param onRevoked runs on the event loop if the claim is found to be gone
    */
   public static Lease start(
       Scheduler scheduler,

@@ -19,7 +19,8 @@ import tessera.protocol.Failure;
 import tessera.protocol.Json;
 
 /**
- * One job's claim on its output directory, and the publishing of its files. Methods block.
+ * The output commit protocol: one job's claim on its output directory, and the moving of its staged
+ * files into place. Methods block.
  *
  * <pre>
  * claimed --prepare--> pending --publish--> published --a later job publishes--> replaced
@@ -27,9 +28,9 @@ import tessera.protocol.Json;
  * </pre>
  *
  * <p>Each state is held in the store, so it is the same under every name of the directory and for
- * every cluster. A claim is a staging directory that holds an owner entry and a bin; {@link Claims}
- * numbers them. It is pending while it also holds the file that is to become {@code _SUCCESS}, the
- * marker. It is published while {@code _SUCCESS} names it.
+ * every cluster. A claim is a staging directory that holds an owner entry and a <em>bin</em>, which
+ * is a trash directory; {@link Claims} numbers them. It is pending while it also holds the file
+ * that is to become {@code _SUCCESS}, the marker. It is published while {@code _SUCCESS} names it.
  *
  * <p>A deposed leader, or a job that was taken for dead, may wake at any step of publishing, so the
  * store itself must refuse each step once it is out of date. An old file is removed only into the

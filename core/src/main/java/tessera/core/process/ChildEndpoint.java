@@ -6,7 +6,10 @@ import tessera.core.task.Ticks;
 import tessera.protocol.Wire;
 import tessera.protocol.spi.Scheduler;
 
-/** A child process's side of the protocol that {@link ProcessPool} describes. Lives on the loop. */
+/**
+ * A child process's side of the protocol that {@link ProcessPool} describes. Runs on the event
+ * loop.
+ */
 public final class ChildEndpoint {
   private static final int ALIVE_TICKS = 4;
 

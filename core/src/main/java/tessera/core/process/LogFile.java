@@ -42,7 +42,7 @@ public final class LogFile {
     scope = new Scope(environment.scheduler(), _ -> {});
   }
 
-  /** Reads on a task, and answers on the loop. */
+  /** Reads on a task, and answers on the event loop. */
   public void answer(Request.Log request, Consumer<Reply> client) {
     scope.start(
         "log",

@@ -17,8 +17,8 @@ import tessera.protocol.Wire;
 import tessera.protocol.WireException;
 
 /**
- * A node's child processes of one role, each of which is leased to one job at a time. Lives on the
- * loop.
+ * A node's child processes of one role, each of which is leased to one job at a time. Runs on the
+ * event loop.
  *
  * <pre>
  * launched --> resetting --it is clean, and a lease waits--> leased --released as reusable--.
@@ -139,7 +139,7 @@ public final class ProcessPool {
       }
     }
 
-    /** Whether the process is late with its signs of life, and will be killed if that goes on. */
+    /** Whether the process is late with its heartbeats, and will be killed if that goes on. */
     public boolean isSilent() {
       return entry.silentTicks > LATE_TICKS;
     }

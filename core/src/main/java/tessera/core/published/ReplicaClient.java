@@ -21,7 +21,7 @@ import tessera.protocol.spi.Scheduler;
 /**
  * Reads shards from their holders. It asks the holder with the fewest unanswered reads, and the
  * next one if that fails or is late (a hedged request: Dean and Barroso, "The Tail at Scale").
- * Files never change, so any holder's answer is right. Lives on the loop.
+ * Files never change, so any holder's answer is right. Runs on the event loop.
  *
  * <p>A read ends with {@link Reply.Rows}, or with {@link Reply.Busy} if no holder could answer.
  */

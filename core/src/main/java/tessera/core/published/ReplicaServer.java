@@ -17,7 +17,7 @@ import tessera.protocol.spi.Scheduler;
 
 /**
  * Answers reads of published tables from a worker's disk. It keeps nothing between reads, and
- * leaves caching to the operating system. Lives on the loop.
+ * leaves caching to the operating system. Runs on the event loop.
  */
 public final class ReplicaServer {
   private static final int LOOKUPS_AT_ONCE = 8;

@@ -76,7 +76,9 @@ public final class RowCollector {
                 Wire.decode(Schema.class, one).merge(Wire.decode(Schema.class, other))));
   }
 
-  /** The step that writes the table's files. The order is an encoded {@link WriteStep.Command}. */
+  /**
+   * The step that writes the table's files. The command is an encoded {@link WriteStep.Command}.
+   */
   public synchronized Step writeStep(byte[] command, CheckpointParticipant checkpoints) {
     return new WriteStep(
         context,

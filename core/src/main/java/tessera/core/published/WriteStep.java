@@ -43,7 +43,7 @@ public final class WriteStep implements Step {
   /** What every executor is told. The dataset names the table's directory on the workers. */
   public record Command(long dataset, List<Row.Type> columns) {}
 
-  /** One shard that is durable. Its number is the checkpoint file's writer. */
+  /** One shard that is durable. Its number is the rank of its writer. */
   public record Written(
       CheckpointFileReport checkpointFile, TableInfo.Shard shard, int maxValueBytes) {}
 

@@ -13,18 +13,20 @@ import tessera.protocol.spi.Network.Connection;
 /**
  * A node's direct connections: made when first needed, and shared by both directions. Each begins
  * with a {@link Message.Hello} from the end that dialled, and is open once the other has answered.
- * Lives on the loop.
+ * Runs on the event loop.
  */
 final class Connections {
   private final Network network;
   private final Network.Receiver receiver;
 
-  /** The one to send on. If both ends dial at once there is a second, which only receives. */
+  /**
+   * The connection to send on. If both ends dial at once there is a second, which only receives.
+   */
   private final Map<String, Connection> byAddress = new TreeMap<>();
 
   private final Map<Connection, String> addresses = new LinkedHashMap<>();
 
-  /** The tick at which each that still waits for its answer was dialled. */
+  /** When each connection that is still unanswered was dialled. */
   private final Map<Connection, Long> unanswered = new HashMap<>();
 
   private long ticks;
@@ -106,7 +108,7 @@ final class Connections {
     return address != null && byAddress.remove(address, connection);
   }
 
-  /** Closes the one to send on, and forgets it without waiting for the network to say so. */
+  /** Closes the sending connection, and forgets it without waiting for the network to say so. */
   void drop(String address) {
     Connection connection = byAddress.remove(address);
     if (connection != null) {

@@ -11,7 +11,7 @@ import tessera.protocol.spi.Scheduler;
 
 /**
  * Sends requests to other nodes, and passes their answers back. One that is not answered in time
- * gets {@link Reply.Busy}. Lives on the loop.
+ * gets {@link Reply.Busy}. Runs on the event loop.
  */
 public final class Forwarder {
   private static final Duration PATIENCE = Duration.ofSeconds(5);

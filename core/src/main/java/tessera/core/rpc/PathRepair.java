@@ -19,8 +19,8 @@ import tessera.protocol.WireException;
 import tessera.protocol.spi.Network.Connection;
 
 /**
- * All that a node does about a path that carries nothing: it reconnects, and meanwhile takes a
- * detour through a third node. Lives on the loop.
+ * Repairs a network path that has gone silent: it reconnects, and meanwhile takes a detour through
+ * a third node. Runs on the event loop.
  *
  * <pre>
  * open --what was sent has no answer for 2 s: reconnect--> dialling
@@ -250,7 +250,7 @@ final class PathRepair {
     Peers.reply(connections.to(to), detour);
   }
 
-  /** A way that has just worked beats one of this node's own choosing that has yet to. */
+  /** Prefers a detour that has just delivered a frame to one that this node has not yet proven. */
   private void adoptWayBack(String address, String via) {
     if (connections.isOpen(address)) {
       return;
@@ -271,7 +271,7 @@ final class PathRepair {
     }
   }
 
-  /** A way to one node through another. */
+  /** A connection to one node through another. */
   private final class Indirect implements Connection {
     private final String via;
     private final String to;

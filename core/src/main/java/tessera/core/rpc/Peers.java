@@ -19,7 +19,7 @@ import tessera.protocol.spi.Scheduler;
 /**
  * Sends and receives a node's messages, by address: over its {@link Connections}, or as {@link
  * PathRepair} directs while one between workers cannot be made. Any message may be lost, and the
- * listener is told when. Lives on the loop.
+ * listener is told when. Runs on the event loop.
  */
 public final class Peers {
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
@@ -27,7 +27,7 @@ public final class Peers {
   /** Some networks forget an idle path, and take seconds to find it again, or never do. */
   private static final int KEEP_ALIVE_TICKS = 10 * Ticks.PER_SECOND;
 
-  /** Called on the loop. */
+  /** Called on the event loop. */
   public interface Listener {
     void received(Connection from, Message message, Payload payload);
 

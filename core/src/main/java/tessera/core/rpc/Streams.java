@@ -15,13 +15,13 @@ import tessera.protocol.Plan;
 import tessera.protocol.spi.Network.Connection;
 
 /**
- * One node's reliable streams to the other members of one epoch. Lives on the loop.
+ * One node's reliable streams to the other members of one epoch. Runs on the event loop.
  *
  * <p>A message is kept until it is acknowledged, and sent again when its connection is lost. The
  * receiver takes only the next number in sequence, so each is delivered once and in order. A stream
  * that makes no progress has its path repaired, and if that does not help is reported as
- * unreachable; only the controller can give up on it, by ending the epoch. The numbers make a
- * change of path safe, even for values that were combined.
+ * unreachable; only the leader can give up on it, by ending the epoch. The numbers make a change of
+ * path safe, even for values that were combined.
  */
 public final class Streams {
 
@@ -72,7 +72,7 @@ public final class Streams {
     send(member, new EpochMessage.Greeting());
   }
 
-  /** Takes an envelope of this job. One from another epoch falls on the floor. */
+  /** Takes an envelope of this job. One from another epoch is dropped. */
   public void received(Connection from, Envelope envelope, Payload payload) {
     int sender = envelope.sender();
     if (envelope.epoch() != epoch || sender < Plan.CONTROLLER || sender >= plan.members().size()) {

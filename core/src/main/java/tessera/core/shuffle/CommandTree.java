@@ -5,7 +5,10 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import tessera.protocol.Plan;
 
-/** The tree that orders go down and reports come up. Worker 0 is the controller's only child. */
+/**
+ * The tree of workers that commands go down and reports come up. Worker 0 is the leader's only
+ * child.
+ */
 public record CommandTree(int workers, int fanOut) {
   public static final int ROOT = 0;
 

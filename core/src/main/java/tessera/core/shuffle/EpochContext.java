@@ -6,10 +6,10 @@ import tessera.protocol.Member;
 import tessera.protocol.Plan;
 
 /**
- * One worker's place in one epoch: what every protocol of the epoch needs.
+ * What all the protocols of one epoch share on one worker.
  *
  * @param scope the tasks that end with the epoch
- * @param self the worker's number among the plan's members
+ * @param self the worker's rank among the plan's members
  */
 public record EpochContext(Scope scope, Streams streams, Plan plan, int self) {
   public Member member() {

@@ -4,8 +4,8 @@ import java.util.stream.IntStream;
 import tessera.protocol.Plan;
 
 /**
- * The paths that messages take. Workers stand in rows; a message goes along its sender's row to a
- * relay, and then along that column. Direct exchange is the grid with one column.
+ * Routes messages in at most two hops. Workers are arranged in rows; a message goes along its
+ * sender's row to a relay, and then along that column. Direct exchange is the grid with one column.
  */
 public record Grid(int workers, int columns) {
   /** The hop along a row. */

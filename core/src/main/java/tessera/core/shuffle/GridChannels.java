@@ -8,7 +8,10 @@ import tessera.core.task.Scope;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Payload;
 
-/** One worker's inlets and outlets on one grid, and the batches that are being filled for them. */
+/**
+ * One worker's input and output channels on one grid, and the batches that are being filled for
+ * them.
+ */
 final class GridChannels {
   private final Scope scope;
   private final Grid grid;
@@ -52,7 +55,7 @@ final class GridChannels {
     return threadBatches;
   }
 
-  /** What the task in one of an inlet's slots writes others' messages into. */
+  /** What the task in one of an input channel's slots writes others' messages into. */
   OpenBatches relayBatches(int slot) {
     return relayBatches.get(slot);
   }
@@ -73,7 +76,7 @@ final class GridChannels {
     outputs[source].credit(credit.bytes());
   }
 
-  /** On the loop: see {@link InputChannel#closeUnused}. */
+  /** On the event loop: see {@link InputChannel#closeUnused}. */
   void closeUnused() {
     Stream.of(inputs).forEach(InputChannel::closeUnused);
   }

@@ -3,7 +3,7 @@ package tessera.core.shuffle;
 import java.util.Arrays;
 
 /**
- * The controller's choice, for each round of an epoch, between direct exchange and two hops.
+ * The leader's choice, for each round of an epoch, between direct exchange and two hops.
  *
  * <p>Two hops save messages and cost bytes, so they win while rounds are light. The bytes of the
  * last few rounds stand for those of the next, and the heaviest counts: a light round sent directly

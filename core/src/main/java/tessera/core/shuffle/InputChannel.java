@@ -12,8 +12,9 @@ import tessera.protocol.EpochMessage;
 import tessera.protocol.Payload;
 
 /**
- * The way in on one hop. A step's hop is whole when every source has said how many batches it sent,
- * and that many have been dealt with; never on a timer. Lives on the loop.
+ * Receives the batches of one hop, and returns flow control credit for them. A step's hop is
+ * complete when every source has said how many batches it sent, and that many have been handled. No
+ * timer is involved. Runs on the event loop.
  *
  * <p>A source's last batch, if small, is left for the step's own task, which saves starting
  * another. That cannot stall its sender, who has nothing more to send on this hop.
@@ -22,13 +23,15 @@ final class InputChannel {
   /** Credit goes back in so many parts, rather than in a message for each batch. */
   private static final int CREDITS_PER_WINDOW = 4;
 
-  /** Deals with one batch, on a task. */
+  /** Handles one batch, on a task. */
   @FunctionalInterface
   interface Handler {
     void handle(Payload batch, int slot);
   }
 
-  /** A whole hop: the bytes that came, and the small batches that the step has yet to handle. */
+  /**
+   * A completed hop: the bytes that came, and the small batches that the step has yet to handle.
+   */
   record Whole(long bytes, List<Payload> deferred) {}
 
   private record Arrival(int source, Payload batch) {}
@@ -44,7 +47,7 @@ final class InputChannel {
   private final int[] arrived;
   private final int[] owedBytes;
 
-  /** Batches from workers that heard the order before this one did. Their windows bound them. */
+  /** Batches from workers that got the command before this one did. Their windows bound them. */
   private final List<Arrival> early = new ArrayList<>();
 
   private final List<Arrival> deferred = new ArrayList<>();
@@ -75,7 +78,7 @@ final class InputChannel {
     owedBytes = new int[grid.workers()];
   }
 
-  /** Starts on the next step. The future completes once the hop is whole. */
+  /** Starts on the next step. The future completes once the hop is complete. */
   void open(long number, Handler stepHandler, CompletableFuture<Whole> stepWhole) {
     if (!turnTo(number)) {
       scope.fail(new Violation("step " + number + " was ordered in step " + step));

@@ -8,8 +8,8 @@ import tessera.protocol.EpochMessage;
 import tessera.protocol.Payload;
 
 /**
- * The way out to one neighbour. It counts a step's batches, and holds senders back while too many
- * bytes have not been dealt with at the other end.
+ * Sends batches to one neighbour, with credit-based flow control. It counts a step's batches, and
+ * blocks senders while the neighbour has too many bytes left to handle.
  */
 final class OutputChannel {
 
@@ -23,7 +23,7 @@ final class OutputChannel {
   private long inFlightBytes;
   private CompletableFuture<Boolean> room = new CompletableFuture<>();
 
-  /** On the loop. */
+  /** On the event loop. */
   private int batches;
 
   OutputChannel(EpochContext context, Grid grid, int hop, int neighbour) {
@@ -48,7 +48,7 @@ final class OutputChannel {
     }
   }
 
-  /** On the loop: sends a step's last batches, the very last with the count of them all. */
+  /** On the event loop: sends a step's last batches, the very last with the count of them all. */
   void finish(long step, List<Payload> remaining) {
     synchronized (this) {
       remaining.forEach(batch -> inFlightBytes += batch.length());

@@ -46,7 +46,7 @@ final class RemoteReads {
     return answer;
   }
 
-  /** The bytes of the questions and answers that came for this worker since the last call. */
+  /** The bytes of the requests and replies that came for this worker since the last call. */
   long takeBytesReceived() {
     return bytesReceived.getAndSet(0);
   }

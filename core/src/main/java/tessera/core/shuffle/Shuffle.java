@@ -7,7 +7,7 @@ import tessera.protocol.Payload;
 
 /**
  * Carries one worker's messages and remote reads through the steps of one epoch. Each step's
- * messages take the grid that its order names: the plan's, or where that is direct, perhaps a
+ * messages take the grid that its command names: the plan's, or where that is direct, perhaps a
  * square one over the same connections.
  */
 public final class Shuffle {
@@ -27,7 +27,7 @@ public final class Shuffle {
     threads = new StepThreads(context, remoteReads);
   }
 
-  /** On the loop: connects to the neighbours. Of each pair, only the lower dials. */
+  /** On the event loop: connects to the neighbours. Of each pair, only the lower dials. */
   public void warm() {
     planned.neighbours().filter(other -> other > context.self()).forEach(context.streams()::warm);
   }
@@ -38,7 +38,7 @@ public final class Shuffle {
         context, channelsOfWidth(command.columns()), threads, command.step(), step);
   }
 
-  /** The bytes of remote reads, both questions and answers, that came since the last call. */
+  /** The bytes of remote reads, both requests and replies, that came since the last call. */
   public long takeReadBytes() {
     return remoteReads.takeBytesReceived();
   }

@@ -1,8 +1,8 @@
 package tessera.core.shuffle;
 
 /**
- * The shape of an epoch's traffic. Users never set this; tests do, so that a few workers take the
- * paths that a thousand would.
+ * The topology and buffer sizes of the shuffle. Users never set this; tests do, so that a few
+ * workers take the paths that a thousand would.
  *
  * @param fanOut children of each worker in the tree
  * @param mostDirect the most workers that keep a connection each to every other

@@ -10,15 +10,24 @@ import tessera.protocol.Activity;
 import tessera.protocol.Payload;
 
 /**
- * The messages of one step, as one worker sends, relays and receives them. The step's task has the
- * step send on the {@link #threads}, and then calls {@link #complete} or {@link #closeUnused}.
+ * The shuffle protocol: how one worker sends, relays and receives the messages of one step.
  *
- * <p>Counting goes hop by hop. A worker gives its relays their counts when its own sending is over.
- * It gives owners theirs only when, besides, all that it was to relay has come and gone. So a
- * worker whose last hop is whole has every message, and knows that every worker has finished
- * sending.
+ * <pre>
+ * sending --its own sending is over: counts to its relays--> relaying
+ * relaying --all that it was to relay is passed on: counts to the owners--> receiving
+ * receiving --every source's count has come, and that many batches are merged--> complete
+ * sending --a vote shows that no worker sent anything--> complete
+ * </pre>
  *
- * <p>Nothing waits in a circle: a sender may wait for a relay and a relay for an owner, but an
+ * <p>The step's task sends on the {@link #threads}, and then calls {@link #complete} or {@link
+ * #closeUnused}. Batches may arrive, and are merged, in every state. With a direct {@link Grid}
+ * there is no relaying.
+ *
+ * <p>The last batch to each neighbour carries the number of batches that were sent to it. Because
+ * counts go hop by hop, a complete worker has every message, and knows that every worker has
+ * finished sending.
+ *
+ * <p>Flow control cannot deadlock: a sender may wait for a relay and a relay for an owner, but an
  * owner only merges.
  */
 public final class StepShuffle {
@@ -92,7 +101,7 @@ public final class StepShuffle {
     context.scope().post(channels::closeUnused);
   }
 
-  /** Once a hop is whole none of its inlet's tasks is running, so any slot is free. */
+  /** Once a hop is complete none of its input channel's tasks is running, so any slot is free. */
   private long awaitHop(CompletableFuture<InputChannel.Whole> hop) {
     InputChannel.Whole whole = context.scope().await(hop);
     for (Payload batch : whole.deferred()) {

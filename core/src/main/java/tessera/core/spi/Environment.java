@@ -3,6 +3,6 @@ package tessera.core.spi;
 import tessera.protocol.spi.Network;
 import tessera.protocol.spi.Scheduler;
 
-/** What one node is handed. */
+/** Everything that a node gets from outside: real implementations, or simulated ones. */
 public record Environment(
     Scheduler scheduler, Network network, FileStore files, OutputServices output, JobLoader jobs) {}

@@ -7,7 +7,9 @@ public interface Launcher {
   /** The most bytes in one message between a node and its child. */
   int MAX_MESSAGE_BYTES = 256 << 20;
 
-  /** From the loop. Returns at once; a process that cannot be started is reported as an exit. */
+  /**
+   * From the event loop. Returns at once; a process that cannot be started is reported as an exit.
+   */
   Child launch(Options options, Listener listener);
 
   /** What a child process does. */
@@ -48,7 +50,7 @@ public interface Launcher {
     void kill();
   }
 
-  /** Called on the loop. */
+  /** Called on the event loop. */
   interface Listener {
     void received(byte[] message);
 

@@ -4,8 +4,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The cluster's durable record, as one leader holds it for one term. The store fences writes: once
- * a later term has read the metadata store, no write of this term takes effect.
+ * The cluster's durable key-value store for metadata, as one leader uses it for one term. The store
+ * fences writes: once a later term has read it, no write of this term takes effect.
  */
 public interface MetadataStore {
   /** Greater than the term of every earlier leader; from 1. */
@@ -18,8 +18,8 @@ public interface MetadataStore {
    * Applies the puts and deletes atomically, after all earlier writes of this term. Keys are made
    * of letters, digits and dashes; values may run to tens of megabytes.
    *
-   * <p>Either {@code done} runs on the loop once the write is durable, or the term ends with this
-   * write's outcome unknown and no later write applied.
+   * <p>Either {@code done} runs on the event loop once the write is durable, or the term ends with
+   * this write's outcome unknown and no later write applied.
    */
   void write(Map<String, byte[]> puts, Set<String> deletes, Runnable done);
 }

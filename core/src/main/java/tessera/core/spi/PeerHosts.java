@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Who else uses a store along with this process. A store that is spread over the same machines can
- * then keep to paths that are in use already: on a large network a new one is slow to open, or
- * never does.
+ * The machines that use a file store together with this process. A store that runs on the same
+ * machines, such as HDFS, can then prefer network paths that are already in use. On a large network
+ * a new path may be slow to open, or never open.
  */
 public sealed interface PeerHosts {
   /** From this size a job leaves out a worker that cannot use its store, and carries on. */

@@ -13,8 +13,8 @@ import tessera.protocol.Placement;
  */
 public interface InputTable {
   /**
-   * On the controller's task, at the start of every epoch: runs the steps that leave each owner
-   * with its partitions, reading only what it must. Workers may hold anything from earlier epochs,
+   * On the driver's task, at the start of every epoch: runs the steps that leave each owner with
+   * its partitions, reading only what it must. Workers may hold anything from earlier epochs,
    * including the remains of a step that was aborted and partitions that they no longer own.
    *
    * @param recorded what this returned before, if that was recorded. The table must then come out
@@ -24,7 +24,7 @@ public interface InputTable {
   Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException;
 
   /**
-   * A worker's part in a step that {@link #load} ordered. Called on a task, once all tasks of
+   * A worker's part in a step that {@link #load} started. Called on a task, once all tasks of
    * earlier steps and epochs have ended.
    */
   Step step(Placement placement, int worker, byte[] common, byte[] own) throws IOException;
@@ -43,7 +43,8 @@ public interface InputTable {
   /**
    * What a load settled.
    *
-   * @param counts sizes for the program and the {@code loaded} event, such as {@code pages}
+   * @param counts sizes for the program and the {@code loaded} event, such as the number of
+   *     vertices
    * @param layout whatever it takes to load any partition the same way again
    * @param sizes how much work each partition is, in any unit; empty if all are alike
    */

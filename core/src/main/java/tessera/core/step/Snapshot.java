@@ -17,14 +17,11 @@ public interface Snapshot {
 
   int partition();
 
-  /**
-   * Whether the chain goes on from one epoch to the next, and {@link TableState#renew} works on it.
-   */
+  /** Whether the next epoch continues the chain, and {@link TableState#rewrite} works on it. */
   boolean lasting();
 
   /**
-   * The position of the one segment that this stands in for, if it is from {@link
-   * TableState#renew}.
+   * The position of the segment that this replaces, if it comes from {@link TableState#rewrite}.
    */
   Optional<Integer> rewrites();
 

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import tessera.protocol.Placement;
 
-/** How the controller's task runs steps. Each call throws {@link Aborted} if the epoch ends. */
+/** How the driver's task runs steps. Each call throws {@link Aborted} if the epoch ends. */
 public interface Steps {
   Placement placement();
 

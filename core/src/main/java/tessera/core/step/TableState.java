@@ -29,13 +29,13 @@ public interface TableState {
 
   /**
    * Pins the frozen version of every partition. Called on a task between rounds, and holds up the
-   * next one; other workers may already be asking questions.
+   * next one; other workers may already be sending remote reads.
    */
   List<Snapshot> snapshot();
 
   /**
-   * Pins a stand-in for one segment of a lasting chain, counted from the oldest. Called just before
-   * {@link #snapshot}, and saved with it or not at all.
+   * Pins a replacement for one segment of a lasting chain, counted from the oldest. Called just
+   * before {@link #snapshot}, and saved with it or not at all.
    */
   Snapshot rewrite(int table, int partition, int position);
 

@@ -24,8 +24,8 @@ public interface TaskThread {
   void send();
 
   /**
-   * Asks another worker's frozen tables a question. Pass the future to {@link #await}; several may
-   * be outstanding.
+   * Sends a read request for another worker's frozen tables. Pass the future to {@link #await};
+   * several may be outstanding.
    */
   CompletableFuture<byte[]> ask(int worker, byte[] request);
 

@@ -12,8 +12,8 @@ import tessera.protocol.encoding.Bytes;
 
 /**
  * A table of any keys and values. A message is a partition and then writes, as a {@link
- * tessera.core.table.log.WriteBuffer} holds them. A question is a list of entries: a partition, the
- * lengths of a key and of an offset, and those.
+ * tessera.core.table.log.WriteBuffer} holds them. A read request is a list of entries: a partition,
+ * the lengths of a key and of an offset, and those.
  */
 public final class EncodedTable<K, V> extends OwnedTable<ObjectPartition<K, V>> {
   public static final int ENTRY_HEADER_BYTES = 3 * Integer.BYTES;

@@ -12,7 +12,7 @@ import tessera.core.table.primitive.LongMap;
 import tessera.protocol.Placement;
 import tessera.protocol.encoding.Bytes;
 
-/** A table of longs, doubles or vectors: to the engine, each value is some longs. */
+/** A table of longs, doubles or vectors: here each value is some longs. */
 public final class NumberTable extends OwnedTable<NumberPartition> {
   /** How much of a message is unpacked at a time. */
   private static final int BATCH_LONGS = 2 << 10;
@@ -148,7 +148,10 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
     }
   }
 
-  /** The question is keys. For each, the answer has a byte for its presence, then its value. */
+  /**
+   * The request is a list of keys. For each, the answer has a byte for its presence, then its
+   * value.
+   */
   @Override
   public byte[] answer(ByteBuffer question) {
     long[] keys = new long[question.remaining() / Long.BYTES];

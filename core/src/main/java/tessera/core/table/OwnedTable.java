@@ -96,6 +96,6 @@ public abstract sealed class OwnedTable<P extends TablePartition>
   /** Takes a message of writes, from just after its header. */
   public abstract void receive(ShuffleMessages.Kind kind, ByteBuffer message);
 
-  /** Answers a question from the frozen version, from just after the table's index. */
+  /** Answers a remote read from the frozen version, from just after the table's index. */
   public abstract byte[] answer(ByteBuffer question);
 }

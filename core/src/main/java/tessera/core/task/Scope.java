@@ -34,7 +34,7 @@ public final class Scope {
     volatile Scheduler.@Nullable Task task;
   }
 
-  /** What a task throws goes to {@code onFailure}, on the loop. */
+  /** What a task throws goes to {@code onFailure}, on the event loop. */
   public Scope(Scheduler scheduler, Consumer<Failure> onFailure) {
     this.scheduler = scheduler;
     this.onFailure = onFailure;
@@ -61,7 +61,7 @@ public final class Scope {
     started.task = scheduler.start(name, () -> run(started, body));
   }
 
-  /** Runs the action on the loop, unless the scope has been aborted by then. */
+  /** Runs the action on the event loop, unless the scope has been aborted by then. */
   public void post(Runnable action) {
     scheduler.post(
         () -> {
@@ -138,7 +138,10 @@ public final class Scope {
     return ended;
   }
 
-  /** Reports what a task threw. After an abort, all but violations is fallout. */
+  /**
+   * Reports what a task threw. After an abort only violations are reported, since the abort itself
+   * causes errors.
+   */
   public void fail(Throwable thrown) {
     if (thrown instanceof Aborted) {
       return;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs work in order of arrival on a bounded number of tasks. Safe to use from any thread. */
 public final class TaskQueue {
-  /** One checkpoint file of work. No two that run at once have the same slot. */
+  /** One unit of work. No two that run at once have the same slot. */
   @FunctionalInterface
   public interface Work {
     void run(int slot) throws IOException;

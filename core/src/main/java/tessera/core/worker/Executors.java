@@ -22,7 +22,7 @@ import tessera.protocol.Wire;
 
 /**
  * A worker's executors: one for each job that the leader asks for, as far as the worker's memory
- * allows. Lives on the loop.
+ * allows. Runs on the event loop.
  *
  * <pre>
  * requested --its reservation is free--> starting --its first report--> ready

@@ -17,9 +17,9 @@ import tessera.protocol.spi.Network.Connection;
 import tessera.protocol.spi.Scheduler;
 
 /**
- * Carries other workers' heartbeats to the controllers, in bundles, and the answers back. Any
- * worker does so for whoever asks. It judges nothing, and never repeats a heartbeat, so it cannot
- * make a dead worker look alive. Lives on the loop.
+ * Forwards other workers' heartbeats to the controllers in batches, and the replies back. Any
+ * worker does this for whoever asks. It decides nothing and never repeats a heartbeat, so it cannot
+ * make a dead worker look alive. Runs on the event loop.
  */
 final class HeartbeatRelay {
   private static final int BUNDLE_TICKS = 2;

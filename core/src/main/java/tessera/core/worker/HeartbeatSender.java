@@ -10,11 +10,12 @@ import tessera.protocol.Member;
 import tessera.protocol.Message;
 
 /**
- * A worker's ways to the controllers. Lives on the loop.
+ * Sends a worker's heartbeats to the controllers, directly or through relays. Runs on the event
+ * loop.
  *
  * <pre>
  * direct --the leader names heartbeat relays--> both --it hears through two of them--> indirect
- *                                           ^-- too few work, a summons, or no leader --'
+ *                                           ^-- too few work, a probe, or no leader ----'
  * </pre>
  *
  * <p>Every heartbeat goes to all the worker's heartbeat relays, so nothing has to be noticed or
@@ -30,7 +31,7 @@ final class HeartbeatSender {
 
   private static final int HANG_UP_TICKS = 3 * Ticks.PER_SECOND;
 
-  /** The direct way to one controller. Each number counts ticks. */
+  /** The direct path to one controller. Each number counts ticks. */
   private static final class DirectPath {
     int silent;
     int probed;
@@ -94,7 +95,7 @@ final class HeartbeatSender {
   }
 
   void follow(Message.Directive directive) {
-    // While nobody directed, nobody could say which ways worked.
+    // While nobody directed, nobody could say which relays worked.
     boolean afterGap = tick - directedTick > RECONNECT_TICKS / 2 + heartbeatTicks;
     route.heartbeatRelays().stream()
         .filter(old -> !directive.route().heartbeatRelays().contains(old))

@@ -15,15 +15,15 @@ import tessera.protocol.Message.MetadataVersion;
 import tessera.protocol.Wire;
 
 /**
- * The furthest that a worker has seen the metadata store come, kept on its disk. It lets the worker
- * ignore a deposed leader, and lets a leader learn that its own record has been rolled back. Lives
- * on the loop.
+ * The latest version of the metadata store that a worker has seen, kept on its disk. With it the
+ * worker ignores a deposed leader, and a leader learns that its store has been rolled back. Runs on
+ * the event loop.
  */
 public final class HighWaterMark {
   private static final Logger LOG = LoggerFactory.getLogger(HighWaterMark.class);
   private static final Duration WRITE_INTERVAL = Duration.ofSeconds(1);
 
-  /** The mark and a hash of it, so that damage shows. */
+  /** The version and a checksum of it. */
   private record Stored(MetadataVersion version, long check) {
     static long checkOf(MetadataVersion version) {
       return Partitioner.mix(
@@ -46,7 +46,7 @@ public final class HighWaterMark {
             environment.scheduler(), failure -> LOG.warn("{}: {}", location, failure.message()));
   }
 
-  /** Reads what an earlier life of this worker saw, then runs the action on the loop. */
+  /** Reads what this worker saw before it restarted, then runs the action on the event loop. */
   public void load(Runnable then) {
     scope.start(
         "mark",
@@ -70,12 +70,12 @@ public final class HighWaterMark {
     return seen;
   }
 
-  /** Why the mark cannot be written, in words that follow the worker's name; or empty. */
+  /** Why the file cannot be written, in words that follow the worker's name; or empty. */
   public String writeProblem() {
     return writeProblem;
   }
 
-  /** Takes a leader's mark, unless it is behind. */
+  /** Takes a leader's version, unless it is older. Returns whether it did. */
   public boolean advanceTo(MetadataVersion version) {
     if (version.term() < seen.term() || version.revision() < seen.revision()) {
       return false;

@@ -18,9 +18,9 @@ import tessera.protocol.Request;
 import tessera.protocol.spi.Network.Connection;
 
 /**
- * A worker. It tells every controller that it is alive, and keeps the checkpoint files on its disk,
- * and starts an executor for each job. It runs no job's code. It never has to join or rejoin: a
- * heartbeat is enough. Lives on the loop.
+ * A worker process. It sends heartbeats to every controller, keeps checkpoint files on its disk,
+ * and starts an executor for each job. It runs no job code. There is no protocol for joining: a
+ * heartbeat is enough. Runs on the event loop.
  */
 public final class WorkerNode {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);

@@ -5,7 +5,7 @@ import tessera.core.spi.FileStore;
 import tessera.protocol.Member;
 
 /**
- * Who a worker is.
+ * A worker's identity and configuration.
  *
  * @param stateDirectory a location in the worker's own {@link FileStore} that no other node uses
  * @param memoryBytes what all of its executors may take together

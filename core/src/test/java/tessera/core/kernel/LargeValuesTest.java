@@ -56,7 +56,7 @@ class LargeValuesTest {
   }
 
   @Test
-  void manyLongKeysAreAskedForInQuestionsOfBoundedSize() {
+  void manyLongKeysAreReadInRequestsOfBoundedSize() {
     String padding = "x".repeat(100_000);
     List<String> keys = IntStream.range(0, 200).mapToObj(i -> i + padding).toList();
 

@@ -312,7 +312,7 @@ class RoundStepTest {
   }
 
   @Test
-  void updatingAKeyThatIsNoPageNamesIt() {
+  void updatingAKeyThatIsNotAVertexNamesTheKey() {
     assertThat(failureOf(partition -> partition.of(onPages).update(4, 1)).message())
         .contains("table \"on pages\" holds only the keys of its input table, and 4 is not one");
   }

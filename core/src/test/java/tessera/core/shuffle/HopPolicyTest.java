@@ -36,7 +36,7 @@ class HopPolicyTest {
   }
 
   @Test
-  void manyWorkersNeverDo() {
+  void manyWorkersNeverExchangeDirectly() {
     HopPolicy hopPolicy = hopPolicy(600);
     hopPolicy.measured(600 * HEAVY);
     assertThat(hopPolicy.columns()).isEqualTo(25);

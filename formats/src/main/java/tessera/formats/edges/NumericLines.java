@@ -37,7 +37,7 @@ final class NumericLines implements LineParser {
   private final double[] weights;
   private int count;
 
-  /** Whether the last link had no weight, as the next one then probably has none. */
+  /** Whether the last edge had no weight, as the next one then probably has none. */
   private boolean tryPlainLines;
 
   NumericLines(Columns columns, Sink sink, long expectedBytes, SeenIds seen, BadRecordLog log) {

@@ -4,7 +4,7 @@ package tessera.formats.generate;
 record CounterRandom(long key) {
   private static final long GOLDEN_GAMMA = 0x9e3779b97f4a7c15L;
 
-  /** Dice of their own for one purpose. */
+  /** An independent stream for one purpose. */
   CounterRandom fork(long purpose) {
     return new CounterRandom(mix(roll(purpose)));
   }
@@ -14,7 +14,7 @@ record CounterRandom(long key) {
     return mix(key + draw * GOLDEN_GAMMA);
   }
 
-  /** A number from 0 up to 1, from the high bits of a roll. */
+  /** A number from 0 up to 1, from the high bits of a draw. */
   static double fraction(long roll) {
     return (roll >>> 11) * 0x1p-53;
   }

@@ -17,8 +17,8 @@ import org.apache.hadoop.net.NetworkTopology;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets new blocks from the NameNode, on favoured DataNodes and away from doubtful ones. Those are
- * only wishes: a block that they leave with too few copies, or on one rack, is given back.
+ * Gets new blocks from the NameNode, on favoured DataNodes and away from suspect ones. Those are
+ * only preferences: a block that they leave with too few copies, or on one rack, is given back.
  */
 final class BlockPlacer {
   /** Fewer copies than this are not worth the time that avoiding a suspect saves. */

@@ -46,7 +46,8 @@ final class NameNodeProxy implements InvocationHandler {
     placer = new BlockPlacer(nameNode);
   }
 
-  @SuppressWarnings("ReferenceEquality") // Called for each operation, and a company can be large.
+  @SuppressWarnings(
+      "ReferenceEquality") // Called for each operation, and the list of peers can be long.
   void keep(PeerHosts peerHosts) {
     if (peerHosts != preferred.peerHosts()) {
       preferred = new PreferredDataNodes(peerHosts);

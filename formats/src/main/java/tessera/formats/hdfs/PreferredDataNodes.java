@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import tessera.core.spi.PeerHosts;
 
-/** Which DataNodes this process would rather use, given the company that it keeps. */
+/** Preferred DataNodes: those on machines that this worker is already connected to. */
 final class PreferredDataNodes {
   private static final int COPIES = 3;
 

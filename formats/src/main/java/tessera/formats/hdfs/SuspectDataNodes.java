@@ -17,8 +17,8 @@ import org.apache.hadoop.ipc.RPC;
 import tessera.formats.remote.InterruptibleCall;
 
 /**
- * The DataNodes that were asked whether they are there and have not answered for a while. A busy
- * one answers long before its disk does, and any answer clears it, so a mistake costs little.
+ * The DataNodes that have not answered a probe for a while. A busy one answers long before its disk
+ * does, and any answer clears it, so a mistake costs little.
  */
 final class SuspectDataNodes {
   static final Duration PATIENCE = Duration.ofMillis(1500);
@@ -26,8 +26,8 @@ final class SuspectDataNodes {
   /** A DataNode on this machine is mostly slow because we keep its core busy. */
   static final Duration PATIENCE_WITH_THE_LOCAL = Duration.ofSeconds(4);
 
-  private static final Duration BETWEEN_QUESTIONS = Duration.ofSeconds(1);
-  private static final int QUESTION_TIMEOUT_MILLIS = 5000;
+  private static final Duration BETWEEN_PROBES = Duration.ofSeconds(1);
+  private static final int PROBE_TIMEOUT_MILLIS = 5000;
 
   /** By then the NameNode has declared it dead, and offers it no more. */
   private static final Duration MEMORY = Duration.ofMinutes(15);
@@ -37,7 +37,7 @@ final class SuspectDataNodes {
 
   SuspectDataNodes(Configuration site) {
     settings = new Configuration(site);
-    settings.setInt("ipc.client.connect.timeout", QUESTION_TIMEOUT_MILLIS);
+    settings.setInt("ipc.client.connect.timeout", PROBE_TIMEOUT_MILLIS);
     settings.setInt("ipc.client.connect.max.retries", 0);
     settings.setInt("ipc.client.connect.max.retries.on.timeouts", 0);
   }
@@ -54,7 +54,7 @@ final class SuspectDataNodes {
         .collect(Collectors.toSet());
   }
 
-  /** Asks after the DataNodes of a stalled transfer, unless they are being asked already. */
+  /** Probes the DataNodes of a stalled transfer, unless they are being probed already. */
   void ask(Collection<DatanodeInfo> involved) {
     for (DatanodeInfo node : involved) {
       if (askedAtNanos.putIfAbsent(node, System.nanoTime()) == null) {
@@ -67,7 +67,7 @@ final class SuspectDataNodes {
     long start = System.nanoTime();
     try {
       while (!answers(node) && System.nanoTime() - start < MEMORY.toNanos()) {
-        Thread.sleep(BETWEEN_QUESTIONS);
+        Thread.sleep(BETWEEN_PROBES);
       }
     } finally {
       askedAtNanos.remove(node);
@@ -79,7 +79,7 @@ final class SuspectDataNodes {
     try {
       ClientDatanodeProtocol proxy =
           DFSUtilClient.createClientDatanodeProtocolProxy(
-              node, settings, QUESTION_TIMEOUT_MILLIS, byName);
+              node, settings, PROBE_TIMEOUT_MILLIS, byName);
       try {
         proxy.getDatanodeInfo();
       } finally {

@@ -6,7 +6,9 @@ import java.io.OutputStream;
 import org.apache.parquet.io.OutputFile;
 import org.apache.parquet.io.PositionOutputStream;
 
-/** An open stream as Parquet wants it. Parquet's close only flushes: the commit is the engine's. */
+/**
+ * An open stream as Parquet wants it. Parquet's close only flushes: the caller commits the file.
+ */
 final class OutputStreamFile extends PositionOutputStream implements OutputFile {
   private final OutputStream out;
   private long position;

@@ -22,7 +22,7 @@ import tessera.core.table.OwnedTables;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
-/** A table of input vectors, on the controller or on a worker. Every load is one step. */
+/** A table of input vectors, in the driver or on a worker. Every load is one step. */
 public final class PointTable implements KernelInput {
   /** The rest of a worker's heap is for the job's other tables, its buffers and the collector. */
   private static final double HEAP_SHARE = 0.85;

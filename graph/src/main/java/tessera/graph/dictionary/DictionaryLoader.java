@@ -17,7 +17,7 @@ import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
 /**
- * The controller's side of the dictionary, for one epoch.
+ * The driver's side of the dictionary, for one epoch.
  *
  * <pre>
  * the first load:   Scan, Collect (build), Resolve,             the edges' loader, Replicate

@@ -16,12 +16,12 @@ import tessera.graph.GraphInput;
 import tessera.graph.VertexIds;
 
 /**
- * Labels every page with the smallest id in its weak component.
+ * Labels every vertex with the smallest id in its weak component.
  *
- * <p>Each partition first joins its own pages into {@link LocalComponents}, whose roots hold their
- * labels. Then, until no label falls, a root whose label fell offers it to the pages across its
- * shore, and such a page passes it to its own root. Only islands with no smaller neighbour start
- * with a label, which the one with a component's smallest page always does.
+ * <p>Each partition first finds its {@link LocalComponents}, whose roots hold their labels. Then,
+ * until no label falls, a root whose label fell sends it along the edges of its boundary vertices,
+ * and each receiver passes it to its own root. Only local components with no smaller neighbour
+ * start with a label. The one that holds a component's smallest vertex always does.
  */
 public final class Components implements Job {
   private static final int LABELS_PER_BATCH = 1 << 14;
@@ -95,7 +95,7 @@ public final class Components implements Job {
       labels.update(own.idAt(root), label);
       return;
     }
-    local.forEachShoreLink(
+    local.forEachBoundaryEdge(
         own,
         root,
         (neighbour, _) -> {

@@ -6,20 +6,20 @@ import java.util.stream.IntStream;
 import tessera.graph.Graph;
 
 /**
- * One partition's pages, grouped by the links that stay inside it. An island is known by its
- * <em>root</em>, the place of its first page, and its <em>shore</em> is the pages that have links
- * to other partitions.
+ * One partition's vertices, grouped by the edges that stay inside it. Such a local component is
+ * known by its <em>root</em>, the index of its first vertex. Its <em>boundary</em> is the vertices
+ * that have edges to other partitions.
  */
 final class LocalComponents {
   private static final int NONE = -1;
 
-  /** A forest while it is built, and then each page's root. A parent is never after its child. */
+  /** A forest while it is built, and then each vertex's root. A parent is never after its child. */
   private final int[] roots;
 
-  /** Leads from each root through the rest of its island's shore. */
-  private final int[] nextOnShore;
+  /** Leads from each root through the rest of its boundary. */
+  private final int[] nextOnBoundary;
 
-  private final BitSet shore = new BitSet();
+  private final BitSet boundary = new BitSet();
   private final BitSet nextToSmaller = new BitSet();
   private final long firstId;
   private final long idSpan;
@@ -38,14 +38,14 @@ final class LocalComponents {
     roots = new int[size];
     Arrays.setAll(roots, place -> place);
     links.forEachVertex(page -> survey(links, page));
-    nextOnShore = new int[size];
-    Arrays.fill(nextOnShore, NONE);
+    nextOnBoundary = new int[size];
+    Arrays.fill(nextOnBoundary, NONE);
     for (int place = 0; place < size; place++) {
       int root = roots[roots[place]];
       roots[place] = root;
-      if (root != place && shore.get(place)) {
-        nextOnShore[place] = nextOnShore[root];
-        nextOnShore[root] = place;
+      if (root != place && boundary.get(place)) {
+        nextOnBoundary[place] = nextOnBoundary[root];
+        nextOnBoundary[root] = place;
         if (nextToSmaller.get(place)) {
           nextToSmaller.set(root);
         }
@@ -58,12 +58,12 @@ final class LocalComponents {
     page.forEachEdge(
         (neighbour, _) -> {
           if (!isInside(neighbour)) {
-            shore.set(place);
+            boundary.set(place);
             if (keyOf(neighbour) < smallestKey) {
               nextToSmaller.set(place);
             }
           } else if (Long.compareUnsigned(neighbour, page.id()) < 0) {
-            // Links go both ways, so joining at the larger end is enough.
+            // Edges go both ways, so joining at the larger end is enough.
             int one = find(place);
             int other = find(links.indexOf(neighbour));
             roots[Math.max(one, other)] = Math.min(one, other);
@@ -89,7 +89,7 @@ final class LocalComponents {
     return roots[place];
   }
 
-  /** Whether the island with this root may hold the smallest id of its component. */
+  /** Whether the local component with this root may hold the smallest id of its component. */
   boolean mayHoldMinimum(int root) {
     return !nextToSmaller.get(root);
   }
@@ -103,10 +103,10 @@ final class LocalComponents {
     return key ^ signFlip;
   }
 
-  /** Visits the links of an island's shore, some of which stay inside. */
-  void forEachShoreLink(Graph.View links, int root, Graph.EdgeVisitor visitor) {
-    for (int place = root; place != NONE; place = nextOnShore[place]) {
-      if (shore.get(place)) {
+  /** Visits the edges of a local component's boundary, some of which stay inside. */
+  void forEachBoundaryEdge(Graph.View links, int root, Graph.EdgeVisitor visitor) {
+    for (int place = root; place != NONE; place = nextOnBoundary[place]) {
+      if (boundary.get(place)) {
         links.forEachEdge(links.idAt(place), visitor);
       }
     }

@@ -18,7 +18,7 @@ import tessera.api.Tables;
  * the output, and audits what kernels read on the way.
  *
  * <p>Senders also total their updates to a few <em>watched</em> keys in an aggregate. That passes
- * through the barrier and the program's record, never a table, and so says independently what the
+ * through the barrier and the program's history, never a table, and so says independently what the
  * next round must read.
  */
 public final class Ledger implements Job {

@@ -17,9 +17,9 @@ import tessera.graph.GraphInput;
 import tessera.graph.VertexIds;
 
 /**
- * Each page's distance from {@code --source}, along the links. A page whose distance fell offers
- * new ones to its targets, until none falls. Rounding never reorders two sums with the same weight,
- * so the distances are Dijkstra's to the last bit.
+ * Each vertex's distance from {@code --source}, along the edges. A vertex whose distance fell
+ * offers new ones to its targets, until none falls. Rounding never reorders two sums with the same
+ * weight, so the distances are Dijkstra's to the last bit.
  */
 public final class Paths implements Job {
   @Override

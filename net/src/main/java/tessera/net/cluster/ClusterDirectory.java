@@ -196,7 +196,7 @@ public final class ClusterDirectory {
   /** Replaces this directory's own credentials. A cluster that has no authority gets one. */
   public Authority.Grant renew(Duration validity) throws IOException {
     if (credentials().current().authority().isEmpty() && authority().isEmpty()) {
-      // What was derived from the shared key stays as it is, so the record can still be read.
+      // What was derived from the shared key stays as it is, so the metadata can still be read.
       writeSecret(path, credentials().secret());
       new Authority(path.resolve(AUTHORITY), id).create();
     }
@@ -230,8 +230,8 @@ public final class ClusterDirectory {
   }
 
   /**
-   * ZooKeeper's own client properties for an existing ensemble. The record holds jars that nodes
-   * will run, so it leaves the machine without TLS only if these say so outright.
+   * ZooKeeper's own client properties for an existing ensemble. The metadata store holds jars that
+   * nodes will run, so it leaves the machine without TLS only if these say so outright.
    */
   public Properties zooKeeperSettings() throws IOException {
     Path file = path.resolve(ZOOKEEPER_SETTINGS);
@@ -335,7 +335,7 @@ public final class ClusterDirectory {
     StringBuilder text = new StringBuilder("# Keep this file the same on every machine.\n");
     text.append("format=").append(FORMAT).append("\nid=").append(id);
     text.append("\nzookeeper=").append(zooKeeper);
-    text.append("\n# For workers and clients; then replication, election and witness.\n");
+    text.append("\n# For workers and clients; then replication, election and recovery.\n");
     for (int i = 0; i < ports.size(); i++) {
       text.append("controller.").append(i).append('=').append(ports.get(i)).append('\n');
     }

@@ -13,7 +13,7 @@ import tessera.api.BadInputException;
  * @param engine for workers and clients
  * @param quorum ZooKeeper's replication
  * @param election ZooKeeper's votes
- * @param recovery answers a restarted member's questions
+ * @param recovery tells a restarted member how far this member's log has come
  */
 public record ControllerPorts(Address rpc, Address quorum, Address election, Address recovery) {
   /** Far from the round numbers that people pick for their other ports. */

@@ -7,7 +7,7 @@ import tessera.protocol.Identity;
 
 /**
  * Connections that carry whole frames in order. A connection may break or fall silent at any time,
- * losing any suffix of what was sent; the engine resends and deduplicates.
+ * losing any suffix of what was sent; the core resends and deduplicates.
  */
 public interface Network {
   /** The most bytes in one frame. A peer that announces more is disconnected. */

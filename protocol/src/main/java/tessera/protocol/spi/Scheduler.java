@@ -6,19 +6,19 @@ import java.util.concurrent.CompletableFuture;
 /**
  * A node's time and threads.
  *
- * <p>Protocol state belongs to the <em>loop</em>, which runs one action at a time and never blocks.
- * Whatever computes or blocks runs as a <em>task</em>. A task waits for other tasks and for the
- * loop only through {@link #await}, and holds no lock while it waits or uses a {@link
+ * <p>Protocol state belongs to the <em>event loop</em>, which runs one action at a time and never
+ * blocks. Whatever computes or blocks runs as a <em>task</em>. A task waits for other tasks and for
+ * the event loop only through {@link #await}, and holds no lock while it waits or uses a {@link
  * tessera.core.spi.FileStore}, so that a simulator can run all of a cluster's tasks on one thread.
  */
 public interface Scheduler {
   /** Monotonic time from an arbitrary origin. Callable from anywhere. */
   long nowNanos();
 
-  /** Runs an action on the loop, after those posted before it. Callable from anywhere. */
+  /** Runs an action on the event loop, after those posted before it. Callable from anywhere. */
   void post(Runnable action);
 
-  /** Runs an action on the loop once the delay has passed. Callable from anywhere. */
+  /** Runs an action on the event loop once the delay has passed. Callable from anywhere. */
   void schedule(Duration delay, Runnable action);
 
   /** Starts a task at once; callers bound how many they start. Callable from anywhere. */
@@ -38,7 +38,7 @@ public interface Scheduler {
   default void releaseMemory() {}
 
   /**
-   * On the loop: the totals that show how well the machine serves this process.
+   * On the event loop: the totals that show how well the machine serves this process.
    *
    * @param mostTasks how many tasks at a time are counted as ready to run, at most
    */

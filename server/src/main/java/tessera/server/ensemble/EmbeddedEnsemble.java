@@ -35,7 +35,7 @@ public final class EmbeddedEnsemble implements Ensemble {
   private volatile @Nullable EnsembleMember member;
   private volatile boolean exitRequested;
 
-  /** Whether the last life ended before it had read the disk. */
+  /** Whether the server last stopped before it had read the disk. */
   private boolean unreadable;
 
   private EmbeddedEnsemble(ClusterDirectory cluster, int id, String listenHost, Path state) {

@@ -5,12 +5,12 @@ import java.util.Optional;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import tessera.server.metadata.Ensemble;
 
-/** One life of this controller's ZooKeeper server. */
+/** This controller's ZooKeeper server, from one start until it stops. */
 interface EnsembleMember {
   /** Reads the disk and starts to serve, or to look for the other members. */
   void begin(DataDirectory data) throws IOException, InterruptedException;
 
-  /** The server, while this member has the seat. */
+  /** The server, while this member leads. */
   Optional<ZooKeeperServer> leadingServer();
 
   Ensemble.Role role();

@@ -26,9 +26,9 @@ import tessera.net.cluster.ControllerPorts;
 import tessera.server.metadata.Ensemble;
 
 /**
- * One of three or five ZooKeeper servers, which acts on an election only with its guard's consent.
- * The controller of the server that leads has the seat: one election serves both, and the writer
- * sits beside the server that orders its writes.
+ * One of three or five ZooKeeper servers, which acts on an election only if its {@link VoteGuard}
+ * allows that. The controller of the leading server is Tessera's leader: one election serves both,
+ * and the writer sits beside the server that orders its writes.
  */
 final class QuorumMember extends QuorumPeer implements EnsembleMember {
   private static final Logger LOG = LoggerFactory.getLogger(QuorumMember.class);
@@ -93,7 +93,8 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
     // others can hear its log position meanwhile, which they need if they restart.
     data.awaitWritable();
     if (getQuorumSize() > 3) {
-      // A member that does not answer may still be counting a promise from this one's last life.
+      // A member that does not answer may still be counting a promise that this one made before it
+      // restarted.
       guard.awaitEveryone(LONGEST_CANDIDACY);
     }
     for (Duration wait = FIRST_REPORT; !guard.awaitRecoveryReplies(wait); wait = REPORT_PERIOD) {
@@ -254,7 +255,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
     guard.restart();
   }
 
-  /** A majority, which includes the partner while a pledge lasts. */
+  /** A majority, which includes the partner while a quorum constraint lasts. */
   private static final class ConstrainedMajority extends QuorumMaj {
     private final VoteGuard guard;
 

@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 
-/** What the members' witnesses send each other. */
+/** The messages by which a restarted member learns the others' states; see {@link VoteGuard}. */
 final class RecoveryMessage {
   private static final int MOST_BYTES = 96;
   private static final List<ConstraintAction> ACTIONS =
@@ -12,7 +12,7 @@ final class RecoveryMessage {
 
   private RecoveryMessage() {}
 
-  /** What the asker wants done with its pledge to the one that it asks. */
+  /** What the receiver is to do with the sender's quorum constraint. */
   enum ConstraintAction {
     NOTHING,
     HOLD,
@@ -20,9 +20,9 @@ final class RecoveryMessage {
   }
 
   /**
-   * Asks how a member stands.
+   * Asks for a member's state.
    *
-   * @param token from that member's last answer, so that a delayed wish to hold is ignored
+   * @param token from that member's last reply, so that a delayed request to hold is ignored
    */
   record Request(int asker, ConstraintAction action, long token, LogPosition from) {
     ByteBuffer encode() {
@@ -38,10 +38,10 @@ final class RecoveryMessage {
   }
 
   /**
-   * Answers a question.
+   * The reply to a {@link Request}.
    *
    * @param memberState empty if the member cannot read its disk
-   * @param held where the asker's pledge starts, if the member holds one
+   * @param held where the asker's quorum constraint starts, if the member holds one
    */
   record Reply(long token, Optional<MemberState> memberState, Optional<LogPosition> held) {
     ByteBuffer encode() {

@@ -11,9 +11,10 @@ import tessera.protocol.spi.Network;
 import tessera.protocol.spi.Scheduler;
 
 /**
- * Keeps asking the other members' witnesses, and tells the guard what they say. Of three members,
- * it gives a pledge to the second while the third is gone. Time only decides when a pledge is
- * given, never whether it is safe. Runs on the loop, which must also be the network's only thread.
+ * Polls the other members for their states, and passes those to the {@link VoteGuard}. While one of
+ * three members is gone, it also has the remaining partner hold a quorum constraint. Timing decides
+ * only when a constraint is made, never whether it is safe. Runs on the event loop, which must also
+ * be the network's only thread.
  */
 final class RecoveryRequester {
   private static final Duration PERIOD = Duration.ofMillis(50);
@@ -23,8 +24,8 @@ final class RecoveryRequester {
   private static final Duration REFUSAL = Duration.ofMillis(500);
 
   /**
-   * A pledge would keep a member that was only paused from replacing the partner, so mere silence
-   * must last until the machine is probably dead.
+   * A quorum constraint would keep a member that was only paused from replacing the partner, so
+   * mere silence must last until the machine is probably dead.
    */
   private static final Duration LONG_SILENCE = Duration.ofMinutes(1);
 
@@ -76,7 +77,7 @@ final class RecoveryRequester {
     return scheduler.nowNanos() - nanos > age.toNanos();
   }
 
-  /** Another member, with at most one question under way. */
+  /** Another member, with at most one request in flight. */
   private final class Other implements Network.Receiver {
     private final int id;
     private final String address;
@@ -86,7 +87,7 @@ final class RecoveryRequester {
     private long heardNanos = scheduler.nowNanos();
     private long token;
 
-    /** Whether its last answer, on a connection that is still open, had a standing. */
+    /** Whether its last answer, on a connection that is still open, included its state. */
     private boolean answering;
 
     /** Whether its last connection was refused. */
@@ -127,7 +128,7 @@ final class RecoveryRequester {
       token = answer.token();
       refusing = false;
       answering = answer.memberState().isPresent();
-      // Before the standing, which may be all that the guard still waits for.
+      // Before the state, which may be all that the guard still waits for.
       answer
           .held()
           .ifPresent(position -> guard.inherit(new VoteGuard.QuorumConstraint(id, position)));

@@ -9,7 +9,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.protocol.spi.Network;
 
-/** Tells the other members how this one stands, and holds their pledges. Runs on one thread. */
+/**
+ * Tells the other members this member's state, and holds their quorum constraints. Runs on one
+ * thread.
+ */
 final class RecoveryResponder implements Network.Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryResponder.class);
 

@@ -11,7 +11,15 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when this member may count towards a quorum.
+ * The leader election guard: decides when this ZooKeeper member may count towards a quorum. It
+ * follows the recovery protocol of Viewstamped Replication (Liskov and Cowling, 2012).
+ *
+ * <pre>
+ * starting --its disk is read--> recovering --enough members have replied--> voting
+ * voting --the elected leader has all that they may have--> serving, and caught up from now on
+ * voting --it may not--> voting again
+ * any state --the server stops--> starting
+ * </pre>
  *
  * <p>A member that starts cannot know whether its disk still holds what it once acknowledged. So
  * until it has served once, it leads or follows only if the leader's history reaches as far as that
@@ -20,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>from all the others; or
  *   <li>from a majority that is serving without it; or
- *   <li>of three members, from the one to which it gave a {@link QuorumConstraint} in its earlier
- *       life.
+ *   <li>of three members, from the partner that holds its {@link QuorumConstraint} from before the
+ *       restart.
  * </ul>
  *
  * {@code faults/model/} checks the rules for three members, and what goes wrong without each.
@@ -42,9 +50,9 @@ final class VoteGuard {
   private volatile @Nullable QuorumConstraint constraint;
 
   /**
-   * "Past this position I take part in no quorum without you." While the third member is away, this
-   * lets the partner vouch for all that the third could know. Both keep it in memory only, because
-   * either's disk might come back old.
+   * A member's promise that, past a log position, it joins no quorum that lacks the partner. While
+   * the third member is away, the partner therefore knows of every write that this member may have
+   * acknowledged. Both keep it in memory only, because either's disk might be rolled back.
    */
   record QuorumConstraint(int partner, LogPosition from) {}
 
@@ -141,7 +149,7 @@ final class VoteGuard {
                         || elected.holds().reaches(other.getValue().mayHold()));
   }
 
-  /** A leader keeps its pledge by counting no quorum that lacks the partner. */
+  /** A leader meets its constraint by counting no quorum that lacks the partner. */
   private boolean meetsConstraint() {
     QuorumConstraint given = constraint;
     return given == null || leader == self || leader == given.partner();
@@ -157,7 +165,7 @@ final class VoteGuard {
     lastProposed = zxid;
   }
 
-  /** Gives a pledge, if this member and the partner are the ones serving together. */
+  /** Makes a quorum constraint, if this member and the partner are the ones serving together. */
   synchronized void constrainTo(int partner) {
     MemberState theirs = heard.get(partner);
     if (constraint != null
@@ -176,7 +184,7 @@ final class VoteGuard {
     }
   }
 
-  /** Takes up a pledge that the partner still holds from this member's earlier life. */
+  /** Adopts a constraint that the partner still holds from before this member restarted. */
   synchronized void inherit(QuorumConstraint earlier) {
     if (constraint == null) {
       constraint = earlier;
@@ -184,7 +192,7 @@ final class VoteGuard {
     }
   }
 
-  /** The partner has confirmed that it no longer relies on the pledge. */
+  /** The partner has confirmed that it no longer relies on the constraint. */
   synchronized void released() {
     constraint = null;
     notifyAll();

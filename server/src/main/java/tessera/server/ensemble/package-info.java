@@ -3,8 +3,8 @@
  *
  * <p>{@link tessera.server.ensemble.EmbeddedEnsemble} keeps one {@code EnsembleMember} running on
  * its {@code DataDirectory}. A {@code QuorumMember} acts on an election only if its {@code
- * VoteGuard} consents. The guard knows each member's {@code MemberState}, because an {@code
- * RecoveryRequester} keeps asking the others' {@code RecoveryResponder}es. The reasons are in
- * {@code journal/old-disks.md}.
+ * VoteGuard} allows that. The guard knows each member's {@code MemberState}, because its {@code
+ * RecoveryRequester} polls each other member's {@code RecoveryResponder}. The reasons are in {@code
+ * journal/old-disks.md}.
  */
 package tessera.server.ensemble;

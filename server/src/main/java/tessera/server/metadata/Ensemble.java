@@ -14,22 +14,23 @@ public interface Ensemble extends QuorumParticipant {
   }
 
   /**
-   * Lets another controller have the seat, if one wants it. Returns at once. An ensemble inside the
-   * controllers has nothing to do: whoever is cut off from the others has lost its seat already.
+   * Lets another controller lead, if one wants it. Returns at once. An ensemble inside the
+   * controllers has nothing to do: whoever is cut off from the others has lost the leadership
+   * already.
    */
   default void standAside() {}
 
-  /** Opens a session. Only a controller that has the seat needs one. */
+  /** Opens a session. Only the leader needs one. */
   Session connect() throws IOException;
 
   /** Where the metadata store lives. */
   String root();
 
-  /** Who has the leader's seat. */
+  /** This controller's role, as the election has decided it. */
   enum Role {
     LEADER,
     FOLLOWER,
-    /** Nobody's, or this controller cannot find out. */
+    /** There is no leader, or this controller cannot find out. */
     UNKNOWN
   }
 }

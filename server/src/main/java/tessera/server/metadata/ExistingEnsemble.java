@@ -22,7 +22,7 @@ import tessera.api.BadInputException;
 import tessera.net.cluster.ClusterDirectory;
 
 /**
- * An ensemble that the user runs. The seat is an ephemeral node, so a takeover waits for the
+ * An ensemble that the user runs. The leader holds an ephemeral node, so a takeover waits for the
  * shortest session that the ensemble allows. Only holders of the nodes' secret can touch its
  * znodes. {@link ClusterDirectory#zooKeeperSettings} set up the client, TLS included.
  */
@@ -32,7 +32,7 @@ public final class ExistingEnsemble implements Ensemble {
   private static final int RECORD_TIMEOUT_MILLIS = 6_000;
   private static final Duration POLL = Duration.ofMillis(100);
 
-  /** How long the others have to take a seat that was given up. */
+  /** How long the others have to take over after this controller has stepped down. */
   private static final Duration STEP_DOWN_PAUSE = Duration.ofSeconds(2);
 
   private final ClusterDirectory cluster;
@@ -121,8 +121,8 @@ public final class ExistingEnsemble implements Ensemble {
           Thread.sleep(POLL);
         }
         if (steppingDown) {
-          // Closing the session has removed the seat's node.
-          LOG.warn("leaving the seat to another controller, since this one hears from nobody");
+          // Closing the session has removed the leader's node.
+          LOG.warn("stepping down as the leader, since this controller hears from no other node");
           role = Role.FOLLOWER;
           Thread.sleep(STEP_DOWN_PAUSE);
           steppingDown = false;
@@ -143,7 +143,7 @@ public final class ExistingEnsemble implements Ensemble {
       boolean mine = holder == null || holder.getEphemeralOwner() == client.getSessionId();
       role = mine ? Role.LEADER : Role.FOLLOWER;
     } catch (KeeperException e) {
-      LOG.debug("cannot tell who has the seat: {}", e.toString());
+      LOG.debug("cannot tell who leads: {}", e.toString());
       role = Role.UNKNOWN;
     }
   }

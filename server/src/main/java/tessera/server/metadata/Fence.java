@@ -8,7 +8,7 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 
 /**
- * One term's hold on the metadata store: a node that names the term, and that every write sets on
+ * The fencing token of one term: a znode that names the term, and that every write sets on
  * condition of its version. So a write takes effect only straight after the write before it. A
  * later term's claim stops all writes of this one, and no retry or straggling request is applied
  * twice.

@@ -34,7 +34,7 @@ final class KeyIndex {
     this.term = term;
   }
 
-  /** Reads the whole record, and notes the chunks that an unfinished write left behind. */
+  /** Reads the whole store, and notes the chunks that an unfinished write left behind. */
   Map<String, byte[]> load(Session session) throws KeeperException, InterruptedException {
     Map<String, byte[]> values = new TreeMap<>();
     orphans.addAll(session.children(layout.chunks()));

@@ -18,8 +18,8 @@ import tessera.protocol.spi.Scheduler;
  * One controller's terms, on a thread of their own.
  *
  * <pre>
- * standing by --the seat is mine--> claiming --fenced off the last term, read the metadata store--> leading
- *      ^------ a later term, the seat is another's, or it has long been unknown ---------------'
+ * standby --this controller is elected--> claiming --the last term is fenced, the store is read--> leading
+ *    ^------- a later term, another controller is elected, or the role is long unknown ------------'
  * </pre>
  *
  * A term outlasts lost connections, and elections that this controller wins again.
@@ -40,7 +40,7 @@ public final class Leadership {
   private @Nullable Session session;
   private String lastProblem = "";
 
-  /** Is called on the loop, turn and turn about. */
+  /** The two methods are called alternately, on the event loop. */
   public interface Candidate {
     void lead(MetadataStore metadata);
 
@@ -108,7 +108,7 @@ public final class Leadership {
     }
   }
 
-  /** Writes what the engine asks for, and between writes deletes the chunks that they replaced. */
+  /** Writes what the core asks for, and between writes deletes the chunks that they replaced. */
   private void serve(Fence fence, KeyIndex keyIndex, QueuedMetadataStore store)
       throws Fence.Superseded, InterruptedException {
     while (true) {

@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 import tessera.core.spi.MetadataStore;
 
 /**
- * The engine's end of a term. Writes that arrive while one is under way go together in the next
+ * The core's end of a term. Writes that arrive while one is under way go together in the next
  * request, so a write waits for at most two round trips however many there are.
  */
 final class QueuedMetadataStore implements MetadataStore {

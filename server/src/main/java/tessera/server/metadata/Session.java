@@ -6,7 +6,7 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooDefs;
 
-/** A way to ZooKeeper, for one thread. It is thrown away after any failure. */
+/** A ZooKeeper session, for one thread. It is thrown away after any failure. */
 public interface Session extends AutoCloseable {
   /** A node's content, and how often it has been set. */
   record Versioned(byte[] data, int version) {}

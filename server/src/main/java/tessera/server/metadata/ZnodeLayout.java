@@ -7,7 +7,7 @@ import java.util.List;
 import org.apache.zookeeper.Op;
 
 /**
- * How the metadata store lies in ZooKeeper.
+ * The layout of the metadata store in ZooKeeper.
  *
  * <pre>
  * ROOT/term                   the fence
@@ -85,7 +85,7 @@ record ZnodeLayout(String root) {
     return chunks() + "/" + name;
   }
 
-  /** Makes an empty record. */
+  /** Creates the nodes of an empty store. */
   List<Op> creation(byte[] firstStamp) {
     return List.of(
         Session.create(root, new byte[0]),

@@ -1,5 +1,5 @@
 /**
- * The engine's record, and the choice of the controller that holds it, on any ZooKeeper.
+ * The metadata store and leader election, on an embedded or an external ZooKeeper.
  *
  * <p>A write waits in {@code QueuedMetadataStore} for the thread of {@link
  * tessera.server.metadata.Leadership}. {@code KeyIndex} turns it into operations on the {@code

@@ -22,7 +22,7 @@ class VoteGuardTest {
   }
 
   @Test
-  void aLeaderThatMayStillCommitOutranksAnyHistoryOfItsEpoch() throws Exception {
+  void leaderThatMayStillCommitCountsAsAheadOfAnyLogOfItsEpoch() throws Exception {
     guard.setState(atRest(1, 5));
     guard.hear(1, atRest(1, 9));
     guard.hear(2, leading(1));
@@ -39,7 +39,7 @@ class VoteGuardTest {
   }
 
   @Test
-  void aMemberThatHasServedNeedsNoWitnessesUntilItRestarts() throws Exception {
+  void memberThatHasServedNeedsNoRecoveryRepliesUntilItRestarts() throws Exception {
     guard.setState(following(1));
     guard.setState(atRest(1, 5));
     assertThat(consents(guard, 1)).isTrue();
@@ -49,7 +49,7 @@ class VoteGuardTest {
   }
 
   @Test
-  void ofFiveAMajorityThatServesIsEnoughButOneAtRestIsNot() throws Exception {
+  void ofFiveMembersAServingMajorityIsEnoughButAnIdleOneIsNot() throws Exception {
     VoteGuard ofFive = new VoteGuard(0, 5);
     ofFive.setState(atRest(0, 0));
     ofFive.hear(1, leading(2));
@@ -61,7 +61,7 @@ class VoteGuardTest {
   }
 
   @Test
-  void aPledgeShutsOutTheThirdMemberUntilItIsReleased() throws Exception {
+  void quorumConstraintExcludesTheThirdMemberUntilItIsReleased() throws Exception {
     guard.setState(atRest(1, 0));
     guard.hear(1, leading(2));
     guard.hear(2, atRest(1, 0));
@@ -74,7 +74,7 @@ class VoteGuardTest {
   }
 
   @Test
-  void anInheritedPledgeStandsInForTheThirdMembersAnswer() throws Exception {
+  void inheritedQuorumConstraintReplacesTheThirdMembersReply() throws Exception {
     guard.setState(atRest(1, 5));
     guard.inherit(new VoteGuard.QuorumConstraint(1, new LogPosition(2, 20)));
     guard.hear(1, atRest(2, 19));
@@ -84,7 +84,7 @@ class VoteGuardTest {
   }
 
   @Test
-  void aWishToHoldThatIsOvertakenByItsReleaseIsIgnored() {
+  void holdRequestArrivingAfterItsReleaseIsIgnored() {
     guard.setState(leading(1));
     RecoveryResponder responder = new RecoveryResponder(guard);
     long token = ask(responder, ConstraintAction.NOTHING, 0).token();

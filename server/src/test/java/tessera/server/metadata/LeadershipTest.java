@@ -147,7 +147,7 @@ class LeadershipTest {
   }
 
   @Test
-  void anotherControllerTakesTheSeatWhenItsHoldersSessionEnds() throws Exception {
+  void anotherControllerLeadsWhenTheLeadersSessionEnds() throws Exception {
     ClusterDirectory cluster = ClusterDirectory.createLocal(directory.resolve("two"), 2, servers);
     Ensemble holder = ensembleOf(cluster);
     write(lead(holder).take(), Map.of("kept", new byte[1]), Set.of());
@@ -161,7 +161,7 @@ class LeadershipTest {
   }
 
   @Test
-  void aLeaderThatStandsAsideLeadsAgainOnlyIfNobodyElseWantsTo() throws Exception {
+  void leaderThatStepsDownLeadsAgainOnlyIfThereIsNoOtherCandidate() throws Exception {
     ClusterDirectory cluster = ClusterDirectory.createLocal(directory.resolve("two"), 2, servers);
     Ensemble holder = ensembleOf(cluster);
     BlockingQueue<MetadataStore> holdersTerms = lead(holder);
@@ -178,7 +178,7 @@ class LeadershipTest {
   }
 
   @Test
-  void othersWhoShareTheEnsembleCannotTouchTheRecord() throws Exception {
+  void otherUsersOfTheEnsembleCannotAccessTheMetadata() throws Exception {
     write(lead(ensemble).take(), Map.of("jar", new byte[1]), Set.of());
     ZooKeeper outsider = new ZooKeeper(servers, 10_000, _ -> {});
     try {

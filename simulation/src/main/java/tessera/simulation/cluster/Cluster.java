@@ -232,7 +232,7 @@ public final class Cluster {
         });
   }
 
-  /** Makes a kernel take simulated time, so that faults can strike while it runs. */
+  /** Makes a kernel take simulated time, so that faults can occur while it runs. */
   private <A> Kernel.Body<A> timed(Kernel.Body<A> body) {
     return (partition, argument) -> {
       world.compute();

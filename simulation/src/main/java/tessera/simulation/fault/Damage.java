@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import tessera.simulation.world.Machine;
 
-/** What faults have done that no engine could hide, and so what may excuse one. */
+/** The lasting effects of the faults so far. Invariants allow for what no system could hide. */
 public final class Damage {
   final Set<Machine> goneForGood = new HashSet<>();
   final Set<Machine> drained = new HashSet<>();

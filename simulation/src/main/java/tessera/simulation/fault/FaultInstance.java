@@ -11,9 +11,9 @@ import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.World;
 
 /**
- * One occasion of a fault.
+ * One occurrence of a fault.
  *
- * @param victim the machine that it befalls, if it befalls one
+ * @param victim the machine that it affects, if it affects one
  * @param nanos how long it lasts, if it lasts
  */
 public record FaultInstance(Nemesis nemesis, Cluster cluster, Machine victim, long nanos) {

@@ -16,10 +16,10 @@ import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.World;
 
 /**
- * Deals out a run's faults. At random times nearly all of them would hit a cluster that is waiting
- * for a timeout, so each is instead set off by some number of tasks, file writes or records, and
- * often befalls the machine that set it off. Loading, saving, recovering and publishing get their
- * share that way, however short they are.
+ * Injects a run's faults; the name is Jepsen's. At random times, nearly all faults would hit a
+ * cluster that is waiting for a timeout. So each is instead triggered by some number of tasks, file
+ * writes or metadata writes, and often hits the machine that triggered it. That way loading,
+ * saving, recovering and publishing get their share, however short they are.
  */
 public final class Nemesis implements Observer {
   private final Cluster cluster;
@@ -61,17 +61,17 @@ public final class Nemesis implements Observer {
     return damage;
   }
 
-  /** Whether every fault has struck, and all that will ever be undone has been. */
+  /** Whether every fault has been injected, and all that will ever be undone has been. */
   public boolean isOver() {
     return faultsLeft == 0 && undosLeft == 0;
   }
 
-  /** Lets only so many more faults strike. */
+  /** Allows at most so many more faults. */
   public void limitTo(int count) {
     faultsLeft = Math.min(faultsLeft, count);
   }
 
-  /** Deals out the next fault at once. */
+  /** Injects the next fault at once. */
   public void injectNow() {
     inject(random.among(cluster.machines()));
   }

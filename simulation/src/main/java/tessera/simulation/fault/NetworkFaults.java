@@ -103,7 +103,7 @@ final class NetworkFaults {
     }
   }
 
-  /** The workers still hear a leader that can record nothing. */
+  /** The workers still hear a leader that cannot write to the metadata store. */
   private static void isolateMetadataStore(FaultInstance fault) {
     Machine ensemble = fault.cluster().ensemble().machine();
     Machine leader = fault.leader();

@@ -138,7 +138,7 @@ final class ProcessFaults {
     }
   }
 
-  /** The engine is handed monotonic time only, which a resumed or migrated machine can step on. */
+  /** The core is handed monotonic time only, which a resumed or migrated machine can step on. */
   private static void jumpClock(FaultInstance fault) {
     fault.victim().stepClock(fault.random().span(SECOND / 10, 100_000 * SECOND));
   }

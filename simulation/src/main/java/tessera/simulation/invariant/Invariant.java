@@ -27,7 +27,7 @@ public abstract class Invariant {
     }
   }
 
-  /** Thrown from the timeline rather than from here, where the engine might catch it. */
+  /** Thrown from the event queue rather than from here, where the core might catch it. */
   @SuppressWarnings("AnnotateFormatMethod") // Not worth a dependency on the annotations.
   final void broken(String how, @Nullable Object... details) {
     Broken broken = new Broken(getClass().getSimpleName(), how.formatted(details));

@@ -31,7 +31,7 @@ public final class MergedExactlyOnce extends Invariant {
     }
   }
 
-  /** A job's sorted output, against one worked out without the engine. */
+  /** A job's sorted output, against one worked out without the core. */
   public void checkOutput(String job, List<String> lines, List<String> due) {
     if (!lines.equals(due)) {
       broken("%s: %s", job, Lines.difference(lines, due));

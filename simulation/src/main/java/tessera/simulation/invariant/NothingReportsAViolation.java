@@ -3,9 +3,7 @@ package tessera.simulation.invariant;
 import tessera.protocol.Event;
 import tessera.simulation.world.World;
 
-/**
- * The checks that stay on in production never fire: the engine's counts, and the ledger's reads.
- */
+/** The checks that stay on in production never fire: the core's counts, and the ledger's reads. */
 public final class NothingReportsAViolation extends Invariant {
   public NothingReportsAViolation(World world) {
     super(world);

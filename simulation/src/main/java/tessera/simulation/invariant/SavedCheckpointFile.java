@@ -10,8 +10,8 @@ import java.util.stream.Stream;
 import tessera.simulation.invariant.DurableCopies.Place;
 
 /**
- * A checkpoint file as a manifest describes it, judged without the engine's own arithmetic. If it
- * is striped, the first place has all of it, the last has the parity, and those between have the
+ * A checkpoint file as a manifest describes it, judged without the core's own arithmetic. If it is
+ * striped, the first place has all of it, the last has the parity, and those between have the
  * stripes.
  */
 record SavedCheckpointFile(List<Place> places, int cellBytes) {

@@ -36,7 +36,9 @@ final class BundledJobs {
     };
   }
 
-  /** Skewed links in a few uneven files, among pages whose ids are dense or spread over 64 bits. */
+  /**
+   * Skewed edges in a few uneven files, among vertices whose ids are dense or spread over 64 bits.
+   */
   private static Map<String, byte[]> links(String directory, SeededRandom random) {
     int pages = (int) random.span(3, 300);
     long stride = random.oneIn(2) ? 1 : Long.divideUnsigned(-1, pages);

@@ -116,7 +116,8 @@ public final class CountersWorkload implements Workload {
   }
 
   /**
-   * A job that refuses has stopped, and may be resumed. The referee judges whether it had reason.
+   * A job that refuses has stopped, and may be resumed. {@code FailureChecker} decides whether that
+   * was allowed.
    */
   private void call(SimulatedClient client, List<Operation> operations, Runnable then) {
     List<byte[]> requests =

@@ -13,7 +13,7 @@ import tessera.simulation.world.SeededRandom;
  * Java.
  */
 final class ReferenceModel {
-  /** The witness's tables: kept longs, longs of one round, vectors and objects. */
+  /** The job's tables: kept longs, longs of one round, vectors and objects. */
   static final List<String> TABLES = List.of("kept", "fresh", "vectors", "objects");
 
   private static final int FRESH = 1;
@@ -33,8 +33,7 @@ final class ReferenceModel {
 
   ReferenceModel(SeededRandom random, int partitions) {
     this.partitions = partitions;
-    // Long vectors fill batches and windows, and make a checkpoint file of many appends. They are
-    // costly.
+    // Long vectors fill batches and windows, and make files of many appends. They are costly.
     boolean bulky = random.oneIn(25);
     rounds = random.between(5, bulky ? 6 : 14);
     keys = bulky ? 24 : (int) random.span(2, 300);

@@ -57,7 +57,7 @@ public interface Workload {
             partitions));
   }
 
-  /** Any number, fewer than the workers included; or 0, which leaves it to the engine. */
+  /** Any number, fewer than the workers included; or 0, which leaves it to the core. */
   static int anyPartitions(Cluster cluster) {
     SeededRandom random = cluster.world().random();
     return random.oneIn(4) ? 0 : random.between(1, 3 * cluster.shape().workers());

@@ -160,7 +160,9 @@ public final class Disk {
     return Optional.ofNullable(entries.get(location)).map(Content::toByteArray);
   }
 
-  /** A file that has just been committed, less any corruption that struck while it was written. */
+  /**
+   * A file that has just been committed, less any corruption that occurred while it was written.
+   */
   public Optional<byte[]> readAsWritten(String location) {
     return Optional.ofNullable(entries.get(location))
         .map(file -> file.asWritten)

@@ -9,7 +9,7 @@ public final class EventQueue {
   public static final long MILLISECOND = 1_000_000;
   public static final long SECOND = 1_000_000_000;
 
-  /** Far more than any run takes: an engine that gets here is spinning. */
+  /** Far more than any run takes: a cluster that gets here is spinning. */
   private static final long MOST_ACTIONS = 200_000_000;
 
   private final PriorityQueue<Due> queue = new PriorityQueue<>();

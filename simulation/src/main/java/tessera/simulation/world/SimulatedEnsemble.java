@@ -15,7 +15,7 @@ import tessera.core.spi.MetadataStore;
 /**
  * Stands in for ZooKeeper: it holds the metadata store, elects leaders and fences their writes. A
  * leader whose session ends hears of it late, and its writes go on landing until a successor has
- * read the record.
+ * read the store.
  */
 public final class SimulatedEnsemble {
   private static final long TICK = 250 * EventQueue.MILLISECOND;

@@ -11,7 +11,9 @@ import tessera.core.spi.FileStore;
 import tessera.protocol.spi.MachineCounters;
 import tessera.protocol.spi.Scheduler;
 
-/** One process, from its start to its death: its loop, its tasks and its other ports. */
+/**
+ * One process, from its start to its death: its event loop, its tasks, its network and its files.
+ */
 public final class SimulatedProcess implements Scheduler {
   /** Files here are tiny, so each operation stands for one of a real size. */
   private static final long BYTES_AN_OPERATION = 512 << 10;

@@ -97,7 +97,7 @@ class WireFuzzTest {
 
   @MethodSource("values")
   @FuzzTest(maxDuration = "1m")
-  void aRecordedValueIsRefusedOrMakesTheRoundTrip(byte[] bytes) {
+  void metadataValueIsRefusedOrMakesTheRoundTrip(byte[] bytes) {
     if (bytes == null) {
       return;
     }

@@ -20,7 +20,7 @@ import javax.tools.SimpleJavaFileObject;
 import javax.tools.ToolProvider;
 
 /**
- * A change to a copy of one of the project's source files, so that the engine itself carries no
+ * A change to a copy of one of the project's source files, so that the core itself carries no
  * switches for its own sabotage.
  *
  * @param file under the package {@code tessera}, without {@code .java}

@@ -54,13 +54,13 @@ class PlantedBugsTest {
               "arrived.clear();",
               "CrashesLeaveResultsIdentical"),
           new PlantedBug(
-              "an inlet that expects the steps that took another grid",
+              "an input channel that expects the steps that took another grid",
               "core/shuffle/InputChannel",
               "underWay = true; step = number;",
               "underWay = true;",
               "NothingReportsAViolation"),
           new PlantedBug(
-              "a poll that counts only the last vote",
+              "a vote that counts only the last vote",
               "core/worker/epoch/QuietRoundVote",
               "anySent |= sent;",
               "anySent = sent;",
@@ -72,7 +72,7 @@ class PlantedBugsTest {
               "return frozen.find(key) != LogIndex.ABSENT || updates.find(key) >= 0;",
               "ReadsSeeTheLastBarrier"),
           new PlantedBug(
-              "a record before the fsync",
+              "a checkpoint recorded before the fsync",
               "core/checkpoint/Upload",
               "unanswered.incrementAndGet();",
               "unanswered.incrementAndGet(); durable = last;",
@@ -96,7 +96,7 @@ class PlantedBugsTest {
               "slot.index, striped, List.of())",
               "SavedMeansDurable"),
           new PlantedBug(
-              "old checkpoint files removed before the new record is written",
+              "old checkpoint files removed before the new manifest is written",
               "core/coordinator/checkpoint/CheckpointCoordinator",
               "Stream.of(recorded.stream(), recording.stream(),",
               "Stream.of(recording.isEmpty() ? recorded.stream() : recording.stream(),",
@@ -160,7 +160,7 @@ class PlantedBugsTest {
               "",
               "DrainedMeansUnneeded"),
           new PlantedBug(
-              "a restore that skips a table of pages",
+              "a restore that skips a dense table",
               "core/table/dense/DensePartition",
               "DenseChain.read(segment, frozen, changed, lifetime);",
               "",

@@ -51,7 +51,7 @@ class WorldTest {
   }
 
   @Test
-  void aKilledProcessIsHeardToCloseButAVanishedMachineIsNot() {
+  void killClosesConnectionsButPowerLossLeavesThemSilent() {
     connect();
     one.machine().kill();
     world.eventQueue().runFor(SECOND);
@@ -105,7 +105,7 @@ class WorldTest {
   }
 
   @Test
-  void aDeposedLeaderThatDoesNotKnowItRecordsNothing() {
+  void deposedLeaderCannotWriteMetadata() {
     SimulatedEnsemble ensemble = new SimulatedEnsemble(world, SECOND);
     List<MetadataStore> terms = new ArrayList<>();
     ensemble.stand(one, terms::add, () -> heard.add(-1));

@@ -31,7 +31,7 @@ public final class Assignment {
   /**
    * The owners for a job's next epoch.
    *
-   * @param members in the order of their seats
+   * @param members in rank order
    * @param moving whether the last epoch ended by choice, so that newcomers may take a full share
    */
   public static Owners of(
@@ -40,7 +40,7 @@ public final class Assignment {
       return first(members, metadata.spec().partitions());
     }
     Owners before = metadata.owners.get().get();
-    // Before anything is loaded, nothing is lost by dealing the partitions out afresh.
+    // Before anything is loaded, the partitions can be assigned afresh at no cost.
     return metadata.inputs.get().isEmpty()
         ? first(members, metadata.spec().partitions())
         : next(

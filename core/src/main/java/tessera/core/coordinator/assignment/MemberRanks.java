@@ -9,17 +9,17 @@ import java.util.Set;
 import tessera.protocol.Member;
 
 /**
- * The order of an epoch's members, which decides their neighbours in the grid and the tree. Workers
- * keep their seats from epoch to epoch and from job to job: new paths cost handshakes, and on a
- * large cluster some do not work. Lives on the loop.
+ * Gives each member of an epoch its rank, which determines its neighbours in the grid and the
+ * command tree. Workers keep their ranks across epochs and jobs where possible: new connections
+ * cost handshakes, and on a large cluster some fail. Runs on the event loop.
  */
 public final class MemberRanks {
   private List<Member> latest = List.of();
 
   /**
-   * Orders the members so that as many as can keep their numbers.
+   * Orders the members so that as many as possible keep their ranks.
    *
-   * @param own the job's last members; a new job takes the seats that were last used by any
+   * @param own the job's last members; a new job starts from the ranks that any job used last
    */
   public List<Member> rank(List<Member> members, Optional<List<Member>> own) {
     List<Member> before = own.orElse(latest);

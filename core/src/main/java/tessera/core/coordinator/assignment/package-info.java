@@ -1,5 +1,5 @@
 /**
- * Who gets what in a job's next epoch: a seat in the grid, partitions, and a share of the writing.
- * A poor choice here costs time and never an answer.
+ * Assigns ranks and partitions to the workers of a job's next epoch. A poor choice here costs time,
+ * but cannot change a result.
  */
 package tessera.core.coordinator.assignment;

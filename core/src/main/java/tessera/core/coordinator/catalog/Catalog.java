@@ -24,8 +24,8 @@ import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
 
 /**
- * The cluster's published tables, as one leader holds them. Lives on the loop. Each version goes
- * through these states, and each arrow but the first is one fenced write:
+ * The cluster's published tables, as one leader holds them. Runs on the event loop. Each version
+ * goes through these states, and each arrow but the first is one fenced write:
  *
  * <pre>
  * (none) --a job begins to write it--> staged --the job ends--> latest --replaced or dropped--> retired
@@ -105,8 +105,8 @@ public final class Catalog {
   }
 
   /**
-   * Adds to a write the publication of a draft, and returns the new version. {@code afterWrite} is
-   * given what to run once that write is durable.
+   * Adds the publication of a staged version to a write, and returns the new version. {@code
+   * afterWrite} is given what to run once that write is durable.
    */
   public TableInfo publish(
       StagedVersion stagedVersion, Term.Changes changes, List<Runnable> afterWrite) {

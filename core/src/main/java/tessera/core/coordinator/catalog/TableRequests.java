@@ -20,7 +20,7 @@ import tessera.protocol.spi.Scheduler;
 
 /**
  * Answers requests about published tables. Clients may connect only to controllers, so the leader
- * reads from the workers for them. Lives on the loop.
+ * reads from the workers for them. Runs on the event loop.
  *
  * <p>A read that names its version is right whoever answers it. That a version is the latest is
  * true only if this controller still leads, so such a reply waits for a write to the metadata store

@@ -22,7 +22,8 @@ import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
 
 /**
- * One version in the {@link Catalog}: where its shards are, and their repair. Lives on the loop.
+ * One version in the {@link Catalog}: where its shards are, and their repair. Runs on the event
+ * loop.
  */
 final class TableVersion {
   private static final String CONTENTS = "table-contents-";
@@ -37,8 +38,8 @@ final class TableVersion {
   private final Rereplication rereplication;
 
   /**
-   * The recorded manifest, and then those that are being written. Workers keep the checkpoint files
-   * of all.
+   * The recorded manifest, and then those that are being written. Workers keep the files of all of
+   * them.
    */
   private final Deque<Manifest> manifests = new ArrayDeque<>();
 

@@ -20,19 +20,19 @@ import tessera.protocol.Member;
 import tessera.protocol.Plan;
 
 /**
- * Chooses the segments of lasting chains that one epoch's checkpoints write again, so that the
- * checkpoint files they lie in can go. There are two reasons to want a checkpoint file gone:
+ * Chooses segments of lasting chains for checkpoints to rewrite, so that the old files which hold
+ * them can be deleted. A file is worth deleting for either of two reasons:
  *
  * <ul>
  *   <li>It is <em>inherited</em> from an earlier epoch, so its holders may have lost their copies.
- *   <li>It is <em>wasteful</em>: many chains share a checkpoint file, and one segment keeps all of
- *       it.
+ *   <li>It is <em>wasteful</em>: many chains share a file, and one live segment keeps all of it on
+ *       disk.
  * </ul>
  *
- * <p>Clients wait for each checkpoint of a job that serves, so there the work is spread over many.
+ * <p>Clients wait for each checkpoint of a serving job, so there the work is spread over many.
  */
 public final class ChainCompaction {
-  /** What a worker writes again in one such checkpoint, but for the end of its last segment. */
+  /** About how much a worker rewrites in one checkpoint of a serving job. */
   private static final long PACE_BYTES = 3 << 20;
 
   /** Dead bytes may be this fraction of the live ones, and a few checkpoints' worth besides. */
@@ -81,8 +81,7 @@ public final class ChainCompaction {
     long[] spent = new long[members.size()];
     for (CheckpointFile checkpointFile :
         Stream.concat(inherited, wasteful(base, uses)).distinct().toList()) {
-      // No checkpoint is recorded with a checkpoint file that was given fewer copies than it could
-      // have now.
+      // A file with fewer copies than are now possible is rewritten at once.
       boolean urgent =
           ownDisks && checkpointFile.holders().size() < Math.min(ReplicaSet.COPIES, members.size());
       for (Use use : uses.getOrDefault(checkpointFile.name(), List.of())) {
@@ -101,9 +100,8 @@ public final class ChainCompaction {
   }
 
   /**
-   * Enough checkpoint files to bring the waste within its bound, best first. Age counts, as in a
-   * log-structured file system: what is left of a young checkpoint file will soon be dropped
-   * anyway.
+   * Enough files to bring the waste within its bound, best first. Older files are preferred, as in
+   * a log-structured file system: the live data in a young file will soon be dropped anyway.
    */
   private Stream<CheckpointFile> wasteful(Manifest base, Map<CheckpointFileName, List<Use>> uses) {
     record Waste(CheckpointFile checkpointFile, long dead, double worth) {}
@@ -127,10 +125,7 @@ public final class ChainCompaction {
     return wastes.subList(0, needed).stream().map(Waste::checkpointFile);
   }
 
-  /**
-   * The segments in each checkpoint file that only lasting chains use. No other checkpoint file can
-   * be made to go.
-   */
+  /** The segments of each file that only lasting chains use. No other file can be freed. */
   private static Map<CheckpointFileName, List<Use>> uses(Manifest base) {
     Map<CheckpointFileName, List<Use>> uses = new HashMap<>();
     Set<CheckpointFileName> fixed = new HashSet<>();

@@ -20,15 +20,30 @@ import tessera.protocol.JobSpec;
 import tessera.protocol.Wire;
 
 /**
- * One job's checkpoints, as the leader sees them. One is in flight at a time. Lives on the loop.
+ * The checkpoint protocol: the leader's state for one job. At most one checkpoint is in flight.
+ * Runs on the event loop.
  *
  * <pre>
- * idle --begin--> saving --every copy durable--> recording --record written--> idle
- *                   `--epoch ends--> idle
+ * idle --begin--> saving --every replica is durable--> recording --the manifest is written--> idle
+ *                   `--the epoch ends--> idle
  * </pre>
  *
- * <p>Recording outlasts an epoch, because a write cannot be taken back. No epoch starts meanwhile,
- * so a recovery never restores one checkpoint while another replaces it.
+ * <ol>
+ *   <li>{@link #begin}: at a barrier, {@code CheckpointScheduler} sends {@code Save} down the
+ *       command tree. No message is in flight at a barrier, so the frozen tables are a consistent
+ *       cut.
+ *   <li>Each worker pins a snapshot of its partitions, and rounds continue. Its {@link
+ *       tessera.core.checkpoint.CheckpointParticipant} writes the snapshots as one file to several
+ *       disks. {@code Saved} reports are combined on their way up the tree.
+ *   <li>{@link #saved}: the reports give the next {@link Manifest}, which also holds the program's
+ *       history. One fenced write puts it in the metadata store. That write is the commit point.
+ *   <li>{@link #written}: only now are clients told. The next directives let workers delete older
+ *       files, except those that {@link #neededFrom} lists.
+ * </ol>
+ *
+ * <p>Recording can outlast an epoch, because a write cannot be withdrawn. No epoch starts
+ * meanwhile, so a recovery never restores one checkpoint while another replaces it. {@code
+ * faults/model/checkpoint.pml} checks these rules.
  */
 public final class CheckpointCoordinator {
   private static final long LEAST_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
@@ -38,8 +53,8 @@ public final class CheckpointCoordinator {
   private static final int USUAL_FACTOR = 25;
 
   /**
-   * What that starts from after a recovery, to double with each checkpoint. Otherwise faults that
-   * came more often than the usual interval would take back every round, for ever.
+   * The factor just after a recovery; it doubles with each checkpoint. Otherwise a job whose faults
+   * came more often than the usual interval would never make progress.
    */
   private static final int FACTOR_AFTER_RECOVERY = 2;
 
@@ -86,7 +101,7 @@ public final class CheckpointCoordinator {
     return saving.isEmpty() && recording.isEmpty();
   }
 
-  /** Gives up what was being saved: nothing from before {@code stamp} will now be recorded. */
+  /** Abandons the checkpoint in flight: nothing from before {@code stamp} will now be recorded. */
   public void epochEnded(long stamp) {
     saving = Optional.empty();
     base = Manifest.EMPTY;
@@ -156,7 +171,7 @@ public final class CheckpointCoordinator {
     return base;
   }
 
-  /** The metadata store is written: returns how long it has been since the barrier. */
+  /** The manifest is in the metadata store. Returns the time since the barrier. */
   public long written(long nowNanos) {
     recorded = Optional.of(recording.remove());
     settled = Math.max(settled, recorded.orElseThrow().id() + 1);
@@ -166,7 +181,7 @@ public final class CheckpointCoordinator {
     return lastTookNanos;
   }
 
-  /** Some checkpoint files have durable copies elsewhere: returns the manifest to record. */
+  /** Re-replication has copied some files. Returns the manifest to record. */
   public Manifest relocate(List<Manifest.Relocation> relocations) {
     Manifest latest = recording.isEmpty() ? recorded.orElseThrow() : recording.getLast();
     recording.add(latest.relocated(relocations));
@@ -182,7 +197,7 @@ public final class CheckpointCoordinator {
   }
 
   /**
-   * Lets unlisted checkpoint files from before the stamp go, but for those of the checkpoint in
+   * Lets workers delete unlisted files older than the stamp, except those of the checkpoint in
    * flight.
    */
   public void settle(long stamp) {
@@ -195,9 +210,7 @@ public final class CheckpointCoordinator {
     needed = null;
   }
 
-  /**
-   * Checkpoint files of checkpoints before this one can go, unless {@link #neededFrom} lists them.
-   */
+  /** Files of checkpoints before this one may be deleted, unless {@link #neededFrom} lists them. */
   public long settled() {
     return settled;
   }

@@ -30,20 +30,20 @@ import tessera.protocol.Message.ReplicaTask;
 import tessera.protocol.Wire;
 
 /**
- * Keeps the checkpoint files of one manifest fully replicated, and off workers that are being
- * drained. It needs only the leader and the workers' {@link Replicator}s, and none of a job's code.
- * As in HDFS, tasks go out with the answers to heartbeats, and results come back with heartbeats.
- * Lives on the leader's loop.
+ * The re-replication protocol. It keeps the files of one manifest fully replicated, and moves them
+ * off workers that are being drained. It involves only the leader and the workers' {@link
+ * Replicator}s, and runs no job code. As in HDFS, tasks go out with the replies to heartbeats, and
+ * results come back with heartbeats. Runs on the event loop. Each file goes through these states:
  *
  * <pre>
  * sound --a holder is absent, damaged or drained--> copying --all copies durable--> recorded
  *   ^------------a target fails, restarts or takes too long---'
  * </pre>
  *
- * <p>A checkpoint file is copied under a <em>new name</em>, to all its new holders, and without its
- * dead segments. Workers remove files by a rule that must be safe however late it is applied ("of
- * the names before S, keep only these"), which would not hold if a worker could be given an old
- * name. The old checkpoint file is removed only once the metadata store no longer has it. {@code
+ * <p>A file is copied under a <em>new name</em>, to all its new holders, and without its dead
+ * segments. Workers remove files by a rule that must be safe however late it is applied ("of the
+ * names before S, keep only these"), which would not hold if a worker could be given an old name.
+ * The old file is deleted only once the recorded manifest no longer names it. {@code
  * faults/model/repair.pml} checks this.
  *
  * <p>A worker that restarts may have an empty, old or corrupt disk, so each process is asked to
@@ -65,7 +65,7 @@ public final class Rereplication {
 
   private static final int BYTES_PER_TICK = 100_000;
 
-  /** The saved data, as its owner presents it. */
+  /** The data to keep replicated: a job's checkpoint, or a version of a published table. */
   public interface Dataset {
     /** Names its directory on the workers. */
     long id();
@@ -87,10 +87,7 @@ public final class Rereplication {
       return 48 << 20;
     }
 
-    /**
-     * Records these checkpoint files in the place of their sources, and keeps both until that is
-     * done.
-     */
+    /** Records these files in place of their sources, and keeps both until that is done. */
     void relocate(List<Manifest.Relocation> relocations);
 
     /** Lets workers remove the copies that {@link #unfinishedOn} no longer lists. */
@@ -281,7 +278,7 @@ public final class Rereplication {
     }
   }
 
-  /** Starts copies, of the most endangered checkpoint files first, and then checks. */
+  /** Starts copies, first of the files that have fewest, and then verifications. */
   private void review(Manifest manifest) {
     Review review = new Review(manifest);
     Map<CheckpointFileName, Long> degraded = new HashMap<>();
@@ -443,8 +440,8 @@ public final class Rereplication {
 
     /**
      * On as many racks as possible. Present holders are preferred, since they copy from their own
-     * disks. Checkpoint files that shared their holders get the same new ones, so that few sets of
-     * three disks can destroy anything.
+     * disks. Files that shared their holders get the same new ones, so that few sets of three disks
+     * can destroy anything.
      */
     private List<Member> chooseTargets(
         CheckpointFile checkpointFile, List<Member> readers, int count) {

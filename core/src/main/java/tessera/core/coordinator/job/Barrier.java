@@ -26,8 +26,22 @@ import tessera.protocol.Status;
 import tessera.protocol.spi.Network.Connection;
 
 /**
- * The controller's end of one epoch. It talks to the root of the tree alone, so its work for a step
- * is the same for any number of workers. Lives on the loop.
+ * The barrier protocol, and the leader's end of it. The leader talks only to the root of the {@link
+ * CommandTree}, so its work for a step does not grow with the number of workers. Runs on the event
+ * loop.
+ *
+ * <pre>
+ * leader:  idle --run: Command to the root--> open --the root's Report--> idle
+ * worker:  idle --Command, passed on to its children--> sending --> receiving
+ *               --every message is merged--> finishing --its children's Reports--> idle, Report sent
+ * </pre>
+ *
+ * <p>{@link tessera.core.shuffle.StepShuffle} decides when a worker has received every message, by
+ * counting batches. Finishing a round commits the pending version of each partition. Each worker's
+ * {@code BarrierNode} then combines its report with its children's. So the root's report proves
+ * that every update of the step has been merged, and the next command is sent only after it.
+ *
+ * <p>There is no timeout here. If a worker dies, the step stays open until {@link Epoch} ends.
  */
 public final class Barrier {
   private final Scope scope;
@@ -118,7 +132,7 @@ public final class Barrier {
   }
 
   /**
-   * Who has not done their part of the open step; of those, only the ones that hold up the rest.
+   * The workers that have not finished the open step. Those that only wait for others are left out.
    */
   public List<Status.Waiting> waitingFor(Function<Member, Optional<Message.JobProgress>> progress) {
     if (open == null) {

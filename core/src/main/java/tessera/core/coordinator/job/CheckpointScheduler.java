@@ -22,8 +22,9 @@ import tessera.protocol.Event.Field;
 import tessera.protocol.Member;
 
 /**
- * Decides when one job takes a checkpoint, records it, and only then says so: to watchers, to the
- * clients whose calls it covers, and to the disks that hold older ones. Lives on the loop.
+ * Drives one job's {@link CheckpointCoordinator}: decides when to checkpoint, and writes the
+ * manifest to the metadata store. Only after that write does it emit the event, answer the calls
+ * that the checkpoint covers, and let older files be deleted. Runs on the event loop.
  */
 final class CheckpointScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointScheduler.class);
@@ -35,12 +36,12 @@ final class CheckpointScheduler {
   private final Runnable onRecorded;
   private final Scope sweeps;
 
-  /** Whom the latest epoch to be restored tells to save, and what they are to write again. */
+  /** The workers of the latest restored epoch, and the choice of segments for them to rewrite. */
   private record Participants(Barrier barrier, ChainCompaction compaction) {}
 
   private Optional<Participants> participants = Optional.empty();
 
-  /** Where the tables stand, if no round is changing them. */
+  /** The barrier that the tables are at; null while a round is changing them. */
   private @Nullable ConsistentCut currentCut;
 
   /** Whether a checkpoint would add something to the last one that was begun. */
@@ -117,10 +118,7 @@ final class CheckpointScheduler {
     consider(false);
   }
 
-  /**
-   * Goes on writing an earlier epoch's checkpoint files again, even if nothing else calls for
-   * checkpoints.
-   */
+  /** Keeps taking checkpoints until all files of earlier epochs have been rewritten. */
   void continueCompaction() {
     if (checkpoints.isIdle()
         && participants.orElseThrow().compaction.unfinished(checkpoints.base())) {
@@ -129,7 +127,7 @@ final class CheckpointScheduler {
     }
   }
 
-  /** Whether the tables are at rest and exactly as recorded, so that an epoch can end for free. */
+  /** Whether the tables equal the recorded checkpoint, so that ending the epoch loses no work. */
   boolean isAllSaved() {
     return currentCut != null && !unsaved && checkpoints.isIdle();
   }
@@ -171,9 +169,7 @@ final class CheckpointScheduler {
     currentCut = null;
   }
 
-  /**
-   * Records that some checkpoint files are elsewhere. The old ones go only once that is written.
-   */
+  /** Records the result of re-replication. The old files are deleted only once that is written. */
   void relocate(List<Manifest.Relocation> relocations) {
     Term.Changes changes = new Term.Changes();
     metadata.checkpoint.set(checkpoints.relocate(relocations), changes);

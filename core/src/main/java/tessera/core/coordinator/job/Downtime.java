@@ -7,7 +7,10 @@ import tessera.core.metadata.JobMetadata;
 import tessera.protocol.Event.Field;
 import tessera.protocol.spi.Scheduler;
 
-/** Why a job that has run before is not running now, and since when. Lives on the loop. */
+/**
+ * Tracks why and for how long a job is interrupted, and reports that in its events. Runs on the
+ * event loop.
+ */
 final class Downtime {
   /** A move loses nothing, and a fault may. */
   private record Interruption(String cause, boolean fault, long sinceNanos) {}
@@ -29,7 +32,7 @@ final class Downtime {
     return interruption != null && !interruption.fault;
   }
 
-  /** A fault has ended an epoch. The first fault's cause stands. */
+  /** A fault has ended an epoch. Of several faults, the first is reported as the cause. */
   void faulted(String cause) {
     metadata.events.add("fault", Field.of("cause", cause));
     if (interruption == null || isMove()) {
@@ -44,13 +47,13 @@ final class Downtime {
     }
   }
 
-  /** Puts all of the time down to this fault, whatever began it. */
+  /** Attributes the whole interruption to this fault, whatever began it. */
   void blame(String cause) {
     long sinceNanos = interruption == null ? scheduler.nowNanos() : interruption.sinceNanos;
     interruption = new Interruption(cause, true, sinceNanos);
   }
 
-  /** Rounds can go on. Tells the job's watchers how long they could not. */
+  /** Rounds can run again. Emits an event with the length of the interruption. */
   void ended(String slowestWorker) {
     if (interruption != null) {
       metadata.events.add(

@@ -17,9 +17,9 @@ import tessera.protocol.Request;
 import tessera.protocol.Wire;
 
 /**
- * One epoch's driver, as the leader sees it. It runs the steps that the driver asks for, tells the
- * epoch how far the script has come, and knows where the job is should a process end. Lives on the
- * loop.
+ * The leader's end of the pipe to one epoch's driver. It runs the steps that the driver requests,
+ * reports the driver's progress to the {@link Epoch}, and tracks the current round and kernel for
+ * error messages. Runs on the event loop.
  */
 final class DriverProxy implements Launcher.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(DriverProxy.class);
@@ -30,7 +30,7 @@ final class DriverProxy implements Launcher.Listener {
   private static final long WORTH_SHOWING_NANOS = 1_000_000_000;
   private static final long WORTH_LOGGING_NANOS = 100_000_000;
 
-  /** What the epoch hears. Never called after {@link #close}. */
+  /** Callbacks to the epoch. Never called after {@link #close}. */
   interface Listener extends DriverEpoch.Progress {
     /** A round is about to change the tables, and waits until it is allowed to. */
     void leavingBarrier(CompletableFuture<Boolean> allowed);

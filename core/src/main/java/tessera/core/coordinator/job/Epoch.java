@@ -38,7 +38,7 @@ import tessera.protocol.spi.Network.Connection;
 /**
  * One epoch of a job, on the leader. It has a driver run the {@link DriverEpoch}, and watches for a
  * reason to end: at once if a member is dead or out of reach, and at a saved barrier if the members
- * could merely be better chosen ({@link Rebalancing}). Lives on the loop.
+ * could merely be better chosen ({@link Rebalancing}). Runs on the event loop.
  */
 final class Epoch {
   /** How an epoch ends, or gets under way. */
@@ -135,12 +135,15 @@ final class Epoch {
     if (deaths.isPresent()) {
       outcome.broken(deaths.get());
     } else if (!reportExit() && plan.members().stream().noneMatch(allocation::isSilent)) {
-      // A silent executor is its worker's to judge. It must not pass for a bad path or machine.
+      // A silent executor is left to its worker. It must not be mistaken for a bad path.
       brokenPaths().ifPresentOrElse(outcome::broken, rebalancing::tick);
     }
   }
 
-  /** Of the executors that have ended, reports the one that says most. Returns whether any has. */
+  /**
+   * Of the executors that have ended, reports the one with the most specific cause. Returns whether
+   * any has.
+   */
   private boolean reportExit() {
     record Ended(String worker, ProcessExit exit) {}
     Optional<Ended> worst =
@@ -170,7 +173,10 @@ final class Epoch {
     return gone.isEmpty() ? Optional.empty() : Optional.of(names(gone) + " stopped answering");
   }
 
-  /** Those to blame are alive, so they must be suspended, or the next epoch would have them too. */
+  /**
+   * The workers at fault are alive, so they must be suspended, or the next epoch would have them
+   * too.
+   */
   private Optional<String> brokenPaths() {
     List<Member> culprits = paths.tick(barrier.unreachable());
     String reason = "could not be reached by all its peers";
@@ -283,7 +289,7 @@ final class Epoch {
         cluster.shuffleSettings().windowBytes(workers));
   }
 
-  /** The leader's side of the script, in the order in which it is called. */
+  /** Handles the driver's progress reports. The methods are in the order of their calls. */
   private final class Progress implements DriverProxy.Listener {
     @Override
     public void loaded(List<InputTable.Loaded> inputs) {

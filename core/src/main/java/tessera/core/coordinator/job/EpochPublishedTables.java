@@ -15,7 +15,9 @@ import tessera.protocol.EpochMessage;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
 
-/** The published tables that one epoch reads, and the one that it writes. Lives on the loop. */
+/**
+ * The published tables that one epoch reads, and the one that it writes. Runs on the event loop.
+ */
 final class EpochPublishedTables {
   private final LeaderContext cluster;
   private final JobMetadata metadata;

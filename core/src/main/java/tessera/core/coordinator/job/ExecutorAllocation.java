@@ -12,7 +12,7 @@ import tessera.protocol.ProcessExit;
 import tessera.protocol.Processes;
 
 /**
- * One job's executors, as the leader asks for them and as heartbeats report them. Lives on the
+ * One job's executors, as the leader asks for them and as heartbeats report them. Runs on the event
  * loop.
  *
  * <p>A new job asks for none until its memory is free on every worker that is large enough, so a
@@ -136,7 +136,10 @@ final class ExecutorAllocation {
     return workers.stream().filter(worker -> executorOn(worker).isPresent()).toList();
   }
 
-  /** One that was reported before the worker heard this request may have been released since. */
+  /**
+   * An executor that was reported before the worker heard this request may have been released
+   * since.
+   */
   Optional<Plan.Executor> executorOn(Member worker) {
     return reportOf(worker)
         .filter(_ -> failureDetector.processes(worker).followed() > request.since())

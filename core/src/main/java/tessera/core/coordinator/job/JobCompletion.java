@@ -22,8 +22,9 @@ import tessera.protocol.JobState;
 import tessera.protocol.TableInfo;
 
 /**
- * The end of a job: publishing its output, recording how it stopped, and removing what it leaves
- * behind. Lives on the loop.
+ * Ends a job: commits its output and its published table, records its final state, and deletes its
+ * temporary files. {@link OutputDirectory} describes the output commit protocol. Runs on the event
+ * loop.
  */
 final class JobCompletion {
   private static final Logger LOG = LoggerFactory.getLogger(JobCompletion.class);
@@ -67,7 +68,10 @@ final class JobCompletion {
     cluster.term().write(metadata.events.flush(changes), () -> afterWrite.forEach(Runnable::run));
   }
 
-  /** Records the end. Nobody is told of it before it is recorded and the files are tidy. */
+  /**
+   * Records the end. Nobody is told of it before it is recorded and the temporary files are
+   * deleted.
+   */
   void stop(JobState state, Optional<Failure> failure) {
     stop(state, failure, new Term.Changes(), new ArrayList<>());
   }
@@ -82,7 +86,7 @@ final class JobCompletion {
     metadata.ending.set(new JobMetadata.Ending(state, failure), changes);
     List<String> directories = new ArrayList<>();
     if (state == JobState.CANCELLED) {
-      // First, or a deposed leader could put the mark beside whichever parts were still there.
+      // First, or a deposed leader could put _SUCCESS beside an incomplete set of parts.
       metadata.publication.get().map(output()::stagedSuccessFile).ifPresent(directories::add);
     }
     boolean resumable = state == JobState.FAILED;

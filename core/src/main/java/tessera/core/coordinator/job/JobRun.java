@@ -30,7 +30,7 @@ import tessera.protocol.spi.Network.Connection;
 
 /**
  * One job on the leader, from when it is submitted, resumed or inherited until it stops. This is
- * what clients and workers see of it. Lives on the loop.
+ * what clients and workers see of it. Runs on the event loop.
  *
  * <pre>
  * under way --the program returns--> publishing --> stopping --recorded and tidy--> stopped
@@ -54,7 +54,7 @@ public final class JobRun {
   /** The job's ending, but only once the metadata store is known to have it. */
   private Optional<JobMetadata.Ending> ended;
 
-  /** The cause is why the job is not running already, should it have run before. */
+  /** The cause says what interrupted the job, if it has run before. */
   public JobRun(LeaderContext cluster, JobMetadata metadata, String cause) {
     this.cluster = cluster;
     this.metadata = metadata;
@@ -82,7 +82,7 @@ public final class JobRun {
         recovery::failed);
   }
 
-  /** Looks after the job's checkpoint in every state from which the job may run again. */
+  /** Keeps the job's checkpoint replicated in every state from which the job may run again. */
   public Rereplication rereplication() {
     return rereplication;
   }

@@ -14,8 +14,9 @@ import tessera.protocol.Event.Field;
 import tessera.protocol.Failure;
 
 /**
- * What a job does when part of its checkpoint is out of reach: one that has acknowledged outside
- * updates waits for as long as it takes, and any other soon recomputes. Lives on the loop.
+ * Decides what a job does when part of its checkpoint is unreachable. A job that has acknowledged
+ * outside updates waits indefinitely. Any other soon recomputes from its input. Runs on the event
+ * loop.
  */
 final class MissingCheckpointFiles {
   private static final Logger LOG = LoggerFactory.getLogger(MissingCheckpointFiles.class);
@@ -40,7 +41,7 @@ final class MissingCheckpointFiles {
     this.downtime = downtime;
   }
 
-  /** How a job that serves stops when a checkpoint file is lost for good. */
+  /** How a serving job stops when a checkpoint file is lost for good. */
   static Failure irreplaceable(String why) {
     String message =
         "the checkpoint cannot be restored, because "
@@ -49,7 +50,7 @@ final class MissingCheckpointFiles {
     return new Failure(Failure.Kind.ERROR, message, "");
   }
 
-  /** Tells the job's watchers of the copies that were passed over. */
+  /** Emits an event for each missing or corrupt copy that the restore skipped. */
   void noteBadCopies(RestoreCoordinator.Result result) {
     for (RestoreCoordinator.BadCopy copy : result.bad()) {
       metadata.events.add(
@@ -103,7 +104,7 @@ final class MissingCheckpointFiles {
     cluster.term().write(metadata.events.flush(changes), checkpoints::erased);
   }
 
-  /** The tables are restored, so a later loss gets the full patience again. */
+  /** The tables are restored, so a later loss is waited for in full again. */
   void found() {
     missedSinceTick = -1;
   }

@@ -21,7 +21,7 @@ import tessera.protocol.Status;
 
 /**
  * Ends a working epoch when its members could be better chosen: one is slow or drained, or others
- * have joined. Lives on the loop.
+ * have joined. Runs on the event loop.
  *
  * <pre>
  * setting up --restored--> watching --a reason--> moving --all is saved--> the epoch ends
@@ -178,8 +178,8 @@ final class Rebalancing {
   }
 
   /**
-   * The drained worker's own disk may be the one. A job that serves need not save before it moves:
-   * it has acknowledged nothing that is unsaved, and handles those calls again.
+   * The drained worker's own disk may be the one. A serving job need not save before it moves: it
+   * has acknowledged nothing that is unsaved, and handles those calls again.
    */
   private boolean isDrainBlockedByAFailingDisk(long waitedTicks) {
     return metadata.job().serves()

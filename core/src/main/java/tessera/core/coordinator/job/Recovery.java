@@ -20,8 +20,8 @@ import tessera.protocol.ProcessExit;
 import tessera.protocol.Processes;
 
 /**
- * Keeps a job going: whenever its epoch ends early, begins another from the recorded checkpoint.
- * Lives on the loop.
+ * The recovery protocol: whenever a job's epoch ends early, this begins another from the recorded
+ * checkpoint. Runs on the event loop.
  *
  * <pre>
  * between epochs --ready--> setting up --restored--> running --the program returns--> over
@@ -34,7 +34,10 @@ import tessera.protocol.Processes;
  * another fault, and a new leader simply starts between epochs.
  *
  * <p>A fault goes through {@link #broken}, {@link #advance}, {@link #begin} and {@link #restored},
- * which stand in that order.
+ * which appear below in that order. Each epoch has a higher stamp than the last, and workers drop
+ * all messages of lower ones, so a worker that was wrongly taken for dead can do no harm. {@link
+ * tessera.core.driver.DriverEpoch} does the setting up: it reloads lost input, restores the
+ * checkpoint, and replays the program's history.
  */
 final class Recovery implements Epoch.Outcome {
   /** Why there will be no further epoch. */
@@ -73,7 +76,7 @@ final class Recovery implements Epoch.Outcome {
   private long lastEpochsRound;
   private long notBeforeTick;
 
-  /** The cause is why the job is not running already, should it have run before. */
+  /** The cause says what interrupted the job, if it has run before. */
   Recovery(
       LeaderContext cluster, JobMetadata metadata, Calls calls, String cause, Outcome outcome) {
     this.cluster = cluster;

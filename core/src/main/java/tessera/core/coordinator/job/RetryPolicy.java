@@ -5,9 +5,9 @@ import tessera.protocol.ProcessExit;
 import tessera.protocol.ProcessExit.Cause;
 
 /**
- * Whether a job runs again after its driver or one of its executors has ended. One that exited or
- * ran out of memory would do so again. A crash may be the machine's fault and a kill somebody
- * else's, so those fail the job only if it gets no further between several of them.
+ * Whether a job runs again after its driver or one of its executors has ended. A process that
+ * called exit or ran out of memory would do so again. A crash or a kill may have an outside cause,
+ * so those fail the job only if several happen with no progress in between.
  */
 public final class RetryPolicy {
   private static final int MOST_CRASHES = 3;
@@ -18,7 +18,7 @@ public final class RetryPolicy {
   private int crashes;
   private int kills;
 
-  /** A job that serves may be idle for days, so no number of kills fails it. */
+  /** A serving job may be idle for days, so no number of kills fails it. */
   public RetryPolicy(boolean serves) {
     this.serves = serves;
   }

@@ -13,7 +13,7 @@ import tessera.protocol.Wire;
 /**
  * Removes the directories that stopped jobs leave in shared storage. They are listed in the
  * metadata store until they are gone, so neither a change of leader nor a store that is down leaves
- * them there for good. Lives on the loop.
+ * them there for good. Runs on the event loop.
  */
 public final class StorageCleanup {
   private static final Logger LOG = LoggerFactory.getLogger(StorageCleanup.class);

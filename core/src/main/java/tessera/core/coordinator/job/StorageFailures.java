@@ -9,8 +9,8 @@ import tessera.protocol.Failure;
 import tessera.protocol.Member;
 
 /**
- * What a job does when it cannot use its storage: it tries again in another epoch, a few times and
- * after ever longer pauses. Lives on the loop.
+ * Retries a job whose storage fails: in a new epoch, a few times, with exponential backoff. Runs on
+ * the event loop.
  *
  * <p>On a large cluster it may be some workers' paths that are broken, and not the store. So the
  * epoch goes on for a moment after the first failure, to hear of the others, and all those workers

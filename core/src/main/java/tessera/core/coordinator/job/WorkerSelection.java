@@ -14,7 +14,7 @@ import tessera.protocol.Member;
 
 /**
  * Which of the eligible workers one job should run on: all but the slow ones that it can spare.
- * Lives on the loop.
+ * Runs on the event loop.
  *
  * <p>A worker that is left out stays alive, keeps its checkpoint files and serves them to the next
  * epoch, so nothing saved is lost. The job must keep enough workers for the copies of its later
@@ -42,7 +42,7 @@ final class WorkerSelection {
     this.metadata = metadata;
   }
 
-  /** Tells the job's watchers of each new verdict. */
+  /** Emits an event for each worker that is newly found slow. */
   void announceVerdicts() {
     for (SlowMachines.Verdict verdict : cluster.slowMachines().verdicts()) {
       Long before = announcedSinceTick.put(verdict.worker(), verdict.sinceTick());

@@ -1,16 +1,18 @@
 /**
- * A job's life on the leader: one epoch after another, each from the last recorded checkpoint,
- * until the job stops. Four classes nest, each within the one before it:
+ * A job on the leader: one epoch after another, each from the last recorded checkpoint, until the
+ * job stops. Four classes nest, each within the one before it:
  *
  * <ol>
  *   <li>{@link tessera.core.coordinator.job.JobRun} is the job, and ends in a {@code
  *       JobCompletion}.
  *   <li>{@code Recovery} replaces an epoch that has ended. It asks {@code Readiness}, {@code
- *       MissingCheckpointFiles}, {@code StorageFailures} and {@code ExecutorAllocation} whether to,
- *       and when.
- *   <li>{@code Epoch} watches its members for faults, and for {@code Rebalancing}.
- *   <li>{@code DriverEpoch} is its work, done in a driver: load, restore, and run {@code
- *       LiveRounds}. {@code CheckpointScheduler} takes checkpoints between those.
+ *       MissingCheckpointFiles}, {@code StorageFailures} and {@code ExecutorAllocation} whether and
+ *       when to begin the next.
+ *   <li>{@code Epoch} watches its members for faults. {@code Rebalancing} may end it to change its
+ *       members.
+ *   <li>{@code DriverEpoch}, in the driver process, does the epoch's work: load, restore, and run
+ *       rounds. Each step goes through the {@code Barrier}, and {@code CheckpointScheduler} takes
+ *       checkpoints between steps.
  * </ol>
  */
 package tessera.core.coordinator.job;

@@ -9,8 +9,8 @@ import java.util.Map;
 import tessera.protocol.Member;
 
 /**
- * Watches one epoch for paths that do not work between machines that do, and finds the fewest
- * workers that explain them all.
+ * Detects network paths that fail between live workers of one epoch, and finds the fewest workers
+ * whose removal avoids all of them.
  */
 public final class BrokenPaths {
   /** Reports made while this controller was paused are replaced by fresh ones within this time. */
@@ -59,7 +59,7 @@ public final class BrokenPaths {
 
   /**
    * Of a single path's two ends, the one that does not answer is to blame. Blaming the other would
-   * put a fresh worker in its seat to be blamed in turn, until none was left.
+   * give its rank to a fresh worker, which would be blamed in turn, until none was left.
    */
   private Member mostToBlame(List<Path> paths) {
     Map<String, Integer> blame = new HashMap<>();

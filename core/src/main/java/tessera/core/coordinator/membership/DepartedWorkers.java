@@ -6,8 +6,8 @@ import tessera.core.task.Ticks;
 import tessera.protocol.Member;
 
 /**
- * The workers that have lately left the roster. A heartbeat relay may still deliver their last
- * heartbeats, which must not bring them back.
+ * The workers that the {@link FailureDetector} has recently removed. A heartbeat relay may still
+ * deliver their last heartbeats, which must not bring them back.
  */
 final class DepartedWorkers {
   private static final int REMEMBERED_TICKS = 600 * Ticks.PER_SECOND;
@@ -25,7 +25,7 @@ final class DepartedWorkers {
     byWorker.remove(worker);
   }
 
-  /** Whether a carried heartbeat may be an old one. If so, its later copies will be too. */
+  /** Whether a relayed heartbeat may be an old one. If so, its later copies will be too. */
   boolean isStale(Member worker, long beat, long tick) {
     Departure left = byWorker.get(worker);
     if (left == null || (beat > left.beat && tick >= left.ignoredUntilTick)) {

@@ -9,7 +9,7 @@ import tessera.protocol.Member;
 
 /**
  * Live workers that are given no partitions: for a while if they are hard to reach, longer each
- * time, and until they restart if they are drained. Lives on the loop.
+ * time, and until they restart if they are drained. Runs on the event loop.
  */
 public final class Exclusions {
   private static final int FIRST_SUSPENSION_TICKS = 15 * Ticks.PER_SECOND;

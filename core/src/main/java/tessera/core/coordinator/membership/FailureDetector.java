@@ -18,8 +18,8 @@ import tessera.protocol.Message.Heartbeat;
 import tessera.protocol.Processes;
 
 /**
- * The workers that a controller hears from. Standbys keep one too, so that a new leader knows its
- * workers at once. Lives on the loop.
+ * Tracks which workers are alive, from their heartbeats. Standbys keep one too, so that a new
+ * leader knows its workers at once. Runs on the event loop.
  *
  * <pre>
  * unknown --a heartbeat--> alive --three seconds of silence-------------------> gone
@@ -39,15 +39,15 @@ public final class FailureDetector {
   /** Larger clusters beat more slowly, so that a controller's load hardly grows. */
   private static final int WORKERS_PER_EXTRA_TICK = 125;
 
-  /** How much later than due a heartbeat may be before its worker is summoned. */
+  /** How much later than due a heartbeat may be before its worker is probed. */
   private static final int OVERDUE_TICKS = Ticks.PER_SECOND;
 
-  /** The same, before the way that it was to come by no longer counts as working. */
+  /** The same, before its path no longer counts as working. */
   private static final int PATH_OVERDUE_TICKS = 15;
 
   private static final int PROBE_INTERVAL_TICKS = 5;
 
-  /** A worker that has seen its heartbeat relays die calls by itself, and is given time to. */
+  /** A worker that sees its relays die connects directly by itself, so the probe is delayed. */
   private static final int HEAD_START_TICKS = 3;
 
   /** Last heartbeats may still be on their way for this long after a refusal. */
@@ -88,10 +88,7 @@ public final class FailureDetector {
     return remove(entry -> tick - entry.heardTick > limit, 0);
   }
 
-  /**
-   * The addresses of the workers to summon now, because their heartbeat relays may have failed
-   * them.
-   */
+  /** The addresses of the workers to probe now, because their relays may have failed. */
   public List<String> workersToProbe() {
     List<String> addresses = new ArrayList<>();
     for (Entry entry : byName.values()) {
@@ -126,7 +123,7 @@ public final class FailureDetector {
     return true;
   }
 
-  /** Takes a heartbeat that a heartbeat relay carried, and returns whether it is news. */
+  /** Takes a heartbeat that came through a relay, and returns whether it is new. */
   public boolean heardThrough(String heartbeatRelay, Heartbeat heartbeat) {
     Optional<Entry> known = entryOf(heartbeat.worker());
     if (known.isEmpty() && !admits(heartbeat)) {
@@ -195,7 +192,7 @@ public final class FailureDetector {
     return Collections.unmodifiableSet(byName.keySet());
   }
 
-  /** Whether this very process is alive. */
+  /** Whether this same process is alive. */
   public boolean isAlive(Member member) {
     return entryOf(member).isPresent();
   }
@@ -218,7 +215,7 @@ public final class FailureDetector {
                 entry.heartbeat.jobs().stream().filter(job -> job.epoch() == epoch).findFirst());
   }
 
-  /** Whether a carried heartbeat may add its worker. */
+  /** Whether a relayed heartbeat may add its worker. */
   private boolean admits(Heartbeat carried) {
     Member worker = carried.worker();
     if (departed.isStale(worker, carried.beat(), tick)) {

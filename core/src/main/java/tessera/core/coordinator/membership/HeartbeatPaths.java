@@ -5,9 +5,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import tessera.core.task.Ticks;
 
-/** By which ways one controller has lately heard one worker, and who has found its port shut. */
+/**
+ * The paths by which one worker's heartbeats have recently arrived, and the nodes whose connections
+ * to it were refused.
+ */
 final class HeartbeatPaths {
-  /** The controller itself, as a way or as a witness. */
+  /** The controller itself, as a path or as the reporter of a refusal. */
   static final String DIRECT = "";
 
   private static final int REFUSAL_TICKS = Ticks.PER_SECOND;
@@ -21,20 +24,20 @@ final class HeartbeatPaths {
     everIndirect |= !path.equals(DIRECT);
   }
 
-  /** Forgets a heartbeat relay that has gone, and returns whether it was one of these ways. */
+  /** Forgets a heartbeat relay that has gone, and returns whether it was one of these paths. */
   boolean drop(String heartbeatRelay) {
     return carriedTicks.remove(heartbeatRelay) != null;
   }
 
-  /** Forgets the ways that have carried nothing for too long, and old testimony. */
+  /** Forgets paths that have been silent for too long, and old refusals. */
   void expire(long tick, int patienceTicks) {
     carriedTicks.values().removeIf(carried -> tick - carried > patienceTicks);
     refusedTicks.values().removeIf(refused -> tick - refused > REFUSAL_TICKS);
   }
 
   /**
-   * Notes that a node could not connect to the worker, and returns whether that proves it dead. One
-   * witness may only be cut off from it, so where there can be two, it takes two.
+   * Notes that a node could not connect to the worker, and returns whether that proves it dead. A
+   * single reporter may just be cut off from it, so two are required where two are possible.
    */
   boolean refused(String reporter, long tick) {
     refusedTicks.put(reporter, tick);

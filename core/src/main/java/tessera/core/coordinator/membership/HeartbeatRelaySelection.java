@@ -17,17 +17,17 @@ import tessera.protocol.Message;
 
 /**
  * The leader's choice of heartbeat relays: the workers that carry the others' heartbeats on a large
- * cluster. Lives on the loop.
+ * cluster. Runs on the event loop.
  *
- * <p>They stand on two diagonals of the grid that jobs exchange messages on, so every worker has
- * two in its row and two in its column, and needs no new path. It uses three at once. An
- * appointment lasts until the heartbeat relay is gone, and outlasts the leader that made it.
+ * <p>They lie on two diagonals of the grid that jobs exchange messages on, so every worker has two
+ * in its row and two in its column, and needs no new path. It uses three at once. A worker remains
+ * a relay until it is gone, even across a change of leader.
  */
 public final class HeartbeatRelaySelection {
   private static final int RELAYS_PER_WORKER = 3;
   private static final int DIAGONALS = 2;
 
-  /** Seats in the grid shift with every newcomer, so an idle cluster first stops growing. */
+  /** Ranks shift with every new worker, so an idle cluster must first stop growing. */
   private static final int SETTLING_TICKS = 20 * Ticks.PER_SECOND;
 
   private final FailureDetector failureDetector;
@@ -71,7 +71,9 @@ public final class HeartbeatRelaySelection {
     }
   }
 
-  /** Tells a worker where to send its heartbeats. It keeps its old ways until the new ones work. */
+  /**
+   * Tells a worker where to send its heartbeats. It keeps its old relays until the new ones work.
+   */
   public Message.HeartbeatRoute routeFor(Message.Heartbeat heartbeat) {
     Member worker = heartbeat.worker();
     List<String> working = failureDetector.heartbeatRelaysOf(worker);

@@ -20,7 +20,7 @@ import tessera.protocol.Member;
 import tessera.protocol.Message;
 
 /**
- * The leader's detector of machines that are alive but slow, for all jobs. Lives on the loop.
+ * The leader's detector of machines that are alive but slow, for all jobs. Runs on the event loop.
  *
  * <pre>
  * healthy --a resource is an outlier for 1.5 s--> slow --it no longer is--> on probation

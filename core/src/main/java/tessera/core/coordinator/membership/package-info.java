@@ -1,5 +1,5 @@
 /**
- * Who is alive, and who is fit for work. A wrong verdict here costs time and never an answer,
- * because every change of members starts a new epoch.
+ * Failure detection: which workers are alive, reachable and fast enough. A wrong decision here
+ * costs time but cannot change a result, because every change of members starts a new epoch.
  */
 package tessera.core.coordinator.membership;

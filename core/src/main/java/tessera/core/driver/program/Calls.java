@@ -9,10 +9,11 @@ import tessera.protocol.Reply;
 import tessera.protocol.Request;
 
 /**
- * A job's outside requests, from their arrival until a checkpoint covers them. Lives on the loop.
+ * A job's outside requests, from their arrival until a checkpoint covers them. Runs on the event
+ * loop.
  *
  * <pre>
- * waiting --take--> in a round --barrier--> handled --cut--> covered --settle--> answered on record
+ * waiting --take--> in a round --barrier--> handled --cut--> covered --settle--> answered once recorded
  *    ^-------------------------- rewind, when the epoch ends ----'
  * </pre>
  *

@@ -49,7 +49,7 @@ public final class Dispatch {
     }
   }
 
-  /** What each worker alone is told. */
+  /** The encoded requests for each worker. */
   public Map<Integer, byte[]> commands() {
     Map<Integer, byte[]> commands = new TreeMap<>();
     byOwner.forEach(

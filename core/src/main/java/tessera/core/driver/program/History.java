@@ -19,7 +19,7 @@ public final class History {
   /** A round that ran. The fingerprint covers all that its kernels were told. */
   record Ran(long fingerprint, RoundReport.Outcome outcome, String partSuffix) implements Entry {}
 
-  /** The start of a step of a loop, standing in for all of the loop before it. */
+  /** The state at the start of a loop iteration. It replaces the entries of earlier iterations. */
   record Looped(byte[] state, long round, Map<Integer, byte[]> shared, Products products)
       implements Entry {}
 

@@ -27,7 +27,9 @@ import tessera.core.job.RoundReport;
 import tessera.core.kernel.RoundResults;
 import tessera.core.kernel.view.IllegalCall;
 
-/** One run of a program, in one epoch: first through its history, and then for real. */
+/**
+ * One run of a program, in one epoch: it replays the recorded history, and then runs real rounds.
+ */
 public final class ProgramRun implements Controller {
   private static final String PART = "part-";
 

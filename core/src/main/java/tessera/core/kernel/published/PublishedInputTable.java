@@ -23,9 +23,7 @@ import tessera.protocol.spi.Scheduler;
 
 /** A published table as a job's input. Loading only tells the executors which version to read. */
 final class PublishedInputTable implements KernelInput {
-  /**
-   * How long a read is tried before the kernel is told. Clients are waiting for a job that serves.
-   */
+  /** How long a read is tried before the kernel is told. Clients are waiting for a serving job. */
   private static final Duration PATIENCE = Duration.ofSeconds(20);
 
   private static final Duration SERVING_PATIENCE = Duration.ofSeconds(3);

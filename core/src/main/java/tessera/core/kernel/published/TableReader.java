@@ -31,7 +31,7 @@ import tessera.protocol.spi.Scheduler;
 /**
  * Reads one version of a table for an executor's kernels, straight from its holders. The leader is
  * asked only where a shard is: at first, and again when no holder answers. Kernels wait; the state
- * lives on the loop.
+ * belongs to the event loop.
  */
 final class TableReader {
 

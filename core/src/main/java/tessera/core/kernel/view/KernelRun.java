@@ -22,7 +22,7 @@ public final class KernelRun {
    */
   private @Nullable Thread owner = Thread.currentThread();
 
-  /** Made on the kernel's thread. The bench is the thread's own. */
+  /** Made on the kernel's thread. The context is that thread's own. */
   public KernelRun(
       int partition,
       TaskThread thread,

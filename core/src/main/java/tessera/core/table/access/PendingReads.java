@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import tessera.core.table.OwnedTable;
 
-/** One thread's questions to other workers, of which a bounded number are unanswered at once. */
+/** One thread's remote reads, of which a bounded number are unanswered at once. */
 final class PendingReads {
   private static final int MAX_UNANSWERED = 64;
 
@@ -22,7 +22,7 @@ final class PendingReads {
     this.outbox = outbox;
   }
 
-  /** A question about a table, with room for exactly this many more bytes. */
+  /** A read request for a table, with room for exactly this many more bytes. */
   static ByteBuffer about(OwnedTable<?> table, int bytes) {
     return ByteBuffer.allocate(Integer.BYTES + bytes)
         .order(ByteOrder.LITTLE_ENDIAN)
@@ -43,7 +43,7 @@ final class PendingReads {
     }
   }
 
-  /** No question may outlast its round: the owner would answer it while it commits. */
+  /** No read may outlast its round: the owner would answer it while it commits. */
   void awaitAll() {
     awaitUntil(unanswered::isEmpty);
   }

@@ -11,8 +11,8 @@ import tessera.protocol.Payload;
 
 /**
  * A segment that is packed straight from a partition's live array, once, by whoever needs that
- * first: the saver, or a round that is about to overwrite the array. So a checkpoint pins only its
- * packed bytes, in pooled buffers, and only until it is durable.
+ * first: the checkpoint's writer, or a round that is about to overwrite the array. So a checkpoint
+ * pins only its packed bytes, in pooled buffers, and only until it is durable.
  */
 final class PackedSegment implements Segment.Content {
   private final List<Payload> chunks = new ArrayList<>();

@@ -29,7 +29,7 @@ public record Segment(int dropsOldest, int dropsNewest, Content content, Runnabl
     return new Named(table, partition, true, Optional.empty(), dropsOldest, dropsNewest, this);
   }
 
-  /** As a stand-in for the segment at a position in a lasting chain. */
+  /** As a replacement for the segment at a position in a lasting chain. */
   public Snapshot asRenewal(int table, int partition, int position) {
     return new Named(table, partition, true, Optional.of(position), dropsOldest, dropsNewest, this);
   }

@@ -14,7 +14,10 @@ import tessera.protocol.EpochMessage.Report;
 import tessera.protocol.EpochMessage.Save;
 import tessera.protocol.Frames;
 
-/** One worker's place in the barrier: it passes orders down, and gathers reports. */
+/**
+ * A worker's node in the command tree: it passes commands down, and combines reports on their way
+ * up. {@link tessera.core.coordinator.job.Barrier} describes the protocol.
+ */
 final class BarrierNode {
   private final EpochContext context;
   private final CommandTree tree;
@@ -28,14 +31,14 @@ final class BarrierNode {
     children = context.children();
   }
 
-  /** On the loop. */
+  /** On the event loop. */
   void passDown(EpochMessage message) {
     for (int child : children) {
       context.streams().send(child, partFor(child, message));
     }
   }
 
-  /** On the loop. */
+  /** On the event loop. */
   void received(Report report) {
     reports.add(report);
     handOver();

@@ -21,7 +21,7 @@ import tessera.protocol.Plan;
  */
 public record CachedInputs(
     Declarations job, long loadEpoch, List<KernelInput> inputs, WrittenParts written) {
-  /** Keeps what the plan can use of earlier holdings. On a task. */
+  /** Keeps what the plan can use of what an earlier epoch cached. On a task. */
   static CachedInputs carriedInto(
       Plan plan, Optional<CachedInputs> earlier, Environment environment) throws IOException {
     if (earlier.isPresent() && earlier.get().loadEpoch == plan.loadEpoch()) {
@@ -36,7 +36,7 @@ public record CachedInputs(
         job, plan.loadEpoch(), InputProvider.openAll(job, environment), new WrittenParts());
   }
 
-  /** The controller made these at submit, under names that nothing else has. */
+  /** The driver created these when the job was submitted, under names that nothing else has. */
   private static void checkSameDirectories(Declarations job, Plan plan, Environment environment)
       throws IOException {
     List<String> made = new ArrayList<>();

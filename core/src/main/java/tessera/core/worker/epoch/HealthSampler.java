@@ -13,7 +13,7 @@ import tessera.protocol.spi.Scheduler;
 
 /**
  * Measures one worker's {@link Health} twice a second, in every phase of an epoch. It judges
- * nothing: the leader compares the workers. Lives on the loop.
+ * nothing: the leader compares the workers. Runs on the event loop.
  *
  * <p>The link is measured by probes on the job's own streams, so they wait in the same queues as
  * its data and as the traffic of other programs on the machine. Each sample probes three peers and

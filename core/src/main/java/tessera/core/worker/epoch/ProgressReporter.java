@@ -15,7 +15,7 @@ import tessera.protocol.spi.Scheduler;
 
 /**
  * What a worker's heartbeats tell of its part in an epoch. The step's task says what it is doing;
- * all else lives on the loop.
+ * all else belongs to the event loop.
  */
 final class ProgressReporter {
   private static final int TIMINGS_KEPT = 4;

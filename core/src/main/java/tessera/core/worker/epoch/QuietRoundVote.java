@@ -9,8 +9,8 @@ import tessera.protocol.Plan;
 
 /**
  * Finds out through the tree whether anybody sent a message in a step. That takes two messages a
- * worker, where telling every neighbour its count takes one for each. Lives on the loop, but for
- * {@link #vote}.
+ * worker, where telling every neighbour its count takes one for each. Runs on the event loop,
+ * except for {@link #vote}.
  *
  * <p>A worker votes when its sending is over, so a verdict also says that everyone's is.
  */

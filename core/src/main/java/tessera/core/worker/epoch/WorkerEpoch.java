@@ -28,8 +28,8 @@ import tessera.protocol.Plan;
 import tessera.protocol.spi.Network.Connection;
 
 /**
- * One worker in one epoch of one job. Messages arrive on the loop; what they order runs on one task
- * after another, so a snapshot falls exactly between two steps.
+ * One worker in one epoch of one job. Messages arrive on the event loop. Commands run one at a time
+ * on a task, so a snapshot falls exactly between two steps.
  */
 public final class WorkerEpoch {
   private final FileStore files;

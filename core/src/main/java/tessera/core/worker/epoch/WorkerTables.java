@@ -32,7 +32,7 @@ import tessera.protocol.Placement;
  * epoch's beginning brings the {@link CachedInputs}, loading fills their inputs, and the restore
  * makes the {@link TableState} that rounds change.
  *
- * <p>Only the task that carries out orders changes anything here. Any thread may look.
+ * <p>Only the task that runs commands changes this state. Any thread may read it.
  */
 final class WorkerTables {
   private final Environment environment;
@@ -104,7 +104,7 @@ final class WorkerTables {
     return tableState().answer(request);
   }
 
-  /** Renewals go first: their positions are in the chains as the last checkpoint left them. */
+  /** Rewrites go first: their positions are in the chains as the last checkpoint left them. */
   List<Snapshot> snapshotsFor(EpochMessage.Save save) {
     List<Snapshot> snapshots = new ArrayList<>();
     for (EpochMessage.SegmentRewrite rewrite :

@@ -21,7 +21,7 @@ import tessera.protocol.Payload;
 import tessera.protocol.Plan;
 import tessera.protocol.spi.Network.Connection;
 
-/** One job in its executor, through its epochs. Lives on the loop. */
+/** One job in its executor, through its epochs. Runs on the event loop. */
 final class ExecutorJob {
   private static final Logger LOG = LoggerFactory.getLogger(ExecutorJob.class);
 

@@ -21,7 +21,7 @@ import tessera.protocol.spi.Network.Connection;
 
 /**
  * An executor. It takes part in the epochs of the job that its worker has assigned to it, and
- * reports its progress to the worker. Lives on the loop.
+ * reports its progress to the worker. Runs on the event loop.
  *
  * <p>Bulk data never passes through the worker: executors have a port of their own, talk to each
  * other and to the leader directly, and read and write checkpoint files in the worker's state

@@ -42,7 +42,7 @@ class AssignmentTest {
   }
 
   @Test
-  void theLastWorkerTakesADeadOnesSeatAndNobodyElseChangesNumber() {
+  void lastWorkerTakesADeadWorkersRankAndNoOtherRankChanges() {
     List<Member> before = workers(0, 6);
     List<Member> alive = before.stream().filter(worker -> worker.incarnation() != 1).toList();
 
@@ -52,7 +52,7 @@ class AssignmentTest {
   }
 
   @Test
-  void aNewJobTakesTheSeatsThatTheLastOneLeft() {
+  void newJobKeepsTheRanksOfThePreviousJob() {
     MemberRanks ranks = new MemberRanks();
     List<Member> alive = workers(1, 6);
     List<Member> last = ranks.rank(alive, Optional.of(workers(0, 6)));

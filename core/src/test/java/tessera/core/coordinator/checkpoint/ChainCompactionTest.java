@@ -21,7 +21,7 @@ class ChainCompactionTest {
   private Manifest manifest = Manifest.EMPTY;
 
   @Test
-  void inheritedCheckpointFilesGoAFewAtATimeAndThoseThatLostACopyFirst() {
+  void inheritedFilesAreRewrittenGraduallyAndUnderReplicatedOnesFirst() {
     for (int i = 0; i < 30; i++) {
       save(i < 20 ? HERE : List.of("a", "b", "dead"), List.of(), MB, 0);
     }
@@ -36,7 +36,7 @@ class ChainCompactionTest {
   }
 
   @Test
-  void checkpointFilesFromASmallerClusterGoAtOnce() {
+  void filesFromASmallerClusterAreRewrittenAtOnce() {
     for (int i = 0; i < 30; i++) {
       save(List.of("a"), List.of(), MB, 0);
     }

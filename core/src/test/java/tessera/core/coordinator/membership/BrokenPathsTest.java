@@ -32,7 +32,7 @@ class BrokenPathsTest {
   }
 
   @Test
-  void aWorkerThatReachesNobodyIsLeftOutInPlaceOfThoseItAccuses() {
+  void workerThatReachesNobodyIsExcludedInsteadOfThePeersItReports() {
     report(2, "w0", "w1", "w3");
 
     assertThat(culprits()).containsExactly(members.get(2));

@@ -7,8 +7,9 @@ import tessera.server.ensemble.EmbeddedEnsemble;
 import tessera.server.metadata.Leadership;
 
 /**
- * One controller's record without the engine: RecordBench CLUSTER ID WRITES. Prints the wall-clock
- * millisecond at which each term begins, and then times that many writes of 1 KB, one at a time.
+ * One controller's metadata store without the core: MetadataBench CLUSTER ID WRITES. Prints the
+ * wall-clock millisecond at which each term begins, and then times that many writes of 1 KB, one at
+ * a time.
  */
 void main(String[] arguments) throws Exception {
   Warmup.begin();

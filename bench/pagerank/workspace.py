@@ -27,7 +27,7 @@ def output_of(*command, **options):
                           stdout=subprocess.PIPE, **options).stdout
 
 
-class Workshop:
+class Workspace:
     def __init__(self, directory, links, seed, cores, baseline_checkout):
         self.directory = directory.resolve()
         self.links = links

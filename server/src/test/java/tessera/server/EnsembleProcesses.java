@@ -18,34 +18,34 @@ import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionTimeoutException;
 import tessera.net.cluster.ClusterDirectory;
 
-/** A cluster of {@link RecordKeeper} processes, and the faults that can befall them. */
-final class Keepers implements AutoCloseable {
+/** A cluster of {@link MetadataWriter} processes, and the faults that can befall them. */
+final class EnsembleProcesses implements AutoCloseable {
   final ClusterDirectory cluster;
-  final List<Keeper> all = new ArrayList<>();
+  final List<Member> all = new ArrayList<>();
   private final List<String> transcript = new CopyOnWriteArrayList<>();
 
-  Keepers(Path directory, int count) throws IOException {
+  EnsembleProcesses(Path directory, int count) throws IOException {
     cluster = ClusterDirectory.createLocal(directory, count, "");
     for (int id = 0; id < count; id++) {
-      all.add(new Keeper(id));
+      all.add(new Member(id));
     }
-    all.forEach(Keeper::start);
+    all.forEach(Member::start);
   }
 
-  /** Waits until one keeper leads and every running one is part of its quorum. */
-  Keeper leader() {
-    List<Keeper> awake = all.stream().filter(keeper -> keeper.awake).toList();
+  /** Waits until one member leads and every running one is part of its quorum. */
+  Member leader() {
+    List<Member> awake = all.stream().filter(member -> member.awake).toList();
     await(
         () ->
-            awake.stream().filter(Keeper::leads).count() == 1
+            awake.stream().filter(Member::leads).count() == 1
                 && awake.stream()
                     .allMatch(
-                        keeper -> keeper.seat().equals(keeper.leads() ? "MINE" : "ANOTHERS")));
-    return awake.stream().filter(Keeper::leads).findFirst().orElseThrow();
+                        member -> member.seat().equals(member.leads() ? "MINE" : "ANOTHERS")));
+    return awake.stream().filter(Member::leads).findFirst().orElseThrow();
   }
 
-  List<Keeper> except(Keeper one) {
-    return all.stream().filter(keeper -> keeper != one).toList();
+  List<Member> except(Member one) {
+    return all.stream().filter(member -> member != one).toList();
   }
 
   void await(Callable<Boolean> condition) {
@@ -62,19 +62,19 @@ final class Keepers implements AutoCloseable {
 
   @Override
   public void close() {
-    all.forEach(Keeper::kill);
+    all.forEach(Member::kill);
     assertThat(transcript).noneMatch(line -> line.contains("digest mismatch"));
   }
 
-  /** One keeper. What it has said is forgotten when it starts again. */
-  final class Keeper {
+  /** One member. What it has said is forgotten when it starts again. */
+  final class Member {
     final int id;
     final Path disk;
     private Process process;
     private volatile List<String> said;
     private boolean awake;
 
-    Keeper(int id) {
+    Member(int id) {
       this.id = id;
       disk = cluster.path().resolve("state-" + id).resolve("zookeeper");
     }
@@ -82,7 +82,7 @@ final class Keepers implements AutoCloseable {
     void start() {
       List<String> options = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx384m");
       process =
-          launch(Jvm.command(options, RecordKeeper.class, cluster.path(), disk.getParent(), id));
+          launch(Jvm.command(options, MetadataWriter.class, cluster.path(), disk.getParent(), id));
       List<String> lines = new CopyOnWriteArrayList<>();
       Stream<String> output = process.inputReader().lines();
       said = lines;

@@ -1,8 +1,8 @@
 /*
- * The checkpoint record and a takeover (engine.checkpoint, node.record).
+ * The checkpoint protocol and a takeover (core.coordinator.checkpoint, server.metadata).
  *
  * Two controllers each lead for a term, and neither ever learns that its term is over: that covers
- * a pause of any length. Requests to the record may be sent again and arrive late. The leader's
+ * a pause of any length. Requests to the metadata store may be sent again and arrive late. The leader's
  * directives reach the workers at any later time, in any order, and power may fail at any moment.
  * ZooKeeper is one linearizable store here; disks.pml is about keeping it so.
  */
@@ -11,10 +11,10 @@
 #define BIT(stamp) (1 << (stamp))
 #define BEFORE(stamp) (BIT(stamp) - 1)
 
-/* The record. */
+/* The metadata store. */
 byte term, version, recorded;
 
-/* The pieces on the workers' disks, by checkpoint. */
+/* The files on the workers' disks, by checkpoint. */
 short unsynced, durable;
 
 /* The latest checkpoint that anyone was told is saved. */
@@ -24,7 +24,7 @@ byte confirmed;
 typedef Straggler { byte term, version, checkpoint }
 Straggler straggler[2];
 
-/* A directive under way from each leader: pieces from before `settled` go, but for those in `keep`. */
+/* A directive under way from each leader: files from before `settled` go, but for those in `keep`. */
 typedef Directive { byte settled; short keep }
 Directive directive[2];
 
@@ -36,9 +36,9 @@ Directive directive[2];
 #define ADMITS(t, v) (version == (v))
 #endif
 
-inline direct(upTo, pieces) {
+inline direct(upTo, files) {
   if
-  :: directive[me].settled = upTo; directive[me].keep = pieces
+  :: directive[me].settled = upTo; directive[me].keep = files
   :: skip /* An earlier one is still under way. */
   fi
 }

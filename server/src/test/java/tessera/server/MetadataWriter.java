@@ -16,10 +16,10 @@ import tessera.server.ensemble.EmbeddedEnsemble;
 import tessera.server.metadata.Leadership;
 
 /**
- * A controller without the engine: it writes each key that it reads from standard input, in its
+ * A controller without the core: it writes each key that it reads from standard input, in its
  * latest term even if that is over, and says on standard output what happens.
  */
-final class RecordKeeper implements Leadership.Candidate {
+final class MetadataWriter implements Leadership.Candidate {
   private MetadataStore metadata;
 
   public static void main(String[] arguments) throws IOException {
@@ -32,13 +32,13 @@ final class RecordKeeper implements Leadership.Candidate {
         EmbeddedEnsemble.start(
             cluster, id, cluster.ports().get(id).rpc().host(), state.path(), NodeProcess::halt);
     LoopScheduler scheduler = new LoopScheduler(NodeProcess::halt);
-    RecordKeeper keeper = new RecordKeeper();
-    new Leadership(ensemble, scheduler, keeper).start(NodeProcess::halt);
+    MetadataWriter member = new MetadataWriter();
+    new Leadership(ensemble, scheduler, member).start(NodeProcess::halt);
     BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     for (String line = input.readLine(); line != null; line = input.readLine()) {
       String[] words = line.split(" ");
       switch (words[0]) {
-        case "write" -> scheduler.post(() -> keeper.write(words[1], Integer.parseInt(words[2])));
+        case "write" -> scheduler.post(() -> member.write(words[1], Integer.parseInt(words[2])));
         case "seat" -> System.out.println("seat " + words[1] + " " + ensemble.role());
         default -> throw new IllegalArgumentException(line);
       }
