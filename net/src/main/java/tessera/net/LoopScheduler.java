@@ -1,5 +1,6 @@
 package tessera.net;
 
+import tessera.protocol.Health;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -28,7 +29,7 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LoopScheduler.class);
 
   private final EventLoop loop = Transport.threads("loop", 1).next();
-  private final ExecutorService tasks = Executors.newCachedThreadPool(TaskThread::new);
+  private final ExecutorService tasks = Executors.newCachedThreadPool(this::newTaskThread);
 
   private final Consumer<Throwable> broken;
   private final Set<Thread> taskThreads = ConcurrentHashMap.newKeySet();
@@ -37,6 +38,7 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   // quickly.
   private @Nullable ProcessorDemand processor;
   private @Nullable DiskStatistics disks;
+private @Nullable NetworkStatistics network;
 
   /**
    * Starts the loop.
@@ -135,25 +137,30 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public MachineCounters counters(int mostTasks) {
-    if (processor == null || disks == null) {
+    if (processor == null || disks == null || network == null) {
       processor = new ProcessorDemand(this, taskThreads);
       disks = new DiskStatistics(Path.of("/"));
+network = new NetworkStatistics(Path.of("/"));
     }
     DiskStatistics.Totals disk = disks.read();
-    return new MachineCounters(
-        processor.runnableNanos(mostTasks),
-        processor.processorNanos(),
-        disk.waitNanos(),
-        disk.bytes());
-  }
+    Health.Usage usage = processor.read(mostTasks);
+return new MachineCounters(usage.busyNanos(), usage.work(), disk.waitNanos(), disk.bytes(), network.read());
+}
 
-  @Override
+@Override
   public void close() {
     tasks.shutdown();
     var unused = loop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 
-  private static final class TaskThread extends Thread {
+  private Thread newTaskThread(Runnable work) {
+return new TaskThread(() -> {
+taskThreads.add(Thread.currentThread());
+try { work.run(); } finally { taskThreads.remove(Thread.currentThread()); }
+});
+}
+
+private static final class TaskThread extends Thread {
     TaskThread(Runnable work) {
       super(work, "idle");
       setDaemon(true);
@@ -190,7 +197,7 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
       Thread current = Thread.currentThread();
       current.setName(name);
       thread = current;
-      taskThreads.add(current);
+      
       if (interrupted) {
         current.interrupt();
       }
@@ -199,7 +206,7 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
 
     private synchronized void end() {
       Thread.currentThread().setName("idle");
-      taskThreads.remove(Thread.currentThread());
+      
       thread = null;
       work = null;
     }

@@ -56,6 +56,9 @@ public final class DriverEpoch {
     /** The place, such as a round and its kernel, is named if an executor ends during the step. */
     Report run(String place, StepKind kind, int input, byte[] common, Map<Integer, byte[]> own);
 
+    /** See {@link Steps#speeds}. */
+    double[] speeds();
+
     /** See {@link Steps#openTable}. */
     Optional<TableInfo> openTable(String name, boolean latest);
 
@@ -171,6 +174,11 @@ public final class DriverEpoch {
       @Override
       public void note(String message) {
         handles.scope.post(() -> progress.note(message));
+      }
+
+      @Override
+      public double[] speeds() {
+        return handles.steps.speeds();
       }
 
       @Override

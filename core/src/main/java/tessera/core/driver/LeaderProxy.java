@@ -31,6 +31,7 @@ public final class LeaderProxy implements DriverEpoch.Progress, DriverEpoch.Step
   private @Nullable CompletableFuture<EpochMessage.Report> step;
   private @Nullable CompletableFuture<List<Request.Call>> calls;
   private @Nullable CompletableFuture<Optional<TableInfo>> table;
+  private @Nullable CompletableFuture<double[]> speeds;
   private volatile boolean tablesChanged;
   private History sent = History.EMPTY;
 
@@ -49,6 +50,10 @@ public final class LeaderProxy implements DriverEpoch.Progress, DriverEpoch.Step
     Objects.requireNonNull(step).complete(done.report());
   }
 
+  public void received(DriverMessage.Speeds measured) {
+    Objects.requireNonNull(speeds).complete(measured.speeds());
+  }
+
   public void received(DriverMessage.Calls taken) {
     tablesChanged = taken.tablesChanged();
     Objects.requireNonNull(calls).complete(taken.calls());
@@ -64,6 +69,15 @@ public final class LeaderProxy implements DriverEpoch.Progress, DriverEpoch.Step
         opened -> {
           table = opened;
           leader.accept(new DriverMessage.OpenTable(name, latest));
+        });
+  }
+
+  @Override
+  public double[] speeds() {
+    return scope.call(
+        measured -> {
+          speeds = measured;
+          leader.accept(new DriverMessage.GetSpeeds());
         });
   }
 

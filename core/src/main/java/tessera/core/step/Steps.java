@@ -1,6 +1,7 @@
 package tessera.core.step;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import tessera.protocol.Placement;
@@ -16,6 +17,16 @@ public interface Steps {
    * @param own what only certain workers are told, by worker; the others get an empty array
    */
   byte[] run(byte[] common, Map<Integer, byte[]> own);
+
+  /**
+   * How fast each worker has done this epoch's {@linkplain Step#workDone measured work}, where 1 is
+   * the median. It is 1 for a worker that has not been measured for long enough.
+   */
+  default double[] speeds() {
+    double[] even = new double[placement().workers()];
+    Arrays.fill(even, 1);
+    return even;
+  }
 
   /** Tells the user something about the input, as a {@code note} event. */
   default void note(String message) {}
@@ -47,6 +58,11 @@ public interface Steps {
       @Override
       public Optional<byte[]> openTable(String name, boolean latest) {
         return all.openTable(name, latest);
+      }
+
+      @Override
+      public double[] speeds() {
+        return all.speeds();
       }
 
       @Override

@@ -1,5 +1,6 @@
 package tessera.graph.load;
 
+import tessera.graph.assign.Shares;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -91,11 +92,8 @@ public final class Loader {
 
     CostHistogram costs = new CostHistogram(read.sample());
     int[] counts = placement.partitionCounts();
-    double[] shares =
-        Arrays.stream(counts)
-            .mapToDouble(count -> (double) count / placement.partitions())
-            .toArray();
-    List<Interval> intervals =
+    double[] shares = Shares.of(counts, steps.speeds(), size.isTight(placement));
+List<Interval> intervals =
         RangeAssignment.of(
             costs, splitsRead(readers, extents), shares, counts, size.isTight(placement));
     Partitioning partitioning =

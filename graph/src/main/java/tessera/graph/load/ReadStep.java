@@ -1,5 +1,6 @@
 package tessera.graph.load;
 
+import java.util.concurrent.atomic.LongAdder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -65,6 +66,7 @@ final class ReadStep implements Step {
   private final KeptSplits kept;
   private final double mostKeptBytes;
   private final List<Packer> packers = new ArrayList<>();
+private final LongAdder edgesRead = new LongAdder();
 
   ReadStep(SplitReader reader, LoadCommand.Read command, KeptSplits kept, long heapBytes) {
     this.reader = reader;
@@ -90,8 +92,9 @@ final class ReadStep implements Step {
             packers.get(thread.index()).read(splits.get(item), buffers.get(item), thread));
   }
 
-  @Override
-  public byte[] finish(TaskThreads threads) {
+  @Override public long workDone() { return edgesRead.sum(); }
+
+@Override public byte[] finish(TaskThreads threads) {
     return Wire.encode(
         Report.class, packers.stream().map(Packer::report).reduce(Report::with).orElseThrow());
   }
@@ -156,6 +159,7 @@ final class ReadStep implements Step {
 
     private void keep(EdgeBuffer buffer) {
       count += packed.count();
+edgesRead.add(packed.count());
       packedBytes += packed.length();
       leastSource = Bits.minUnsigned(leastSource, packed.leastSource());
       mostSource = Bits.maxUnsigned(mostSource, packed.mostSource());

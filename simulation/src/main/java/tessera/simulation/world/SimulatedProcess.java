@@ -187,7 +187,7 @@ public final class SimulatedProcess implements Scheduler {
   public MachineCounters counters(int mostTasks) {
     count();
     return new MachineCounters(
-        runnableNanos, processorNanos, diskWaitNanos, diskOperations * BYTES_AN_OPERATION);
+        runnableNanos, processorNanos, diskWaitNanos, diskOperations * BYTES_AN_OPERATION, 0);
   }
 
   /** So many more tasks are computing. */

@@ -35,6 +35,9 @@ final class DriverProxy implements Launcher.Listener {
     /** A round is about to change the tables, and waits until it is allowed to. */
     void leavingBarrier(CompletableFuture<Boolean> allowed);
 
+    /** See {@link tessera.core.step.Steps#speeds}. */
+    double[] speeds();
+
     void failed(Failure failure);
 
     void driverExited(String place, ProcessExit exit);
@@ -108,6 +111,7 @@ final class DriverProxy implements Launcher.Listener {
         driverWaits = true;
         tables.write(table, barrier, this::stepDone);
       }
+      case DriverMessage.GetSpeeds _ -> send(new DriverMessage.Speeds(listener.speeds()));
       case DriverMessage.TakeCalls _ -> takeCalls();
       case DriverMessage.AboutToPass _ -> nextIsPass = true;
       case DriverMessage.Reached reached -> reached(reached);

@@ -329,6 +329,11 @@ final class Epoch {
     }
 
     @Override
+    public double[] speeds() {
+      return cluster.slowMachines().speeds(plan.members(), stamp);
+    }
+
+    @Override
     public void aboutToPass() {
       rebalancing.aboutToPass();
     }

@@ -216,7 +216,7 @@ public final class JobRun {
             member,
             checkpoints.settled(),
             keep,
-            cluster.slowMachines().slowHosts()));
+            recovery.slowHosts()));
   }
 
   public Status.Job status() {

@@ -225,12 +225,12 @@ final class Rebalancing {
   /** The members that the next epoch would do without, once they have cost enough. */
   private Optional<Move> slowMember(List<Member> eligible) {
     SlowMachines detector = cluster.slowMachines();
-    if (detector.verdicts().isEmpty()) {
+    if (selection.verdicts().isEmpty()) {
       return Optional.empty();
     }
     List<Member> preferred = preferred(eligible);
     List<Verdict> spared =
-        detector.verdicts().stream()
+        selection.verdicts().stream()
             .filter(each -> epoch.has(each.worker()) && eligible.contains(each.worker()))
             .filter(each -> !preferred.contains(each.worker()))
             .toList();
@@ -261,8 +261,12 @@ final class Rebalancing {
 
   private long patienceTicks(Verdict verdict) {
     long ticks = setUpTicks / SET_UPS_PER_PATIENCE;
+    if (isFirstLoad()) {
+      // All of it would be repeated.
+      return 2 * ticks;
+    }
     // Storage starts to avoid a disk only with the verdict, and needs a moment to.
-    return verdict.resource() == Resource.DISK && !isFirstLoad()
+    return verdict.resource() == Resource.DISK
         ? ticks + DETECTION_TICKS
         : Math.max(0, ticks - DETECTION_TICKS);
   }

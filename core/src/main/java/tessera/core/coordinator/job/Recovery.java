@@ -287,6 +287,10 @@ final class Recovery implements Epoch.Outcome {
     return waitingFor;
   }
 
+  List<String> slowHosts() {
+    return selection.slowHosts();
+  }
+
   Optional<Epoch> epoch() {
     return Optional.ofNullable(epoch);
   }

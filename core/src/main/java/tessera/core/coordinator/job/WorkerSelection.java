@@ -29,6 +29,7 @@ final class WorkerSelection {
 
   private final LeaderContext cluster;
   private final JobMetadata metadata;
+  private final long begunTick;
   private final Map<Member, Long> announcedSinceTick = new HashMap<>();
 
   /** The most that the tables have been seen to hold. Between epochs they hold less. */
@@ -40,11 +41,22 @@ final class WorkerSelection {
   WorkerSelection(LeaderContext cluster, JobMetadata metadata) {
     this.cluster = cluster;
     this.metadata = metadata;
+    begunTick = cluster.failureDetector().now();
+  }
+
+  /** The verdicts that this job heeds: those confirmed since it began. */
+  List<SlowMachines.Verdict> verdicts() {
+    return cluster.slowMachines().verdictsSince(begunTick);
+  }
+
+  /** The machines whose replicas of input and output files this job avoids. */
+  List<String> slowHosts() {
+    return cluster.slowMachines().slowHostsSince(begunTick);
   }
 
   /** Emits an event for each worker that is newly found slow. */
   void announceVerdicts() {
-    for (SlowMachines.Verdict verdict : cluster.slowMachines().verdicts()) {
+    for (SlowMachines.Verdict verdict : verdicts()) {
       Long before = announcedSinceTick.put(verdict.worker(), verdict.sinceTick());
       if (before == null || before != verdict.sinceTick()) {
         metadata.events.add(
@@ -66,7 +78,7 @@ final class WorkerSelection {
 
   /** Whom a new epoch would have. */
   List<Member> preferred(List<Member> eligible) {
-    List<SlowMachines.Verdict> verdicts = cluster.slowMachines().verdicts();
+    List<SlowMachines.Verdict> verdicts = verdicts();
     if (verdicts.isEmpty() || needsEveryone) {
       return eligible;
     }

@@ -3,11 +3,13 @@ package tessera.core.coordinator.membership;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
@@ -34,7 +36,11 @@ import tessera.protocol.Message;
  * samples take from it, as in a cumulative sum control chart (Page, 1954).
  *
  * <p>A verdict is only advice. Storage avoids the machine at once; each job decides for itself
- * whether it can and should do without the worker.
+ * whether it can and should do without the worker. A job heeds only the verdicts that samples have
+ * confirmed since it began, so a machine that has recovered is not kept out of the next job.
+ *
+ * <p>Machines that are not slow enough for a verdict still differ. Their {@link #speeds} let a job
+ * give the slower ones less of its input.
  */
 public final class SlowMachines {
   private static final Logger LOG = LoggerFactory.getLogger(SlowMachines.class);
@@ -85,27 +91,24 @@ public final class SlowMachines {
   private static final double DISK_PRIOR_MIB = 8;
 
   /**
-   * On a link that carries this much, a long round trip may be due to the job's own queues. It is
-   * half the evidence, and none if the worker has twice the median traffic.
+   * On a machine that sends and receives this much, the traffic may be why threads and probes wait.
+   * An outlier is then less evidence, and none against the link if the machine has twice the median
+   * traffic.
    */
   private static final double LOADED_LINK_BYTES_A_SECOND = 10 << 20;
 
-  /** A round trip up to this long is no evidence on a machine that is moving much data. */
+  /** A round trip up to this long is no evidence on such a machine. */
   private static final double USUAL_QUEUE_SECONDS = 0.15;
 
   /**
-   * A machine whose disks move this much is likely to run a DataNode, which takes up to four fifths
-   * of a single core for the job's own output. Its processor must then be slower still to count.
+   * The kernel and a DataNode take processor time from the job's threads to move the job's own
+   * data, up to four fifths of a single core. That is work done, and is credited at this rate,
+   * measured on one-core VMs.
    */
-  private static final double BUSY_STORAGE_MIB_A_SECOND = 16;
+  private static final double PROCESSOR_NANOS_A_BYTE = 6;
 
-  private static final double BUSY_STORAGE_ALLOWANCE = 1.5;
-
-  /**
-   * With several cores, the compiler's and the collector's threads add to the processor time
-   * without being counted as demand. A quarter of the processor then costs as little as 2.2.
-   */
-  private static final double MULTI_CORE_DISCOUNT = 0.8;
+  /** A shorter measurement says too little about a worker's speed. */
+  private static final long MIN_THROUGHPUT_NANOS = 900_000_000;
 
   /** Several jobs on one worker sample the same half seconds, which must count once. */
   private static final int LEAST_TICKS_BETWEEN_SAMPLES = 3;
@@ -125,7 +128,6 @@ public final class SlowMachines {
     final double[] evidence = new double[Resource.values().length];
     double linkBytesASecond;
 
-    double diskMibASecond;
     double recentDiskSeconds;
     double recentDiskMib;
 
@@ -134,6 +136,7 @@ public final class SlowMachines {
     long sampleTick = -FRESH_TICKS;
 
     @Nullable Verdict verdict;
+    long confirmedTick;
     long probationEndTick;
     int strikes;
 
@@ -141,8 +144,8 @@ public final class SlowMachines {
       this.worker = worker;
     }
 
-    boolean hasBusyStorage() {
-      return diskMibASecond >= BUSY_STORAGE_MIB_A_SECOND;
+    boolean hasLoadedLink() {
+      return linkBytesASecond >= LOADED_LINK_BYTES_A_SECOND;
     }
 
     /** What the other machines' latest samples are compared with. */
@@ -156,7 +159,7 @@ public final class SlowMachines {
   private final FailureDetector failureDetector;
   private final Map<Member, Machine> machines = new LinkedHashMap<>();
   private List<Verdict> verdicts = List.of();
-  private List<String> slowHosts = List.of();
+  private final Map<Long, List<String>> slowHostsBySinceTick = new HashMap<>();
   private double idleShare;
 
   public SlowMachines(FailureDetector failureDetector) {
@@ -184,9 +187,12 @@ public final class SlowMachines {
     publish(now);
   }
 
-  /** Those that are slow, and then those on probation; the latest verdict first. */
-  public List<Verdict> verdicts() {
-    return verdicts;
+  /**
+   * The verdicts that a sample has confirmed after a tick: first on those that are slow, and then
+   * on those on probation; the latest first.
+   */
+  public List<Verdict> verdictsSince(long tick) {
+    return verdicts.stream().filter(each -> machineOf(each).confirmedTick > tick).toList();
   }
 
   public Optional<Verdict> verdictOn(Member worker) {
@@ -195,13 +201,33 @@ public final class SlowMachines {
 
   /** Whether the worker is slow still, and not just on probation. */
   public boolean isSlowNow(Verdict verdict) {
-    Machine machine = machines.get(verdict.worker);
-    return machine != null && machine.evidence[verdict.resource.ordinal()] >= EVIDENCE_SECONDS / 2;
+    return machineOf(verdict).evidence[verdict.resource.ordinal()] >= EVIDENCE_SECONDS / 2;
   }
 
-  /** The hosts on which every worker has a verdict, the best to read a file from first. */
-  public List<String> slowHosts() {
-    return slowHosts;
+  /** The hosts on which every worker has such a verdict, the best to read a file from first. */
+  public List<String> slowHostsSince(long tick) {
+    return slowHostsBySinceTick.computeIfAbsent(tick, _ -> hostsOf(verdictsSince(tick)));
+  }
+
+  /** See {@link tessera.core.step.Steps#speeds}. */
+  public double[] speeds(List<Member> members, long epoch) {
+    double[] rates =
+        members.stream()
+            .mapToDouble(
+                member ->
+                    failureDetector
+                        .progress(member, epoch)
+                        .map(progress -> progress.health().throughput())
+                        .filter(usage -> usage.busyNanos() >= MIN_THROUGHPUT_NANOS)
+                        .map(usage -> (double) usage.work() / usage.busyNanos())
+                        .orElse(0.0))
+            .toArray();
+    double[] known = Arrays.stream(rates).filter(rate -> rate > 0).sorted().toArray();
+    // If the input is read in a moment, only the slowest are measured, and the median is not known.
+    boolean comparable = 2 * known.length > rates.length;
+    return Arrays.stream(rates)
+        .map(rate -> comparable && rate > 0 ? rate / known[known.length / 2] : 1)
+        .toArray();
   }
 
   /** How much of its latest sample the median worker had nothing to compute. */
@@ -230,11 +256,14 @@ public final class SlowMachines {
     double elapsed = (double) sample.elapsedNanos();
     Health.Usage processor = sample.processor();
     Health.Usage disk = sample.disk();
+    // A DataNode writes what it receives. Other use of the disks may be another program's.
+    long movedBytes = sample.networkBytes() + Math.min(sample.networkBytes(), disk.work());
+    double processorWork = processor.work() + PROCESSOR_NANOS_A_BYTE * movedBytes;
     measure(
         machine,
         Resource.PROCESSOR,
         processor.busyNanos() / elapsed,
-        Math.max(1, processor.busyNanos() / Math.max(1e6, (double) processor.work())));
+        Math.max(1, processor.busyNanos() / Math.max(1e6, processorWork)));
     double diskSeconds = disk.busyNanos() / 1e9;
     double diskMib = disk.work() / (double) (1 << 20);
     measure(
@@ -242,14 +271,12 @@ public final class SlowMachines {
         Resource.DISK,
         disk.busyNanos() / elapsed,
         diskSeconds / Math.max(1.0 / 64, diskMib));
-    // Smoothed, since writes reach the disk in bursts.
-    machine.diskMibASecond += (diskMib * 1e9 / elapsed - machine.diskMibASecond) / 3;
     machine.recentDiskSeconds = DISK_AVERAGE_DECAY * machine.recentDiskSeconds + diskSeconds;
     machine.recentDiskMib = DISK_AVERAGE_DECAY * machine.recentDiskMib + diskMib;
     measure(
         machine, Resource.LINK, sample.roundTripNanos() > 0 ? 1 : 0, sample.roundTripNanos() / 1e9);
 
-    machine.linkBytesASecond = sample.linkBytes() * 1e9 / elapsed;
+    machine.linkBytesASecond = Math.max(sample.linkBytes(), sample.networkBytes()) * 1e9 / elapsed;
     return true;
   }
 
@@ -296,23 +323,15 @@ public final class SlowMachines {
   }
 
   private static boolean isOutlier(Machine machine, Resource resource, double slowCost) {
-    // While the job exchanges updates it writes no output, and the disks work for someone else.
-    boolean sharedWithStorage =
-        resource == Resource.PROCESSOR
-            && machine.hasBusyStorage()
-            && machine.sample.linkBytes() == 0;
-    double discount =
-        resource == Resource.PROCESSOR && machine.worker.threads() > 1 ? MULTI_CORE_DISCOUNT : 0;
-    double threshold = (slowCost - discount) * (sharedWithStorage ? BUSY_STORAGE_ALLOWANCE : 1);
     return machine.busy[resource.ordinal()] >= LEAST_BUSY
-        && machine.cost[resource.ordinal()] >= threshold;
+        && machine.cost[resource.ordinal()] >= slowCost;
   }
 
   /** How much an outlier counts: less if a healthy machine could have produced it. */
   private static double weight(
       Machine machine, Resource resource, double median, double hubBytesASecond) {
     return switch (resource) {
-      case PROCESSOR -> 1;
+      case PROCESSOR -> machine.hasLoadedLink() ? 0.5 : 1;
       // Healthy disks stall now and then, and for longer if they are all slow.
       case DISK ->
           machine.sample.disk().work() == 0
@@ -320,17 +339,17 @@ public final class SlowMachines {
               ? 0.5
               : 1;
       case LINK -> {
-        boolean loaded = machine.linkBytesASecond >= LOADED_LINK_BYTES_A_SECOND;
-        if (!loaded && !machine.hasBusyStorage()) {
+        if (!machine.hasLoadedLink()) {
           yield 1;
         }
-        boolean hub = loaded && machine.linkBytesASecond > hubBytesASecond;
-        yield hub || machine.cost[resource.ordinal()] < USUAL_QUEUE_SECONDS ? 0 : 0.5;
+        boolean hub = machine.linkBytesASecond > hubBytesASecond;
+        yield hub || machine.cost[resource.ordinal()] < USUAL_QUEUE_SECONDS ? 0 : 0.25;
       }
     };
   }
 
   private void convict(Machine machine, Resource resource, double median, long now) {
+    machine.confirmedTick = now;
     Verdict before = machine.verdict;
     if (before == null) {
       machine.strikes =
@@ -355,8 +374,14 @@ public final class SlowMachines {
     for (Machine machine : machines.values()) {
       if (machine.verdict != null && now >= machine.probationEndTick) {
         machine.verdict = null;
-        // It sent no samples while it was left out, so its evidence is old.
-        Arrays.fill(machine.evidence, 0);
+      }
+      // It sends no samples while it is left out, so the next job that has it starts a new count.
+      if (!machine.inEpoch && now - machine.sampleTick > FRESH_TICKS) {
+        Arrays.setAll(
+            machine.evidence,
+            index ->
+                Math.min(
+                    machine.evidence[index], machine.verdict == null ? 0 : EVIDENCE_SECONDS / 2));
       }
     }
     verdicts =
@@ -366,16 +391,24 @@ public final class SlowMachines {
                 Comparator.comparing((Verdict each) -> !isSlowNow(each))
                     .thenComparingLong(each -> -each.sinceTick))
             .toList();
-    slowHosts =
-        verdicts.stream()
-            .sorted(Comparator.comparing(this::isSlowNow).thenComparing(Verdict::resource))
-            .map(verdict -> verdict.worker.host())
-            .distinct()
-            .filter(
-                host ->
-                    machines.values().stream()
-                        .noneMatch(each -> each.verdict == null && each.worker.host().equals(host)))
-            .toList();
+    slowHostsBySinceTick.clear();
+  }
+
+  private List<String> hostsOf(List<Verdict> heeded) {
+    List<Member> slow = heeded.stream().map(Verdict::worker).toList();
+    return heeded.stream()
+        .sorted(Comparator.comparing(this::isSlowNow).thenComparing(Verdict::resource))
+        .map(verdict -> verdict.worker.host())
+        .distinct()
+        .filter(
+            host ->
+                machines.keySet().stream()
+                    .noneMatch(each -> each.host().equals(host) && !slow.contains(each)))
+        .toList();
+  }
+
+  private Machine machineOf(Verdict verdict) {
+    return Objects.requireNonNull(machines.get(verdict.worker));
   }
 
   /** The lower one, if there are two. */

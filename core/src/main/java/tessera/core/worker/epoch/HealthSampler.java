@@ -1,8 +1,10 @@
 package tessera.core.worker.epoch;
 
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.stream.IntStream;
 import tessera.core.shuffle.EpochContext;
 import tessera.protocol.EpochMessage;
@@ -17,7 +19,8 @@ import tessera.protocol.spi.Scheduler;
  *
  * <p>The link is measured by probes on the job's own streams, so they wait in the same queues as
  * its data and as the traffic of other programs on the machine. Each sample probes three peers and
- * takes the best round trip, because a single slow path may be the other end's fault.
+ * takes the best round trip, because a single slow path may be the other end's fault. The probes
+ * leave a tick apart, so that a pause of the executor or a burst of data delays only one.
  *
  * <p>A narrow link shows only under load, and loading may send nothing for a long time, all of
  * which is lost if the worker is then left out. So a job's first probes follow a megabyte of
@@ -36,6 +39,8 @@ final class HealthSampler {
   private final Scheduler scheduler;
   private final Map<Integer, Long> unansweredSinceNanos = new HashMap<>();
   private final Map<Integer, Long> roundTripNanos = new HashMap<>();
+  private final ThroughputMeter throughput = new ThroughputMeter();
+  private final Queue<Integer> toProbe = new ArrayDeque<>();
   private List<Integer> probed = List.of();
   private int nextPeer;
   private int paddedSamplesLeft;
@@ -62,11 +67,13 @@ final class HealthSampler {
    * Ends the present sample if it is long enough.
    *
    * @param working whether the job is running steps. An idle one sends no probes
+   * @param workDone as the open step counts it
    * @return whether a new sample has begun
    */
-  boolean tick(boolean working) {
+  boolean tick(boolean working, long workDone) {
     long now = scheduler.nowNanos();
     if (now - startNanos < SAMPLE_NANOS) {
+      sendProbes(1, now);
       return false;
     }
     MachineCounters counters = scheduler.counters(context.member().threads());
@@ -81,8 +88,14 @@ final class HealthSampler {
             new Health.Usage(
                 counters.diskWaitNanos() - startCounters.diskWaitNanos(),
                 counters.diskBytes() - startCounters.diskBytes()),
-            probed.stream().mapToLong(peer -> roundTripOrWait(peer, now)).min().orElse(0),
-            linkBytes - startLinkBytes);
+            probed.stream()
+                .filter(peer -> !toProbe.contains(peer))
+                .mapToLong(peer -> roundTripOrWait(peer, now))
+                .min()
+                .orElse(0),
+            linkBytes - startLinkBytes,
+            counters.networkBytes() - startCounters.networkBytes(),
+            throughput.sample(now - startNanos, workDone));
     if (!probed.isEmpty()) {
       paddedSamplesLeft =
           latest.roundTripNanos() < SLOW_PADDING_NANOS ? 0 : Math.max(0, paddedSamplesLeft - 1);
@@ -129,10 +142,18 @@ final class HealthSampler {
             .mapToObj(offset -> peers.get(Math.floorMod(nextPeer + offset, peers.size())))
             .toList();
     nextPeer += probed.size();
+    toProbe.clear();
+    toProbe.addAll(probed);
     if (paddedSamplesLeft > 0) {
       pad();
     }
-    for (int peer : probed) {
+    // A later probe would find the padding gone.
+    sendProbes(paddedSamplesLeft > 0 ? PEERS_PROBED : 1, now);
+  }
+
+  private void sendProbes(int count, long now) {
+    for (int sent = 0; sent < count && !toProbe.isEmpty(); sent++) {
+      int peer = toProbe.remove();
       if (unansweredSinceNanos.putIfAbsent(peer, now) == null) {
         context.streams().send(peer, new EpochMessage.Probe(false));
       }

@@ -1,11 +1,13 @@
 package tessera.core.worker.epoch;
 
+import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import tessera.core.shuffle.EpochContext;
+import tessera.core.step.Step;
 import tessera.core.task.Ticks;
 import tessera.protocol.Activity;
 import tessera.protocol.EpochMessage;
@@ -28,7 +30,8 @@ final class ProgressReporter {
   private final Deque<Message.Timing> timings = new ArrayDeque<>();
   private final HealthSampler health;
   private volatile Supplier<Activity> activity = () -> Activity.of("starting");
-  private volatile long step;
+  private volatile LongSupplier workDone = () -> 0;
+private volatile long step;
   private List<HotKey> hotKeys = List.of();
   private long ticks;
   private long sampledStep;
@@ -48,10 +51,16 @@ final class ProgressReporter {
 
   void doing(Activity now) {
     activity = () -> now;
+workDone = () -> 0;
   }
 
   void doing(Supplier<Activity> changing) {
     activity = changing;
+  }
+
+  /** Has the step's {@link Step#workDone} measured, until the next fixed activity. */
+  void measure(Step work) {
+    workDone = work::workDone;
   }
 
   /** From the step's task. */
@@ -66,7 +75,7 @@ final class ProgressReporter {
   void tick() {
     // Only from the first step on is every peer sure to be in this epoch.
     boolean working = step > sampledStep || (step > 0 && !activity.get().equals(Activity.NONE));
-    if (health.tick(working)) {
+    if (health.tick(working, workDone.getAsLong())) {
       sampledStep = step;
     }
     if (++ticks % HOT_KEY_TICKS == 0) {
