@@ -16,9 +16,9 @@ public record ProcessExit(Cause cause, String description, String place, String 
   public enum Cause {
     /** By a signal from outside, or by its node because it had stopped answering. */
     KILLED,
-    /** The JVM crashed or halted, which bad hardware can cause too. */
+    /** The JVM crashed, which bad hardware can cause too. */
     CRASHED,
-    /** The job's code called {@code System.exit}. */
+    /** The job's code called {@code System.exit} or {@code Runtime.halt}. */
     EXITED,
     OUT_OF_MEMORY
   }

@@ -1,5 +1,7 @@
 package tessera.core.checkpoint;
 
+import java.util.stream.Collectors;
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Collection;
@@ -43,6 +45,13 @@ public record CheckpointDirectory(FileStore files, String location) {
         ? Optional.of(chunk)
         : Optional.empty();
   }
+
+  /** Those of these checkpoint files that are not in the directory. */
+List<CheckpointFileName> absentAmong(List<CheckpointFileName> expected) throws IOException {
+if (expected.isEmpty()) { return expected; }
+Set<String> present = files.list(location).stream().map(FileStore.Entry::name).collect(Collectors.toSet());
+return expected.stream().filter(each -> !present.contains(each.fileName())).toList();
+}
 
   /**
    * Deletes the files of checkpoints before {@code settled}, except those in {@code keep}. This is

@@ -28,7 +28,10 @@ public final class CheckpointStore {
   /** A stale writer can leave a checkpoint file after the sweep that was meant for it. */
   private static final int DIRECTIVES_BETWEEN_SWEEPS = 20;
 
-  private final FileStore files;
+  /** Keeps heartbeats small. The rest are reported once these have been replaced. */
+private static final int MAX_REPORTED_MISSING = 256;
+
+private final FileStore files;
   private final String root;
   private final Scope scope;
   private final TaskQueue reads;
@@ -102,7 +105,7 @@ public final class CheckpointStore {
         () -> {
           try {
             removeUnneeded(kept, directive.horizon());
-            missing = findMissing(directive.tables());
+            missing = findMissing(kept);
           } finally {
             scope.post(() -> sweeping = false);
           }
@@ -110,28 +113,23 @@ public final class CheckpointStore {
   }
 
   /**
-   * The checkpoint files of published tables that the last sweep should have found, and did not.
+   * Some of the checkpoint files that the last sweep should have found, and did not.
    */
   public List<Message.ReplicaReport> missing() {
     return missing;
   }
 
-  private List<Message.ReplicaReport> findMissing(List<Message.Retention> tables)
-      throws IOException {
-    List<Message.ReplicaReport> reports = new ArrayList<>();
-    for (Message.Retention table : tables) {
-      for (CheckpointFileName checkpointFile : table.keep()) {
-        if (files.describe(onDisk(table.dataset()).locationOf(checkpointFile)).isEmpty()) {
-          reports.add(
-              new Message.ReplicaReport(
-                  0, Message.ReplicaReport.Outcome.MISSING, checkpointFile.fileName()));
-        }
-      }
-    }
-    return reports;
-  }
+  private List<Message.ReplicaReport> findMissing(List<Message.Retention> kept) throws IOException {
+List<Message.ReplicaReport> reports = new ArrayList<>();
+for (Message.Retention dataset : kept) {
+for (CheckpointFileName absent : onDisk(dataset.dataset()).absentAmong(dataset.keep())) {
+reports.add(new Message.ReplicaReport(0, Message.ReplicaReport.Outcome.MISSING, absent.fileName()));
+}
+}
+return reports.stream().limit(MAX_REPORTED_MISSING).toList();
+}
 
-  /** On a task. It must not throw, since its queue would lose a slot for as long as it lives. */
+/** On a task. It must not throw, since its queue would lose a slot for as long as it lives. */
   private void serve(Connection asker, Message.Fetch fetch) {
     try {
       Optional<Payload> bytes = read(fetch);

@@ -113,7 +113,7 @@ final class Leader {
     }
     passOnFailures(heartbeat);
     for (Message.ReplicaReport report : heartbeat.replicaReports()) {
-      jobs.all().forEach(job -> job.rereplication().received(heartbeat.worker(), report));
+      jobs.all().forEach(job -> job.received(heartbeat.worker(), report));
       cluster.catalog().received(heartbeat.worker(), report);
     }
     // On a large cluster the jobs wait for their tick: each look costs a pass over the workers.

@@ -38,13 +38,12 @@ public final class DriverMessage {
   public static final Launcher.Options OPTIONS =
       new Launcher.Options(Launcher.Role.DRIVER, 0, false);
 
-  /** Above the largest heap that a driver is given, so only memory off the heap reaches it. */
-  private static final long LIMIT_BYTES = 5L << 30;
+  private static final long OFF_HEAP_BYTES = 1L << 30;
 
   private DriverMessage() {}
 
   public static ProcessPool.Demand demand(JobSpec spec, long codeId) {
-    return new ProcessPool.Demand(spec.name(), OPTIONS, codeId, LIMIT_BYTES);
+    return new ProcessPool.Demand(spec.name(), OPTIONS, codeId, OFF_HEAP_BYTES);
   }
 
   /** From the leader. */

@@ -54,16 +54,18 @@ public final class ProcessPool {
    */
   private static final int FULL_HEAP_TICKS = 6 * Ticks.PER_SECOND;
 
-  private static final int MEASURE_TICKS = 2;
+  private static final ProcessExit FULL_HEAP = new ProcessExit( Cause.OUT_OF_MEMORY, "ran out of memory: its heap was full, and it only collected garbage");
+
+private static final int MEASURE_TICKS = 2;
   private static final int SPARE_RETRY_TICKS = 10 * Ticks.PER_SECOND;
 
   /**
    * What a job needs of a process.
    *
    * @param code the {@link JobSpec#codeId} of what it will run
-   * @param limitBytes the resident memory beyond which it is killed
+   * @param offHeapBytes it is killed if its resident memory exceeds its largest heap by more
    */
-  public record Demand(String job, Launcher.Options options, long code, long limitBytes) {}
+  public record Demand(String job, Launcher.Options options, long code, long offHeapBytes) {}
 
   private final Launcher launcher;
   private final Optional<Launcher.Options> spare;
@@ -148,7 +150,12 @@ public final class ProcessPool {
       return entry.residentBytes;
     }
 
-    /** Asks the process to give unused heap back to the system. */
+    /** Measures its resident memory now, without waiting for a tick. */
+public void measure() {
+entry.residentBytes = entry.child.residentBytes();
+}
+
+/** Asks the process to give unused heap back to the system. */
     public void releaseMemory() {
       entry.send(new PipeMessage.ReleaseMemory());
     }
@@ -242,18 +249,18 @@ public final class ProcessPool {
                   Cause.KILLED, started ? "did not drop its last job" : "did not start"));
         }
       } else if (lease != null) {
-        watch(lease.demand.limitBytes);
+        watch(lease.demand.offHeapBytes);
       }
     }
 
-    private void watch(long limitBytes) {
+    private void watch(long offHeapBytes) {
       if (++silentTicks >= LATE_TICKS / 2) {
         long before = cpuNanos;
         cpuNanos = child.cpuNanos();
         cpuNanosWhenLate = silentTicks == LATE_TICKS / 2 ? cpuNanos : cpuNanosWhenLate;
         stoppedTicks = cpuNanos == before ? stoppedTicks + 1 : 0;
       }
-      if (residentBytes > limitBytes) {
+      if (residentBytes - child.heapBytes() > offHeapBytes) {
         end(
             new ProcessExit(
                 Cause.OUT_OF_MEMORY,
@@ -262,23 +269,21 @@ public final class ProcessPool {
       } else if (stoppedTicks > STOPPED_TICKS) {
         end(new ProcessExit(Cause.KILLED, "stopped answering"));
       } else if (isCollectingAFullHeap()) {
-        end(
-            new ProcessExit(
-                Cause.OUT_OF_MEMORY,
-                "ran out of memory: its heap was full, and it only collected garbage"));
+        end(FULL_HEAP);
       } else if (silentTicks > SILENT_TICKS) {
-        end(new ProcessExit(Cause.CRASHED, "stopped answering, though it was running"));
-      }
+        end(isHeapResident() ? FULL_HEAP : new ProcessExit(Cause.CRASHED, "stopped answering, though it was running")); }
     }
 
-    /** Processor time counts too, so that a process which is merely starved is not blamed. */
+    private boolean isHeapResident() {
+return child.heapBytes() > 0 && residentBytes > child.heapBytes() / 10 * 9;
+}
+
+/** Processor time counts too, so that a process which is merely starved is not blamed. */
     private boolean isCollectingAFullHeap() {
-      long heapBytes = options.heapBytes();
+      long heapBytes = child.heapBytes();
       long ticks =
           Math.clamp((heapBytes >> 30) * Ticks.PER_SECOND / 2, FULL_HEAP_TICKS, SILENT_TICKS);
-      return heapBytes > 0
-          && residentBytes > heapBytes / 10 * 9
-          && silentTicks > ticks
+      return isHeapResident() && silentTicks > ticks
           && cpuNanos - cpuNanosWhenLate > Ticks.LENGTH.toNanos() * ticks / 2;
     }
 

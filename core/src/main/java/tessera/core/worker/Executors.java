@@ -1,5 +1,7 @@
 package tessera.core.worker;
 
+import tessera.protocol.spi.Scheduler;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +47,13 @@ final class Executors {
   /** Growth is measured against a moving average over about this long. */
   private static final int GROWTH_TICKS = 10 * Ticks.PER_SECOND;
 
-  private final Member worker;
+  /** Kernels on many threads can take fresh memory about this fast, in bytes a nanosecond. */
+private static final int MAX_GROWTH_RATE = 8;
+
+private static final long MIN_MEASURE_NANOS = 10_000_000;
+
+private final Scheduler scheduler;
+private final Member worker;
   private final long memoryBytes;
   private final ProcessPool pool;
   private final Runnable onChange;
@@ -54,9 +62,11 @@ final class Executors {
   private long lastId;
   private long tick;
   private long nextReleaseTick;
+private boolean measuring;
 
   /** {@code onChange} runs when there is something that the leader should hear at once. */
-  Executors(Launcher launcher, WorkerSettings settings, Runnable onChange) {
+  Executors(Scheduler scheduler, Launcher launcher, WorkerSettings settings, Runnable onChange) {
+this.scheduler = scheduler;
     this.onChange = onChange;
     worker = settings.member();
     memoryBytes = settings.memoryBytes();
@@ -102,8 +112,8 @@ final class Executors {
     pool.tick();
     byJob.values().forEach(slot -> slot.average += slot.growth() / GROWTH_TICKS);
     relievePressure();
-    startRequested();
-  }
+measureSoonIfNearlyFull();
+startRequested(); }
 
   List<Message.JobProgress> progress() {
     return byJob.values().stream().flatMap(slot -> slot.progress.stream()).toList();
@@ -134,9 +144,35 @@ final class Executors {
     return Math.max(0, memoryBytes - byJob.values().stream().mapToLong(Slot::charge).sum());
   }
 
-  /** Idle processes go first, then garbage, and only then a job. */
-  private void relievePressure() {
-    List<Slot> running = byJob.values().stream().filter(slot -> slot.lease != null).toList();
+  private List<Slot> running() {
+return byJob.values().stream().filter(slot -> slot.lease != null).toList();
+}
+
+/**
+ * A lone executor is held by its heap's size. Several can take gigabytes between two ticks, so
+ * they are measured again before they could have used up what is free.
+ */
+private void measureSoonIfNearlyFull() {
+List<Slot> running = running();
+long resident = running.stream().mapToLong(Slot::residentBytes).sum();
+long nanos = Math.max(MIN_MEASURE_NANOS, (limitBytes(running) - resident) / MAX_GROWTH_RATE);
+if (measuring || running.size() < 2 || nanos > 2 * Ticks.LENGTH.toNanos()) {
+return;
+}
+measuring = true;
+scheduler.schedule(Duration.ofNanos(nanos), () -> {
+measuring = false;
+running().forEach(Slot::measure);
+relievePressure();
+measureSoonIfNearlyFull();
+});
+}
+
+private long limitBytes(List<Slot> running) {
+return memoryBytes + JVM_BYTES * running.size();
+}
+
+/** Idle processes go first, then garbage, and only then a job. */ private void relievePressure() { List<Slot> running = running();
     long resident = running.stream().mapToLong(Slot::residentBytes).sum();
     if (running.isEmpty() || resident + pool.idleBytes() < memoryBytes / 4 * 3) {
       return;
@@ -146,7 +182,7 @@ final class Executors {
       nextReleaseTick = tick + RELEASE_MEMORY_TICKS;
       running.forEach(Slot::releaseMemory);
     }
-    if (resident > memoryBytes + JVM_BYTES * running.size()) {
+    if (resident > limitBytes(running)) {
       running.stream()
           .filter(slot -> slot.charge() > slot.reservation())
           .max(
@@ -189,7 +225,7 @@ final class Executors {
                   request.name(),
                   options(hasBudget() ? budget : worker.heapBytes(), request.vectorApi()),
                   request.code(),
-                  hasBudget() ? budget + budget / 10 + JVM_BYTES : Long.MAX_VALUE),
+                  hasBudget() ? budget / 10 + JVM_BYTES : Long.MAX_VALUE),
               this);
       send(new ExecutorMessage.Assign(worker, request.job(), id));
       directed.ifPresent(this::send);
@@ -250,7 +286,9 @@ final class Executors {
       }
     }
 
-    void releaseMemory() {
+    void measure() { if (lease != null) { lease.measure(); } }
+
+void releaseMemory() {
       if (lease != null) {
         lease.releaseMemory();
       }

@@ -54,7 +54,7 @@ public final class WorkerNode {
             new SideListener());
     heartbeats = new HeartbeatSender(peers, side, settings.member(), settings.controllers());
     heartbeatRelay = new HeartbeatRelay(environment, heartbeats::sendDirectly);
-    executors = new Executors(launcher, settings, this::heartbeat);
+    executors = new Executors(environment.scheduler(), launcher, settings, this::heartbeat);
   }
 
   public void start() {

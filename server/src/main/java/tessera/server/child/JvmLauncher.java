@@ -1,5 +1,6 @@
 package tessera.server.child;
 
+import java.lang.ProcessBuilder.Redirect;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -28,14 +29,21 @@ import tessera.protocol.spi.Scheduler;
  * Starts drivers, executors and sidecars as JVMs, through the {@code tessera} script.
  *
  * <p>A child halts when its pipe closes, which the system sees to however the node ends. On Linux
- * the script also asks the kernel to kill it then, which ends even one that is paused.
+ * the script also asks the kernel to kill it then, which ends even one that is paused. Processes that a child has started are killed by the node when the child ends, and by a small script that outlives the node when the node does.
  */
 public final class JvmLauncher implements Launcher {
   /** Every process that a child starts inherits this variable, and so can be found afterwards. */
   private static final String MARKER = "TESSERA_CHILD";
 
   private static final String LAST_CRASH = "last-crash.log";
-  private static final int SIGNAL_BASE = 128;
+  private static final Path SETPRIV = Path.of("/usr/bin/setpriv");
+private static final int SIGNAL_BASE = 128;
+
+/** The status of a JVM that could not start, or that crashed and could not write its report. */
+private static final int JVM_FAILURE = 1;
+
+/** From here on, a status is the shell's or a signal's. */
+private static final int FIRST_RESERVED_STATUS = 126;
 
   /** Bounds what a child can queue on its node's loop: 256 messages or 16 MiB, or one large one. */
   private static final int QUEUE_SLOTS = 256;
@@ -46,12 +54,21 @@ public final class JvmLauncher implements Launcher {
   private final Executor starter =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("launcher").factory());
 
-  private final Scheduler scheduler;
-  private final Path state;
+  /** Begins the marker of every child. A restarted node may have the same pid. */
+private final String nodeMarker = ProcessHandle.current().pid() + "-" + System.nanoTime() + "-";
+
+private final long driverHeapBytes;
+private final Scheduler scheduler;
+private final Path state;
   private final List<String> arguments;
+private long children;
+
+/** Belongs to the starter's thread. */
+private @Nullable Process cleaner;
 
   /** The arguments are given to every child, after its role. */
-  public JvmLauncher(Scheduler scheduler, Path state, List<String> arguments) {
+  public JvmLauncher(Scheduler scheduler, Path state, List<String> arguments, long driverHeapBytes) {
+this.driverHeapBytes = driverHeapBytes;
     this.scheduler = scheduler;
     this.state = state;
     this.arguments = arguments;
@@ -64,12 +81,31 @@ public final class JvmLauncher implements Launcher {
 
   @Override
   public Child launch(Options options, Listener listener) {
-    Jvm jvm = new Jvm(listener);
+    boolean defaultDriver = options.role() == Role.DRIVER && options.heapBytes() == 0;
+Jvm jvm = new Jvm(listener, defaultDriver ? driverHeapBytes : options.heapBytes());
     starter.execute(() -> jvm.start(options));
     return jvm;
   }
 
-  private static void daemon(String name, Runnable body) {
+  /** Starts the script that kills jobs' processes after this node has ended, unless it is running. */
+private void startCleaner() throws IOException {
+if ((cleaner != null && cleaner.isAlive()) || isTraining() || !Files.exists(Path.of("/proc/self/environ"))) {
+return;
+}
+List<String> command = new ArrayList<>();
+if (Files.isExecutable(SETPRIV)) {
+// It may have been paused along with the node.
+command.addAll(List.of(SETPRIV.toString(), "--pdeathsig", "CONT"));
+}
+command.addAll(List.of("bash", home() + "/lib/kill-descendants.sh", MARKER + "=" + nodeMarker));
+cleaner = new ProcessBuilder(command).redirectOutput(Redirect.DISCARD).redirectError(Redirect.DISCARD).start();
+}
+
+private static String home() {
+return System.getProperty("tessera.home");
+}
+
+private static void daemon(String name, Runnable body) {
     Thread.ofPlatform().daemon().name(name).start(body);
   }
 
@@ -86,28 +122,31 @@ public final class JvmLauncher implements Launcher {
     private final Listener listener;
     private final Pipe pipe = new Pipe();
     private final Semaphore queue = new Semaphore(QUEUE_SLOTS);
-    private final String marker = ProcessHandle.current().pid() + "-" + System.nanoTime();
+    private final String marker = nodeMarker + ++children;
+private final long heapBytes;
     private volatile @Nullable Process process;
     private String sampledStacks = "";
     private volatile String job = "(starting)";
 
-    Jvm(Listener listener) {
+    Jvm(Listener listener, long heapBytes) {
+this.heapBytes = heapBytes;
       this.listener = listener;
     }
 
     void start(Options options) {
       List<String> command = new ArrayList<>();
-      command.addAll(List.of("bash", System.getProperty("tessera.home") + "/tessera", "child"));
+      command.addAll(List.of("bash", home() + "/tessera", "child"));
       command.add(options.role().name().toLowerCase(Locale.ROOT));
       command.addAll(arguments);
       ProcessBuilder builder = new ProcessBuilder(command);
       builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
       builder.environment().put(MARKER, marker);
-      builder.environment().put(MARKER + "_HEAP", String.valueOf(options.heapBytes()));
+      builder.environment().put(MARKER + "_HEAP", String.valueOf(heapBytes));
       builder.environment().put(MARKER + "_VECTOR_API", String.valueOf(options.vectorApi()));
       builder.environment().put(MARKER + "_CRASH_LOG", crashLog().toString());
       try {
-        Process started = builder.start();
+        startCleaner();
+Process started = builder.start();
         process = started;
         daemon("to-child", () -> pipe.writeTo(started.getOutputStream()));
         daemon("child-log", () -> new ChildLog(() -> job).copy(started.getErrorStream()));
@@ -135,8 +174,9 @@ public final class JvmLauncher implements Launcher {
       this.job = job;
     }
 
-    @Override
-    public long residentBytes() {
+    @Override public long heapBytes() { return heapBytes; }
+
+@Override public long residentBytes() {
       return procFile(pid(), "status")
           .lines()
           .filter(line -> line.startsWith("RssAnon:"))
@@ -230,12 +270,15 @@ public final class JvmLauncher implements Launcher {
     private static ProcessExit exitWith(int status) {
       int signal = status - SIGNAL_BASE;
       // SIGHUP, SIGINT, SIGKILL and SIGTERM. The kernel's out-of-memory killer uses SIGKILL.
-      return List.of(1, 2, 9, 15).contains(signal)
-          ? new ProcessExit(Cause.KILLED, "was killed by signal " + signal)
-          : new ProcessExit(Cause.CRASHED, "halted with status " + status);
-    }
+      if (List.of(1, 2, 9, 15).contains(signal)) {
+return new ProcessExit(Cause.KILLED, "was killed by signal " + signal);
+}
+// Any other status was chosen by the job's code, which would choose it again.
+boolean crashed = status == JVM_FAILURE || status >= FIRST_RESERVED_STATUS;
+return new ProcessExit(crashed ? Cause.CRASHED : Cause.EXITED, "halted with status " + status);
+}
 
-    /** They have a new parent by now, so only their environment shows whose they were. */
+/** They have a new parent by now, so only their environment shows whose they were. */
     private void killDescendants() {
       String variable = MARKER + "=" + marker + "\0";
       try (Stream<ProcessHandle> all = ProcessHandle.allProcesses()) {

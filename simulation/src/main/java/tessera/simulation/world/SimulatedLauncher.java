@@ -15,6 +15,7 @@ import tessera.protocol.ProcessExit.Cause;
  */
 public final class SimulatedLauncher implements Launcher {
   private static final long START = 200 * EventQueue.MILLISECOND;
+private static final long DEFAULT_HEAP_BYTES = 1L << 30;
 
   /** What a child process runs, on its loop. */
   @FunctionalInterface
@@ -34,7 +35,7 @@ public final class SimulatedLauncher implements Launcher {
 
   @Override
   public Child launch(Options options, Listener listener) {
-    SimulatedChild child = new SimulatedChild(options.role(), listener);
+    SimulatedChild child = new SimulatedChild(options, listener);
     node.children().add(child);
     child.process.after(
         world.random().around(START),
@@ -45,6 +46,7 @@ public final class SimulatedLauncher implements Launcher {
   /** A child process that has not ended. */
   public final class SimulatedChild implements Child {
     private final Role role;
+private final long heapBytes;
     private final Listener listener;
     private final SimulatedProcess process =
         new SimulatedProcess(world, node.machine(), node.machine().nextPort());
@@ -52,9 +54,10 @@ public final class SimulatedLauncher implements Launcher {
     private @Nullable Consumer<byte[]> receiver;
     private String job = "";
     private long residentBytes;
+private boolean collecting;
 
-    private SimulatedChild(Role role, Listener listener) {
-      this.role = role;
+    private SimulatedChild(Options options, Listener listener) { role = options.role();
+heapBytes = options.heapBytes() > 0 ? options.heapBytes() : DEFAULT_HEAP_BYTES;
       this.listener = listener;
     }
 
@@ -75,7 +78,10 @@ public final class SimulatedLauncher implements Launcher {
       residentBytes = bytes;
     }
 
-    /** Ends the process, and tells its node. */
+    /** It falls silent, and uses the little processor time that an overloaded machine gives it. */
+public void collectGarbageForEver() { collecting = true; process.pauseAlone(); }
+
+/** Ends the process, and tells its node. */
     public void end(ProcessExit exit) {
       if (node.children().remove(this)) {
         process.end(true);
@@ -108,10 +114,9 @@ public final class SimulatedLauncher implements Launcher {
       return residentBytes;
     }
 
-    @Override
-    public long cpuNanos() {
-      return 0;
-    }
+    @Override public long heapBytes() { return heapBytes; }
+
+@Override public long cpuNanos() { return collecting ? world.eventQueue().now() / 10 : 0; }
 
     @Override
     public void kill() {

@@ -47,7 +47,7 @@ import tessera.protocol.Wire;
  * faults/model/repair.pml} checks this.
  *
  * <p>A worker that restarts may have an empty, old or corrupt disk, so each process is asked to
- * check its copies, and again every day.
+ * check its copies, and again every day. A copy that a reader or its holder has missed is checked at once.
  */
 public final class Rereplication {
   private static final Logger LOG = LoggerFactory.getLogger(Rereplication.class);
@@ -107,7 +107,8 @@ public final class Rereplication {
   private static final class Worker {
     final Map<Long, Task> tasks = new TreeMap<>();
     final Map<CheckpointFileName, Boolean> intact = new HashMap<>();
-    long progressTick;
+    final Set<CheckpointFileName> suspected = new HashSet<>();
+long progressTick;
     long avoidedUntilTick;
   }
 
@@ -162,9 +163,13 @@ public final class Rereplication {
     return manifest.checkpointFiles().stream().mapToInt(review::soundCopies).min().orElse(0);
   }
 
-  /** Has a holder check a copy that had passed, because a read of it failed. */
+  /** Has a holder check a copy, because a read of it failed or it seems to be gone. */
   public void checkAgain(Member holder, CheckpointFileName checkpointFile) {
-    stateOf(holder).intact.remove(checkpointFile, true);
+    Worker worker = stateOf(holder);
+if (worker.intact.getOrDefault(checkpointFile, true)) {
+worker.intact.remove(checkpointFile);
+worker.suspected.add(checkpointFile);
+}
   }
 
   /** Takes a result. Those of other datasets, and repeats, are ignored. */
@@ -268,7 +273,10 @@ public final class Rereplication {
     }
     notBeforeTicks.keySet().retainAll(current);
     failedReaders.keySet().retainAll(current);
-    workers.values().forEach(worker -> worker.intact.keySet().retainAll(current));
+    for (Worker worker : workers.values()) {
+worker.intact.keySet().retainAll(current);
+worker.suspected.removeIf(name -> !current.contains(name) || worker.intact.containsKey(name));
+}
     if (!finished.isEmpty()) {
       LOG.info(
           "re-replicated {} checkpoint files of {}",
@@ -295,9 +303,10 @@ public final class Rereplication {
     degradedSinceTicks = degraded;
     due.sort(Comparator.comparingInt(review::soundCopies));
     due.forEach(review::startCopy);
-    if (failureDetector.now() - unwrittenSinceTick >= GRACE_TICKS) {
-      manifest.checkpointFiles().forEach(review::startChecks);
-    }
+    boolean all = failureDetector.now() - unwrittenSinceTick >= GRACE_TICKS;
+if (all || workers.values().stream().anyMatch(worker -> !worker.suspected.isEmpty())) {
+manifest.checkpointFiles().forEach(checkpointFile -> review.startChecks(checkpointFile, all));
+}
   }
 
   private void avoid(Member member, Worker worker) {
@@ -424,10 +433,11 @@ public final class Rereplication {
       return candidates;
     }
 
-    void startChecks(CheckpointFile checkpointFile) {
+    /** Of all unchecked copies, or only of the suspected ones. */
+void startChecks(CheckpointFile checkpointFile, boolean all) {
       for (Member holder : liveHolders(checkpointFile)) {
         Worker worker = stateOf(holder);
-        if (!worker.intact.containsKey(checkpointFile.name())
+        if ((all || worker.suspected.contains(checkpointFile.name())) && !worker.intact.containsKey(checkpointFile.name())
             && !isBusy(holder)
             && !isAvoided(holder)
             && !copies.containsKey(checkpointFile.name())
