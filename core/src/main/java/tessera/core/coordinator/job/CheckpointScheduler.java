@@ -1,5 +1,6 @@
 package tessera.core.coordinator.job;
 
+import java.util.OptionalLong;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -35,9 +36,10 @@ final class CheckpointScheduler {
   private final CheckpointCoordinator checkpoints;
   private final Runnable onRecorded;
   private final Scope sweeps;
+private final ResavePolicy resavePolicy;
 
   /** The workers of the latest restored epoch, and the choice of segments for them to rewrite. */
-  private record Participants(Barrier barrier, ChainCompaction compaction) {}
+  private record Participants(List<Member> members, Barrier barrier, ChainCompaction compaction) {}
 
   private Optional<Participants> participants = Optional.empty();
 
@@ -53,7 +55,10 @@ final class CheckpointScheduler {
   /** Whether this epoch takes no more checkpoints. */
   private boolean suspended;
 
-  private boolean sweeping;
+  /** When the restored checkpoint is to be saved again, unless another has begun by then. */
+private OptionalLong resaveNanos = OptionalLong.empty();
+
+private boolean sweeping;
 
   CheckpointScheduler(
       LeaderContext cluster, JobMetadata metadata, Calls calls, Runnable onRecorded) {
@@ -61,6 +66,7 @@ final class CheckpointScheduler {
     this.metadata = metadata;
     this.calls = calls;
     this.onRecorded = onRecorded;
+resavePolicy = new ResavePolicy(metadata.job().serves());
     checkpoints =
         new CheckpointCoordinator(metadata.spec().checkpointEvery(), metadata.checkpoint.get());
     sweeps =
@@ -78,19 +84,30 @@ final class CheckpointScheduler {
     return checkpoints;
   }
 
-  /** The tables are as the recorded checkpoint has them, or empty. */
-  void restored(Barrier barrier, ChainCompaction compaction) {
-    participants = Optional.of(new Participants(barrier, compaction));
-    Optional<Manifest> from = metadata.checkpoint.get();
-    checkpoints.resumed(from, now());
-    currentCut = from.map(ConsistentCut::of).orElse(ConsistentCut.START);
-    // Holders may have gone with their disks, so it is saved again by those who are here now.
-    unsaved = from.isPresent() && metadata.spec().checkpoints().isEmpty();
-    wanted = unsaved;
-    consider(false);
-  }
+  /**
+ * The tables are as the recorded checkpoint has them, or empty.
+ *
+ * @param damaged whether the restore met a bad copy
+ */
+void restored(List<Member> members, Barrier barrier, ChainCompaction compaction, boolean damaged) {
+participants = Optional.of(new Participants(members, barrier, compaction));
+Optional<Manifest> from = metadata.checkpoint.get();
+checkpoints.resumed(from, now());
+currentCut = from.map(ConsistentCut::of).orElse(ConsistentCut.START);
+resavePolicy.roundsBegin(currentCut.round(), now());
+unsaved = false;
+wanted = false;
+resaveNanos = OptionalLong.empty();
+// Holders may have gone with their disks, so it is saved again by those who are here now.
+if (from.isPresent() && metadata.spec().savesOnWorkers()) {
+boolean urgent = damaged || cluster.failureDetector().workers().stream().anyMatch(cluster.exclusions()::isDrained);
+resaveNanos = OptionalLong.of(now() + (urgent ? 0 : resavePolicy.delayNanos(from.get(), members)));
+continueCompaction();
+}
+consider(false);
+}
 
-  void reached(ConsistentCut cut, boolean numbered) {
+void reached(ConsistentCut cut, boolean numbered) {
     currentCut = cut;
     unsaved = true;
     consider(checkpoints.isDue(cut.round(), numbered, now()));
@@ -120,9 +137,9 @@ final class CheckpointScheduler {
 
   /** Keeps taking checkpoints until all files of earlier epochs have been rewritten. */
   void continueCompaction() {
-    if (checkpoints.isIdle()
-        && participants.orElseThrow().compaction.unfinished(checkpoints.base())) {
-      unsaved = true;
+    boolean due = resaveNanos.isPresent() ? now() >= resaveNanos.getAsLong() : checkpoints.isIdle() && participants.orElseThrow().compaction.unfinished(checkpoints.base());
+if (due) {
+unsaved = true;
       want();
     }
   }
@@ -146,7 +163,8 @@ final class CheckpointScheduler {
             .filter(_ -> !saved.reports().isEmpty())
             .map(owners -> owners.members().get(saved.lastWriter()).name())
             .map(EventFields::slowest);
-    Runnable answerClients = calls.settle();
+    resavePolicy.recorded(manifest, participants.orElseThrow().members, now());
+Runnable answerClients = calls.settle();
     Term.Changes changes = new Term.Changes();
     metadata.checkpoint.set(manifest, changes);
     cluster
@@ -194,6 +212,7 @@ final class CheckpointScheduler {
       long id = cluster.term().nextStamp();
       checkpoints.begin(id, currentCut.round(), currentCut.history().encode(), now());
       calls.cut();
+resaveNanos = OptionalLong.empty();
       Participants epoch = participants.orElseThrow();
       epoch.barrier.save(id, epoch.compaction.choose(checkpoints.base()));
       unsaved = false;

@@ -313,7 +313,7 @@ final class Epoch {
       if (result.isWhole()) {
         rebalancing.restored();
         checkpointScheduler.restored(
-            barrier, new ChainCompaction(plan, stamp, metadata.job().serves()));
+            plan.members(), barrier, new ChainCompaction(plan, stamp, metadata.job().serves()), !result.bad().isEmpty());
       }
       outcome.restored(result, barrier.takeSlowest());
     }

@@ -117,8 +117,7 @@ public final class FailureDetector {
     }
     entry.paths.carried(HeartbeatPaths.DIRECT, tick);
     if (heartbeat.beat() >= entry.heartbeat.beat()) {
-      entry.heartbeat = heartbeat;
-      entry.heardTick = tick;
+      take(entry, heartbeat);
     }
     return true;
   }
@@ -134,8 +133,7 @@ public final class FailureDetector {
     if (heartbeat.beat() <= entry.heartbeat.beat()) {
       return known.isEmpty();
     }
-    entry.heartbeat = heartbeat;
-    entry.heardTick = tick;
+    take(entry, heartbeat);
     return true;
   }
 
@@ -215,7 +213,16 @@ public final class FailureDetector {
                 entry.heartbeat.jobs().stream().filter(job -> job.epoch() == epoch).findFirst());
   }
 
-  /** Whether a relayed heartbeat may add its worker. */
+  private void take(Entry entry, Heartbeat heartbeat) {
+long silentTicks = tick - entry.heardTick;
+if (silentTicks > OVERDUE_TICKS + heartbeatTicks()) {
+LOG.info("{} was silent for {} ms", heartbeat.worker().name(), silentTicks * Ticks.LENGTH.toMillis());
+}
+entry.heartbeat = heartbeat;
+entry.heardTick = tick;
+}
+
+/** Whether a relayed heartbeat may add its worker. */
   private boolean admits(Heartbeat carried) {
     Member worker = carried.worker();
     if (departed.isStale(worker, carried.beat(), tick)) {
