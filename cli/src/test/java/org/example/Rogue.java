@@ -40,7 +40,9 @@ public final class Rogue implements Job {
     PRINT,
     /** Returns, and leaves a thread and a process running. */
     LEAVE_RUNNING,
-    NOTHING
+/** Starts a process, then makes a second mark, and never returns. */
+START_PROCESS,
+NOTHING
   }
 
   private static final List<Object> HOARD = new ArrayList<>();
@@ -121,7 +123,12 @@ public final class Rogue implements Job {
         Thread.ofPlatform().daemon().start(Rogue::spin);
         new ProcessBuilder("bash", "-c", "sleep 600; true", mark).start();
       }
-      case NOTHING -> {}
+      case START_PROCESS -> {
+new ProcessBuilder("bash", "-c", "sleep 600; true", mark).start();
+Files.write(Path.of(mark + ".started"), new byte[0]);
+spin();
+}
+case NOTHING -> {}
     }
   }
 

@@ -1,6 +1,5 @@
 package tessera.net;
 
-import tessera.protocol.Health;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -18,6 +17,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.protocol.Health;
 import tessera.protocol.spi.MachineCounters;
 import tessera.protocol.spi.Scheduler;
 
@@ -38,7 +38,7 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   // quickly.
   private @Nullable ProcessorDemand processor;
   private @Nullable DiskStatistics disks;
-private @Nullable NetworkStatistics network;
+  private @Nullable NetworkStatistics network;
 
   /**
    * Starts the loop.
@@ -140,27 +140,33 @@ private @Nullable NetworkStatistics network;
     if (processor == null || disks == null || network == null) {
       processor = new ProcessorDemand(this, taskThreads);
       disks = new DiskStatistics(Path.of("/"));
-network = new NetworkStatistics(Path.of("/"));
+      network = new NetworkStatistics(Path.of("/"));
     }
     DiskStatistics.Totals disk = disks.read();
     Health.Usage usage = processor.read(mostTasks);
-return new MachineCounters(usage.busyNanos(), usage.work(), disk.waitNanos(), disk.bytes(), network.read());
-}
+    return new MachineCounters(
+        usage.busyNanos(), usage.work(), disk.waitNanos(), disk.bytes(), network.read());
+  }
 
-@Override
+  @Override
   public void close() {
     tasks.shutdown();
     var unused = loop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 
   private Thread newTaskThread(Runnable work) {
-return new TaskThread(() -> {
-taskThreads.add(Thread.currentThread());
-try { work.run(); } finally { taskThreads.remove(Thread.currentThread()); }
-});
-}
+    return new TaskThread(
+        () -> {
+          taskThreads.add(Thread.currentThread());
+          try {
+            work.run();
+          } finally {
+            taskThreads.remove(Thread.currentThread());
+          }
+        });
+  }
 
-private static final class TaskThread extends Thread {
+  private static final class TaskThread extends Thread {
     TaskThread(Runnable work) {
       super(work, "idle");
       setDaemon(true);
@@ -197,7 +203,7 @@ private static final class TaskThread extends Thread {
       Thread current = Thread.currentThread();
       current.setName(name);
       thread = current;
-      
+
       if (interrupted) {
         current.interrupt();
       }
@@ -206,7 +212,7 @@ private static final class TaskThread extends Thread {
 
     private synchronized void end() {
       Thread.currentThread().setName("idle");
-      
+
       thread = null;
       work = null;
     }

@@ -41,7 +41,7 @@ final class NetworkStatistics {
           busiest = Math.max(busiest, before == null ? 0 : bytes - before);
         }
       }
-    } catch (IOException | NumberFormatException | IndexOutOfBoundsException _) {
+    } catch (IOException | NumberFormatException | IndexOutOfBoundsException e) {
       // This is not Linux as we know it. The network then looks idle.
     }
     total += busiest;

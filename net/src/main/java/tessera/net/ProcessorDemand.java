@@ -11,8 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import tessera.protocol.spi.Scheduler;
 import tessera.protocol.Health;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * Compares the processor time that a process's tasks ask for with what they get. Runs on the event loop.
@@ -121,7 +121,7 @@ final class ProcessorDemand {
     long sum = 0;
     for (Thread thread : taskThreads) {
       // Negative if the thread has just ended.
-      long nanos = Math.max(0, threads.getThreadCpuTime(thread.threadId()));
+      long nanos = Math.max(0, threads.getThreadCpuTime(thread.getId()));
       sum += Math.max(0, nanos - nanosByTaskThread.getOrDefault(thread, 0L));
       latest.put(thread, nanos);
     }

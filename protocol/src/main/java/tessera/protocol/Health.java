@@ -11,7 +11,8 @@ package tessera.protocol;
  * @param roundTripNanos the best of a few probes to other workers, or 0 if none was sent
  * @param linkBytes sent and received by the job
  * @param networkBytes sent and received by the machine, or 0 where that is not measured
- * @param throughput the {@linkplain tessera.core.step.Step#workDone measured work} of the whole epoch so far
+ * @param throughput the {@linkplain tessera.core.step.Step#workDone measured work} of the whole
+ *     epoch so far
  */
 public record Health(
     long sample,
@@ -19,15 +20,20 @@ public record Health(
     Usage processor,
     Usage disk,
     long roundTripNanos,
-    long linkBytes, long networkBytes, Usage throughput) {
+    long linkBytes,
+    long networkBytes,
+    Usage throughput) {
 
   /** Before the first sample. */
-  public static final Health UNKNOWN = new Health(0, 0, Usage.NONE, Usage.NONE, 0, 0, 0, Usage.NONE);
+  public static final Health UNKNOWN =
+      new Health(0, 0, Usage.NONE, Usage.NONE, 0, 0, 0, Usage.NONE);
 
   /** For how long threads used a resource or waited for it, and how much work it did for them. */
   public record Usage(long busyNanos, long work) {
     public static final Usage NONE = new Usage(0, 0);
 
-public Usage plus(Usage other) { return new Usage(busyNanos + other.busyNanos, work + other.work); }
+    public Usage plus(Usage other) {
+      return new Usage(busyNanos + other.busyNanos, work + other.work);
+    }
   }
 }

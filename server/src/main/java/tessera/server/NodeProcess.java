@@ -67,7 +67,11 @@ public abstract sealed class NodeProcess permits ControllerProcess, WorkerProces
   }
 
   final Launcher launcher(ChildProcess.Settings children) {
-    return new JvmLauncher(scheduler, state.path(), children.toArguments(), WorkerMemory.driverHeapBytes(System.getenv()));
+    return new JvmLauncher(
+        scheduler,
+        state.path(),
+        children.toArguments(),
+        WorkerMemory.driverHeapBytes(System.getenv()));
   }
 
   final Environment listen(Address local, String advertisedHost) throws IOException {

@@ -22,12 +22,12 @@ public record WorkerMemory(long totalBytes, long heapBytes) {
   private static final long LEAST_HEAP_BYTES = 32 << 20;
 
   /** A program holds no tables. One that leaks fails sooner with a small heap, and harms less. */
-private static final long DEFAULT_DRIVER_HEAP_BYTES = 1L << 30;
+  private static final long DEFAULT_DRIVER_HEAP_BYTES = 1L << 30;
 
-/** The launcher script gives a driver this much at its start. */
-private static final long MIN_DRIVER_HEAP_BYTES = 64 << 20;
+  /** The launcher script gives a driver this much at its start. */
+  private static final long MIN_DRIVER_HEAP_BYTES = 64 << 20;
 
-/** From {@code TESSERA_MEMORY} and {@code TESSERA_HEAP}, and the machine or container. */
+  /** From {@code TESSERA_MEMORY} and {@code TESSERA_HEAP}, and the machine or container. */
   public static WorkerMemory of(Map<String, String> environment) {
     long total =
         sizeOrShare(
@@ -39,14 +39,17 @@ private static final long MIN_DRIVER_HEAP_BYTES = 64 << 20;
   }
 
   /** The heap of a controller's drivers, from {@code TESSERA_DRIVER_HEAP}. */
-static long driverHeapBytes(Map<String, String> environment) {
-String variable = "TESSERA_DRIVER_HEAP";
-String given = environment.getOrDefault(variable, "");
-long heap = given.isEmpty() ? Math.min(DEFAULT_DRIVER_HEAP_BYTES, sizeOrShare(variable, "50%")) : sizeOrShare(variable, given);
-return Math.max(MIN_DRIVER_HEAP_BYTES, heap >> 20 << 20);
-}
+  static long driverHeapBytes(Map<String, String> environment) {
+    String variable = "TESSERA_DRIVER_HEAP";
+    String given = environment.getOrDefault(variable, "");
+    long heap =
+        given.isEmpty()
+            ? Math.min(DEFAULT_DRIVER_HEAP_BYTES, sizeOrShare(variable, "50%"))
+            : sizeOrShare(variable, given);
+    return Math.max(MIN_DRIVER_HEAP_BYTES, heap >> 20 << 20);
+  }
 
-/** The heap that an executor gets by default on a machine with this much memory. */
+  /** The heap that an executor gets by default on a machine with this much memory. */
   public static long defaultHeapBytes(long machineBytes) {
     return (long) (HEAP_SHARE * DEFAULT_PERCENT / 100 * machineBytes);
   }

@@ -127,36 +127,41 @@ class JobProcessesTest {
   }
 
   @Test
-void jobsThatGrowFastTogetherAreStoppedCloseToTheWorkersMemory() {
-List<Submission> jobs = List.of(running("one", JobSpec.DEFAULT_MEMORY), running("two", JobSpec.DEFAULT_MEMORY));
-List<SimulatedChild> executors = List.of(child(Role.EXECUTOR, "one"), child(Role.EXECUTOR, "two"));
-long eachBytes = 0;
+  void jobsThatGrowFastTogetherAreStoppedCloseToTheWorkersMemory() {
+    List<Submission> jobs =
+        List.of(running("one", JobSpec.DEFAULT_MEMORY), running("two", JobSpec.DEFAULT_MEMORY));
+    List<SimulatedChild> executors =
+        List.of(child(Role.EXECUTOR, "one"), child(Role.EXECUTOR, "two"));
+    long eachBytes = 0;
 
-// Together they take 7 GiB a second.
-while (executors.stream().allMatch(each -> each.process().running())) {
-eachBytes += 7 * GIB / 2000;
-for (SimulatedChild executor : executors) { executor.setResidentBytes(eachBytes); }
-world.eventQueue().runFor(SECOND / 1000);
-}
+    // Together they take 7 GiB a second.
+    while (executors.stream().allMatch(each -> each.process().running())) {
+      eachBytes += 7 * GIB / 2000;
+      for (SimulatedChild executor : executors) {
+        executor.setResidentBytes(eachBytes);
+      }
+      world.eventQueue().runFor(SECOND / 1000);
+    }
 
-// The worker has 5 GiB, and allows each JVM a quarter more.
-assertThat(2 * eachBytes).isLessThan(5 * GIB + GIB / 2 + GIB / 8);
-await(() -> jobs.stream().anyMatch(job -> job.state().stopped()));
-}
+    // Each JVM is allowed a quarter of a GiB besides.
+    assertThat(2 * eachBytes).isLessThan(Cluster.MEMORY_BYTES + GIB / 2 + GIB / 8);
+    await(() -> jobs.stream().anyMatch(job -> job.state().stopped()));
+  }
 
-@Test
-void starvedDriverWithAFullHeapIsNotStartedAgain() {
-Submission job = running("hoarder", JobSpec.DEFAULT_MEMORY);
-SimulatedChild driver = child(Role.DRIVER, "hoarder");
-driver.setResidentBytes(driver.heapBytes());
+  @Test
+  void starvedDriverWithAFullHeapIsNotStartedAgain() {
+    Submission job = running("hoarder", JobSpec.DEFAULT_MEMORY);
+    SimulatedChild driver = child(Role.DRIVER, "hoarder");
+    driver.setResidentBytes(driver.heapBytes());
 
-driver.collectGarbageForEver();
+    driver.collectGarbageForEver();
 
-await(() -> job.state().stopped() || kinds(job).contains("fault"));
-assertThat(job.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
-}
+    await(() -> job.state().stopped() || kinds(job).contains("fault"));
+    assertThat(job.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
+  }
 
-@Test void aFinishedJobsProcessesServeTheNextAndACancelledJobsAreKilled() {
+  @Test
+  void aFinishedJobsProcessesServeTheNextAndACancelledJobsAreKilled() {
     cluster.offer("short", () -> (_, _) -> _ -> {});
     Submission finished = submit("short", JobSpec.DEFAULT_MEMORY);
     await(() -> finished.state() == JobState.DONE);

@@ -88,21 +88,26 @@ class SavedDataTest {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void filesThatVanishUnderRunningWorkersAreReplaced(boolean failed) {
-start(5);
-if (failed) { failJob(); }
-for (Machine worker : cluster.workers()) {
-worker.disk().erase();
-world.eventQueue().runFor(25 * SECOND);
-}
-if (failed) { resumeAndCheck(); } else {
-worker(0).kill();
-checkCounts();
-}
-}
+  @ValueSource(booleans = {false, true})
+  void filesThatVanishUnderRunningWorkersAreReplaced(boolean failed) {
+    start(5);
+    if (failed) {
+      failJob();
+    }
+    for (Machine worker : cluster.workers()) {
+      worker.disk().erase();
+      world.eventQueue().runFor(25 * SECOND);
+    }
+    if (failed) {
+      resumeAndCheck();
+    } else {
+      worker(0).kill();
+      checkCounts();
+    }
+  }
 
-@Test void jobThatWaitsForSomeHoldersHasItsOtherCheckpointFilesMoved() {
+  @Test
+  void jobThatWaitsForSomeHoldersHasItsOtherCheckpointFilesMoved() {
     start(6);
     // Copies stay within groups: the even workers, and the odd ones.
     List<Machine> even = List.of(worker(0), worker(2), worker(4));

@@ -1,13 +1,13 @@
 package tessera.core.checkpoint;
 
-import java.util.stream.Collectors;
-import java.util.List;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import tessera.core.spi.FileStore;
 import tessera.protocol.CheckpointFileName;
 import tessera.protocol.JobSpec;
@@ -47,11 +47,14 @@ public record CheckpointDirectory(FileStore files, String location) {
   }
 
   /** Those of these checkpoint files that are not in the directory. */
-List<CheckpointFileName> absentAmong(List<CheckpointFileName> expected) throws IOException {
-if (expected.isEmpty()) { return expected; }
-Set<String> present = files.list(location).stream().map(FileStore.Entry::name).collect(Collectors.toSet());
-return expected.stream().filter(each -> !present.contains(each.fileName())).toList();
-}
+  List<CheckpointFileName> absentAmong(List<CheckpointFileName> expected) throws IOException {
+    if (expected.isEmpty()) {
+      return expected;
+    }
+    Set<String> present =
+        files.list(location).stream().map(FileStore.Entry::name).collect(Collectors.toSet());
+    return expected.stream().filter(each -> !present.contains(each.fileName())).toList();
+  }
 
   /**
    * Deletes the files of checkpoints before {@code settled}, except those in {@code keep}. This is

@@ -29,9 +29,9 @@ public final class CheckpointStore {
   private static final int DIRECTIVES_BETWEEN_SWEEPS = 20;
 
   /** Keeps heartbeats small. The rest are reported once these have been replaced. */
-private static final int MAX_REPORTED_MISSING = 256;
+  private static final int MAX_REPORTED_MISSING = 256;
 
-private final FileStore files;
+  private final FileStore files;
   private final String root;
   private final Scope scope;
   private final TaskQueue reads;
@@ -112,24 +112,23 @@ private final FileStore files;
         });
   }
 
-  /**
-   * Some of the checkpoint files that the last sweep should have found, and did not.
-   */
+  /** Some of the checkpoint files that the last sweep should have found, and did not. */
   public List<Message.ReplicaReport> missing() {
     return missing;
   }
 
   private List<Message.ReplicaReport> findMissing(List<Message.Retention> kept) throws IOException {
-List<Message.ReplicaReport> reports = new ArrayList<>();
-for (Message.Retention dataset : kept) {
-for (CheckpointFileName absent : onDisk(dataset.dataset()).absentAmong(dataset.keep())) {
-reports.add(new Message.ReplicaReport(0, Message.ReplicaReport.Outcome.MISSING, absent.fileName()));
-}
-}
-return reports.stream().limit(MAX_REPORTED_MISSING).toList();
-}
+    List<Message.ReplicaReport> reports = new ArrayList<>();
+    for (Message.Retention dataset : kept) {
+      for (CheckpointFileName absent : onDisk(dataset.dataset()).absentAmong(dataset.keep())) {
+        reports.add(
+            new Message.ReplicaReport(0, Message.ReplicaReport.Outcome.MISSING, absent.fileName()));
+      }
+    }
+    return reports.stream().limit(MAX_REPORTED_MISSING).toList();
+  }
 
-/** On a task. It must not throw, since its queue would lose a slot for as long as it lives. */
+  /** On a task. It must not throw, since its queue would lose a slot for as long as it lives. */
   private void serve(Connection asker, Message.Fetch fetch) {
     try {
       Optional<Payload> bytes = read(fetch);

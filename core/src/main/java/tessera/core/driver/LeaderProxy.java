@@ -1,5 +1,6 @@
 package tessera.core.driver;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,7 +52,7 @@ public final class LeaderProxy implements DriverEpoch.Progress, DriverEpoch.Step
   }
 
   public void received(DriverMessage.Speeds measured) {
-    Objects.requireNonNull(speeds).complete(measured.speeds());
+    Objects.requireNonNull(speeds).complete(Arrays.stream(measured.percents()).mapToDouble(percent -> percent / 100.0).toArray());
   }
 
   public void received(DriverMessage.Calls taken) {

@@ -54,9 +54,12 @@ public final class ProcessPool {
    */
   private static final int FULL_HEAP_TICKS = 6 * Ticks.PER_SECOND;
 
-  private static final ProcessExit FULL_HEAP = new ProcessExit( Cause.OUT_OF_MEMORY, "ran out of memory: its heap was full, and it only collected garbage");
+  private static final ProcessExit FULL_HEAP =
+      new ProcessExit(
+          Cause.OUT_OF_MEMORY,
+          "ran out of memory: its heap was full, and it only collected garbage");
 
-private static final int MEASURE_TICKS = 2;
+  private static final int MEASURE_TICKS = 2;
   private static final int SPARE_RETRY_TICKS = 10 * Ticks.PER_SECOND;
 
   /**
@@ -151,11 +154,11 @@ private static final int MEASURE_TICKS = 2;
     }
 
     /** Measures its resident memory now, without waiting for a tick. */
-public void measure() {
-entry.residentBytes = entry.child.residentBytes();
-}
+    public void measure() {
+      entry.residentBytes = entry.child.residentBytes();
+    }
 
-/** Asks the process to give unused heap back to the system. */
+    /** Asks the process to give unused heap back to the system. */
     public void releaseMemory() {
       entry.send(new PipeMessage.ReleaseMemory());
     }
@@ -271,19 +274,24 @@ entry.residentBytes = entry.child.residentBytes();
       } else if (isCollectingAFullHeap()) {
         end(FULL_HEAP);
       } else if (silentTicks > SILENT_TICKS) {
-        end(isHeapResident() ? FULL_HEAP : new ProcessExit(Cause.CRASHED, "stopped answering, though it was running")); }
+        end(
+            isHeapResident()
+                ? FULL_HEAP
+                : new ProcessExit(Cause.CRASHED, "stopped answering, though it was running"));
+      }
     }
 
     private boolean isHeapResident() {
-return child.heapBytes() > 0 && residentBytes > child.heapBytes() / 10 * 9;
-}
+      return child.heapBytes() > 0 && residentBytes > child.heapBytes() / 10 * 9;
+    }
 
-/** Processor time counts too, so that a process which is merely starved is not blamed. */
+    /** Processor time counts too, so that a process which is merely starved is not blamed. */
     private boolean isCollectingAFullHeap() {
       long heapBytes = child.heapBytes();
       long ticks =
           Math.clamp((heapBytes >> 30) * Ticks.PER_SECOND / 2, FULL_HEAP_TICKS, SILENT_TICKS);
-      return isHeapResident() && silentTicks > ticks
+      return isHeapResident()
+          && silentTicks > ticks
           && cpuNanos - cpuNanosWhenLate > Ticks.LENGTH.toNanos() * ticks / 2;
     }
 

@@ -40,10 +40,12 @@ public interface Launcher {
     /** Names the job that the process's output is logged under. */
     void logAs(String job);
 
-    /** The most heap that it may have, also if its options left that open; 0 if that is not known. */
-long heapBytes();
+    /**
+     * The most heap that it may have, also if its options left that open; 0 if that is not known.
+     */
+    long heapBytes();
 
-/** Its resident memory, without mapped files; 0 where that cannot be measured. */
+    /** Its resident memory, without mapped files; 0 where that cannot be measured. */
     long residentBytes();
 
     /** The processor time that it has used. */

@@ -21,6 +21,7 @@ import tessera.protocol.Plan;
 import tessera.protocol.ProcessExit;
 import tessera.protocol.Processes;
 import tessera.protocol.Wire;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * A worker's executors: one for each job that the leader asks for, as far as the worker's memory
@@ -48,12 +49,12 @@ final class Executors {
   private static final int GROWTH_TICKS = 10 * Ticks.PER_SECOND;
 
   /** Kernels on many threads can take fresh memory about this fast, in bytes a nanosecond. */
-private static final int MAX_GROWTH_RATE = 8;
+  private static final int MAX_GROWTH_RATE = 8;
 
-private static final long MIN_MEASURE_NANOS = 10_000_000;
+  private static final long MIN_MEASURE_NANOS = 10_000_000;
 
-private final Scheduler scheduler;
-private final Member worker;
+  private final Scheduler scheduler;
+  private final Member worker;
   private final long memoryBytes;
   private final ProcessPool pool;
   private final Runnable onChange;
@@ -62,11 +63,11 @@ private final Member worker;
   private long lastId;
   private long tick;
   private long nextReleaseTick;
-private boolean measuring;
+  private boolean measuring;
 
   /** {@code onChange} runs when there is something that the leader should hear at once. */
   Executors(Scheduler scheduler, Launcher launcher, WorkerSettings settings, Runnable onChange) {
-this.scheduler = scheduler;
+    this.scheduler = scheduler;
     this.onChange = onChange;
     worker = settings.member();
     memoryBytes = settings.memoryBytes();
@@ -112,8 +113,9 @@ this.scheduler = scheduler;
     pool.tick();
     byJob.values().forEach(slot -> slot.average += slot.growth() / GROWTH_TICKS);
     relievePressure();
-measureSoonIfNearlyFull();
-startRequested(); }
+    measureSoonIfNearlyFull();
+    startRequested();
+  }
 
   List<Message.JobProgress> progress() {
     return byJob.values().stream().flatMap(slot -> slot.progress.stream()).toList();
@@ -145,34 +147,38 @@ startRequested(); }
   }
 
   private List<Slot> running() {
-return byJob.values().stream().filter(slot -> slot.lease != null).toList();
-}
+    return byJob.values().stream().filter(slot -> slot.lease != null).toList();
+  }
 
-/**
- * A lone executor is held by its heap's size. Several can take gigabytes between two ticks, so
- * they are measured again before they could have used up what is free.
- */
-private void measureSoonIfNearlyFull() {
-List<Slot> running = running();
-long resident = running.stream().mapToLong(Slot::residentBytes).sum();
-long nanos = Math.max(MIN_MEASURE_NANOS, (limitBytes(running) - resident) / MAX_GROWTH_RATE);
-if (measuring || running.size() < 2 || nanos > 2 * Ticks.LENGTH.toNanos()) {
-return;
-}
-measuring = true;
-scheduler.schedule(Duration.ofNanos(nanos), () -> {
-measuring = false;
-running().forEach(Slot::measure);
-relievePressure();
-measureSoonIfNearlyFull();
-});
-}
+  /**
+   * A lone executor is held by its heap's size. Several can take gigabytes between two ticks, so
+   * they are measured again before they could have used up what is free.
+   */
+  private void measureSoonIfNearlyFull() {
+    List<Slot> running = running();
+    long resident = running.stream().mapToLong(Slot::residentBytes).sum();
+    long nanos = Math.max(MIN_MEASURE_NANOS, (limitBytes(running) - resident) / MAX_GROWTH_RATE);
+    if (measuring || running.size() < 2 || nanos > 2 * Ticks.LENGTH.toNanos()) {
+      return;
+    }
+    measuring = true;
+    scheduler.schedule(
+        Duration.ofNanos(nanos),
+        () -> {
+          measuring = false;
+          running().forEach(Slot::measure);
+          relievePressure();
+          measureSoonIfNearlyFull();
+        });
+  }
 
-private long limitBytes(List<Slot> running) {
-return memoryBytes + JVM_BYTES * running.size();
-}
+  private long limitBytes(List<Slot> running) {
+    return memoryBytes + JVM_BYTES * running.size();
+  }
 
-/** Idle processes go first, then garbage, and only then a job. */ private void relievePressure() { List<Slot> running = running();
+  /** Idle processes go first, then garbage, and only then a job. */
+  private void relievePressure() {
+    List<Slot> running = running();
     long resident = running.stream().mapToLong(Slot::residentBytes).sum();
     if (running.isEmpty() || resident + pool.idleBytes() < memoryBytes / 4 * 3) {
       return;
@@ -286,9 +292,13 @@ return memoryBytes + JVM_BYTES * running.size();
       }
     }
 
-    void measure() { if (lease != null) { lease.measure(); } }
+    void measure() {
+      if (lease != null) {
+        lease.measure();
+      }
+    }
 
-void releaseMemory() {
+    void releaseMemory() {
       if (lease != null) {
         lease.releaseMemory();
       }

@@ -1,6 +1,5 @@
 package tessera.graph.load;
 
-import tessera.graph.assign.Shares;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +17,7 @@ import tessera.graph.assign.CostHistogram;
 import tessera.graph.assign.Interval;
 import tessera.graph.assign.RangeAssignment;
 import tessera.graph.assign.RangePartitioner;
+import tessera.graph.assign.Shares;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.Partitioning;
 import tessera.graph.ids.Ranges;
@@ -93,7 +93,7 @@ public final class Loader {
     CostHistogram costs = new CostHistogram(read.sample());
     int[] counts = placement.partitionCounts();
     double[] shares = Shares.of(counts, steps.speeds(), size.isTight(placement));
-List<Interval> intervals =
+    List<Interval> intervals =
         RangeAssignment.of(
             costs, splitsRead(readers, extents), shares, counts, size.isTight(placement));
     Partitioning partitioning =

@@ -1,10 +1,10 @@
 package tessera.graph.load;
 
-import java.util.concurrent.atomic.LongAdder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThread;
@@ -66,7 +66,7 @@ final class ReadStep implements Step {
   private final KeptSplits kept;
   private final double mostKeptBytes;
   private final List<Packer> packers = new ArrayList<>();
-private final LongAdder edgesRead = new LongAdder();
+  private final LongAdder edgesRead = new LongAdder();
 
   ReadStep(SplitReader reader, LoadCommand.Read command, KeptSplits kept, long heapBytes) {
     this.reader = reader;
@@ -92,9 +92,13 @@ private final LongAdder edgesRead = new LongAdder();
             packers.get(thread.index()).read(splits.get(item), buffers.get(item), thread));
   }
 
-  @Override public long workDone() { return edgesRead.sum(); }
+  @Override
+  public long workDone() {
+    return edgesRead.sum();
+  }
 
-@Override public byte[] finish(TaskThreads threads) {
+  @Override
+  public byte[] finish(TaskThreads threads) {
     return Wire.encode(
         Report.class, packers.stream().map(Packer::report).reduce(Report::with).orElseThrow());
   }
@@ -159,7 +163,7 @@ private final LongAdder edgesRead = new LongAdder();
 
     private void keep(EdgeBuffer buffer) {
       count += packed.count();
-edgesRead.add(packed.count());
+      edgesRead.add(packed.count());
       packedBytes += packed.length();
       leastSource = Bits.minUnsigned(leastSource, packed.leastSource());
       mostSource = Bits.maxUnsigned(mostSource, packed.mostSource());

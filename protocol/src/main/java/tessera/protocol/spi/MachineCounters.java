@@ -11,7 +11,11 @@ package tessera.protocol.spi;
  * @param networkBytes received and sent by the machine, apart from loopback
  */
 public record MachineCounters(
-    long runnableNanos, long processorNanos, long diskWaitNanos, long diskBytes, long networkBytes) {
+    long runnableNanos,
+    long processorNanos,
+    long diskWaitNanos,
+    long diskBytes,
+    long networkBytes) {
 
   /** Where nothing is measured. */
   public static final MachineCounters NONE = new MachineCounters(0, 0, 0, 0, 0);

@@ -1,8 +1,8 @@
 package tessera.server.child;
 
-import java.lang.ProcessBuilder.Redirect;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,7 +29,9 @@ import tessera.protocol.spi.Scheduler;
  * Starts drivers, executors and sidecars as JVMs, through the {@code tessera} script.
  *
  * <p>A child halts when its pipe closes, which the system sees to however the node ends. On Linux
- * the script also asks the kernel to kill it then, which ends even one that is paused. Processes that a child has started are killed by the node when the child ends, and by a small script that outlives the node when the node does.
+ * the script also asks the kernel to kill it then, which ends even one that is paused. Processes
+ * that a child has started are killed by the node when the child ends, and by a small script that
+ * outlives the node when the node does.
  */
 public final class JvmLauncher implements Launcher {
   /** Every process that a child starts inherits this variable, and so can be found afterwards. */
@@ -37,13 +39,13 @@ public final class JvmLauncher implements Launcher {
 
   private static final String LAST_CRASH = "last-crash.log";
   private static final Path SETPRIV = Path.of("/usr/bin/setpriv");
-private static final int SIGNAL_BASE = 128;
+  private static final int SIGNAL_BASE = 128;
 
-/** The status of a JVM that could not start, or that crashed and could not write its report. */
-private static final int JVM_FAILURE = 1;
+  /** The status of a JVM that could not start, or that crashed and could not write its report. */
+  private static final int JVM_FAILURE = 1;
 
-/** From here on, a status is the shell's or a signal's. */
-private static final int FIRST_RESERVED_STATUS = 126;
+  /** From here on, a status is the shell's or a signal's. */
+  private static final int FIRST_RESERVED_STATUS = 126;
 
   /** Bounds what a child can queue on its node's loop: 256 messages or 16 MiB, or one large one. */
   private static final int QUEUE_SLOTS = 256;
@@ -55,20 +57,21 @@ private static final int FIRST_RESERVED_STATUS = 126;
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("launcher").factory());
 
   /** Begins the marker of every child. A restarted node may have the same pid. */
-private final String nodeMarker = ProcessHandle.current().pid() + "-" + System.nanoTime() + "-";
+  private final String nodeMarker = ProcessHandle.current().pid() + "-" + System.nanoTime() + "-";
 
-private final long driverHeapBytes;
-private final Scheduler scheduler;
-private final Path state;
+  private final long driverHeapBytes;
+  private final Scheduler scheduler;
+  private final Path state;
   private final List<String> arguments;
-private long children;
+  private long children;
 
-/** Belongs to the starter's thread. */
-private @Nullable Process cleaner;
+  /** Belongs to the starter's thread. */
+  private @Nullable Process cleaner;
 
   /** The arguments are given to every child, after its role. */
-  public JvmLauncher(Scheduler scheduler, Path state, List<String> arguments, long driverHeapBytes) {
-this.driverHeapBytes = driverHeapBytes;
+  public JvmLauncher(
+      Scheduler scheduler, Path state, List<String> arguments, long driverHeapBytes) {
+    this.driverHeapBytes = driverHeapBytes;
     this.scheduler = scheduler;
     this.state = state;
     this.arguments = arguments;
@@ -82,30 +85,38 @@ this.driverHeapBytes = driverHeapBytes;
   @Override
   public Child launch(Options options, Listener listener) {
     boolean defaultDriver = options.role() == Role.DRIVER && options.heapBytes() == 0;
-Jvm jvm = new Jvm(listener, defaultDriver ? driverHeapBytes : options.heapBytes());
+    Jvm jvm = new Jvm(listener, defaultDriver ? driverHeapBytes : options.heapBytes());
     starter.execute(() -> jvm.start(options));
     return jvm;
   }
 
-  /** Starts the script that kills jobs' processes after this node has ended, unless it is running. */
-private void startCleaner() throws IOException {
-if ((cleaner != null && cleaner.isAlive()) || isTraining() || !Files.exists(Path.of("/proc/self/environ"))) {
-return;
-}
-List<String> command = new ArrayList<>();
-if (Files.isExecutable(SETPRIV)) {
-// It may have been paused along with the node.
-command.addAll(List.of(SETPRIV.toString(), "--pdeathsig", "CONT"));
-}
-command.addAll(List.of("bash", home() + "/lib/kill-descendants.sh", MARKER + "=" + nodeMarker));
-cleaner = new ProcessBuilder(command).redirectOutput(Redirect.DISCARD).redirectError(Redirect.DISCARD).start();
-}
+  /**
+   * Starts the script that kills jobs' processes after this node has ended, unless it is running.
+   */
+  private void startCleaner() throws IOException {
+    if ((cleaner != null && cleaner.isAlive())
+        || isTraining()
+        || !Files.exists(Path.of("/proc/self/environ"))) {
+      return;
+    }
+    List<String> command = new ArrayList<>();
+    if (Files.isExecutable(SETPRIV)) {
+      // It may have been paused along with the node.
+      command.addAll(List.of(SETPRIV.toString(), "--pdeathsig", "CONT"));
+    }
+    command.addAll(List.of("bash", home() + "/lib/kill-descendants.sh", MARKER + "=" + nodeMarker));
+    cleaner =
+        new ProcessBuilder(command)
+            .redirectOutput(Redirect.DISCARD)
+            .redirectError(Redirect.DISCARD)
+            .start();
+  }
 
-private static String home() {
-return System.getProperty("tessera.home");
-}
+  private static String home() {
+    return System.getProperty("tessera.home");
+  }
 
-private static void daemon(String name, Runnable body) {
+  private static void daemon(String name, Runnable body) {
     Thread.ofPlatform().daemon().name(name).start(body);
   }
 
@@ -123,13 +134,13 @@ private static void daemon(String name, Runnable body) {
     private final Pipe pipe = new Pipe();
     private final Semaphore queue = new Semaphore(QUEUE_SLOTS);
     private final String marker = nodeMarker + ++children;
-private final long heapBytes;
+    private final long heapBytes;
     private volatile @Nullable Process process;
     private String sampledStacks = "";
     private volatile String job = "(starting)";
 
     Jvm(Listener listener, long heapBytes) {
-this.heapBytes = heapBytes;
+      this.heapBytes = heapBytes;
       this.listener = listener;
     }
 
@@ -146,7 +157,7 @@ this.heapBytes = heapBytes;
       builder.environment().put(MARKER + "_CRASH_LOG", crashLog().toString());
       try {
         startCleaner();
-Process started = builder.start();
+        Process started = builder.start();
         process = started;
         daemon("to-child", () -> pipe.writeTo(started.getOutputStream()));
         daemon("child-log", () -> new ChildLog(() -> job).copy(started.getErrorStream()));
@@ -174,9 +185,13 @@ Process started = builder.start();
       this.job = job;
     }
 
-    @Override public long heapBytes() { return heapBytes; }
+    @Override
+    public long heapBytes() {
+      return heapBytes;
+    }
 
-@Override public long residentBytes() {
+    @Override
+    public long residentBytes() {
       return procFile(pid(), "status")
           .lines()
           .filter(line -> line.startsWith("RssAnon:"))
@@ -271,14 +286,15 @@ Process started = builder.start();
       int signal = status - SIGNAL_BASE;
       // SIGHUP, SIGINT, SIGKILL and SIGTERM. The kernel's out-of-memory killer uses SIGKILL.
       if (List.of(1, 2, 9, 15).contains(signal)) {
-return new ProcessExit(Cause.KILLED, "was killed by signal " + signal);
-}
-// Any other status was chosen by the job's code, which would choose it again.
-boolean crashed = status == JVM_FAILURE || status >= FIRST_RESERVED_STATUS;
-return new ProcessExit(crashed ? Cause.CRASHED : Cause.EXITED, "halted with status " + status);
-}
+        return new ProcessExit(Cause.KILLED, "was killed by signal " + signal);
+      }
+      // Any other status was chosen by the job's code, which would choose it again.
+      boolean crashed = status == JVM_FAILURE || status >= FIRST_RESERVED_STATUS;
+      return new ProcessExit(
+          crashed ? Cause.CRASHED : Cause.EXITED, "halted with status " + status);
+    }
 
-/** They have a new parent by now, so only their environment shows whose they were. */
+    /** They have a new parent by now, so only their environment shows whose they were. */
     private void killDescendants() {
       String variable = MARKER + "=" + marker + "\0";
       try (Stream<ProcessHandle> all = ProcessHandle.allProcesses()) {

@@ -15,7 +15,7 @@ import tessera.protocol.ProcessExit.Cause;
  */
 public final class SimulatedLauncher implements Launcher {
   private static final long START = 200 * EventQueue.MILLISECOND;
-private static final long DEFAULT_HEAP_BYTES = 1L << 30;
+  private static final long DEFAULT_HEAP_BYTES = 1L << 30;
 
   /** What a child process runs, on its loop. */
   @FunctionalInterface
@@ -46,7 +46,7 @@ private static final long DEFAULT_HEAP_BYTES = 1L << 30;
   /** A child process that has not ended. */
   public final class SimulatedChild implements Child {
     private final Role role;
-private final long heapBytes;
+    private final long heapBytes;
     private final Listener listener;
     private final SimulatedProcess process =
         new SimulatedProcess(world, node.machine(), node.machine().nextPort());
@@ -54,10 +54,11 @@ private final long heapBytes;
     private @Nullable Consumer<byte[]> receiver;
     private String job = "";
     private long residentBytes;
-private boolean collecting;
+    private boolean collecting;
 
-    private SimulatedChild(Options options, Listener listener) { role = options.role();
-heapBytes = options.heapBytes() > 0 ? options.heapBytes() : DEFAULT_HEAP_BYTES;
+    private SimulatedChild(Options options, Listener listener) {
+      role = options.role();
+      heapBytes = options.heapBytes() > 0 ? options.heapBytes() : DEFAULT_HEAP_BYTES;
       this.listener = listener;
     }
 
@@ -79,9 +80,12 @@ heapBytes = options.heapBytes() > 0 ? options.heapBytes() : DEFAULT_HEAP_BYTES;
     }
 
     /** It falls silent, and uses the little processor time that an overloaded machine gives it. */
-public void collectGarbageForEver() { collecting = true; process.pauseAlone(); }
+    public void collectGarbageForEver() {
+      collecting = true;
+      process.pauseAlone();
+    }
 
-/** Ends the process, and tells its node. */
+    /** Ends the process, and tells its node. */
     public void end(ProcessExit exit) {
       if (node.children().remove(this)) {
         process.end(true);
@@ -114,9 +118,15 @@ public void collectGarbageForEver() { collecting = true; process.pauseAlone(); }
       return residentBytes;
     }
 
-    @Override public long heapBytes() { return heapBytes; }
+    @Override
+    public long heapBytes() {
+      return heapBytes;
+    }
 
-@Override public long cpuNanos() { return collecting ? world.eventQueue().now() / 10 : 0; }
+    @Override
+    public long cpuNanos() {
+      return collecting ? world.eventQueue().now() / 10 : 0;
+    }
 
     @Override
     public void kill() {

@@ -192,7 +192,8 @@ class PlantedBugsTest {
           new PlantedBug(
               "a processor that is judged by its load and not by its speed",
               "core/coordinator/membership/SlowMachines",
-              ">= slowCost;", ">= (resource == Resource.PROCESSOR ? 0 : slowCost);",
+              ">= slowCost;",
+              ">= (resource == Resource.PROCESSOR ? 0 : slowCost);",
               "OnlySlowMachinesAreBlamed"),
           new PlantedBug(
               "a link that is judged by its worst path",

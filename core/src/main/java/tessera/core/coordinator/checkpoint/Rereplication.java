@@ -47,7 +47,8 @@ import tessera.protocol.Wire;
  * faults/model/repair.pml} checks this.
  *
  * <p>A worker that restarts may have an empty, old or corrupt disk, so each process is asked to
- * check its copies, and again every day. A copy that a reader or its holder has missed is checked at once.
+ * check its copies, and again every day. A copy that a reader or its holder has missed is checked
+ * at once.
  */
 public final class Rereplication {
   private static final Logger LOG = LoggerFactory.getLogger(Rereplication.class);
@@ -108,7 +109,7 @@ public final class Rereplication {
     final Map<Long, Task> tasks = new TreeMap<>();
     final Map<CheckpointFileName, Boolean> intact = new HashMap<>();
     final Set<CheckpointFileName> suspected = new HashSet<>();
-long progressTick;
+    long progressTick;
     long avoidedUntilTick;
   }
 
@@ -166,10 +167,10 @@ long progressTick;
   /** Has a holder check a copy, because a read of it failed or it seems to be gone. */
   public void checkAgain(Member holder, CheckpointFileName checkpointFile) {
     Worker worker = stateOf(holder);
-if (worker.intact.getOrDefault(checkpointFile, true)) {
-worker.intact.remove(checkpointFile);
-worker.suspected.add(checkpointFile);
-}
+    if (worker.intact.getOrDefault(checkpointFile, true)) {
+      worker.intact.remove(checkpointFile);
+      worker.suspected.add(checkpointFile);
+    }
   }
 
   /** Takes a result. Those of other datasets, and repeats, are ignored. */
@@ -274,9 +275,9 @@ worker.suspected.add(checkpointFile);
     notBeforeTicks.keySet().retainAll(current);
     failedReaders.keySet().retainAll(current);
     for (Worker worker : workers.values()) {
-worker.intact.keySet().retainAll(current);
-worker.suspected.removeIf(name -> !current.contains(name) || worker.intact.containsKey(name));
-}
+      worker.intact.keySet().retainAll(current);
+      worker.suspected.removeIf(name -> !current.contains(name) || worker.intact.containsKey(name));
+    }
     if (!finished.isEmpty()) {
       LOG.info(
           "re-replicated {} checkpoint files of {}",
@@ -304,9 +305,9 @@ worker.suspected.removeIf(name -> !current.contains(name) || worker.intact.conta
     due.sort(Comparator.comparingInt(review::soundCopies));
     due.forEach(review::startCopy);
     boolean all = failureDetector.now() - unwrittenSinceTick >= GRACE_TICKS;
-if (all || workers.values().stream().anyMatch(worker -> !worker.suspected.isEmpty())) {
-manifest.checkpointFiles().forEach(checkpointFile -> review.startChecks(checkpointFile, all));
-}
+    if (all || workers.values().stream().anyMatch(worker -> !worker.suspected.isEmpty())) {
+      manifest.checkpointFiles().forEach(checkpointFile -> review.startChecks(checkpointFile, all));
+    }
   }
 
   private void avoid(Member member, Worker worker) {
@@ -434,10 +435,11 @@ manifest.checkpointFiles().forEach(checkpointFile -> review.startChecks(checkpoi
     }
 
     /** Of all unchecked copies, or only of the suspected ones. */
-void startChecks(CheckpointFile checkpointFile, boolean all) {
+    void startChecks(CheckpointFile checkpointFile, boolean all) {
       for (Member holder : liveHolders(checkpointFile)) {
         Worker worker = stateOf(holder);
-        if ((all || worker.suspected.contains(checkpointFile.name())) && !worker.intact.containsKey(checkpointFile.name())
+        if ((all || worker.suspected.contains(checkpointFile.name()))
+            && !worker.intact.containsKey(checkpointFile.name())
             && !isBusy(holder)
             && !isAvoided(holder)
             && !copies.containsKey(checkpointFile.name())

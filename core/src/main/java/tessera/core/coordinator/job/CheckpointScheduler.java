@@ -1,9 +1,9 @@
 package tessera.core.coordinator.job;
 
-import java.util.OptionalLong;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,7 +36,7 @@ final class CheckpointScheduler {
   private final CheckpointCoordinator checkpoints;
   private final Runnable onRecorded;
   private final Scope sweeps;
-private final ResavePolicy resavePolicy;
+  private final ResavePolicy resavePolicy;
 
   /** The workers of the latest restored epoch, and the choice of segments for them to rewrite. */
   private record Participants(List<Member> members, Barrier barrier, ChainCompaction compaction) {}
@@ -56,9 +56,9 @@ private final ResavePolicy resavePolicy;
   private boolean suspended;
 
   /** When the restored checkpoint is to be saved again, unless another has begun by then. */
-private OptionalLong resaveNanos = OptionalLong.empty();
+  private OptionalLong resaveNanos = OptionalLong.empty();
 
-private boolean sweeping;
+  private boolean sweeping;
 
   CheckpointScheduler(
       LeaderContext cluster, JobMetadata metadata, Calls calls, Runnable onRecorded) {
@@ -66,7 +66,7 @@ private boolean sweeping;
     this.metadata = metadata;
     this.calls = calls;
     this.onRecorded = onRecorded;
-resavePolicy = new ResavePolicy(metadata.job().serves());
+    resavePolicy = new ResavePolicy(metadata.job().serves());
     checkpoints =
         new CheckpointCoordinator(metadata.spec().checkpointEvery(), metadata.checkpoint.get());
     sweeps =
@@ -85,29 +85,34 @@ resavePolicy = new ResavePolicy(metadata.job().serves());
   }
 
   /**
- * The tables are as the recorded checkpoint has them, or empty.
- *
- * @param damaged whether the restore met a bad copy
- */
-void restored(List<Member> members, Barrier barrier, ChainCompaction compaction, boolean damaged) {
-participants = Optional.of(new Participants(members, barrier, compaction));
-Optional<Manifest> from = metadata.checkpoint.get();
-checkpoints.resumed(from, now());
-currentCut = from.map(ConsistentCut::of).orElse(ConsistentCut.START);
-resavePolicy.roundsBegin(currentCut.round(), now());
-unsaved = false;
-wanted = false;
-resaveNanos = OptionalLong.empty();
-// Holders may have gone with their disks, so it is saved again by those who are here now.
-if (from.isPresent() && metadata.spec().savesOnWorkers()) {
-boolean urgent = damaged || cluster.failureDetector().workers().stream().anyMatch(cluster.exclusions()::isDrained);
-resaveNanos = OptionalLong.of(now() + (urgent ? 0 : resavePolicy.delayNanos(from.get(), members)));
-continueCompaction();
-}
-consider(false);
-}
+   * The tables are as the recorded checkpoint has them, or empty.
+   *
+   * @param damaged whether the restore met a bad copy
+   */
+  void restored(
+      List<Member> members, Barrier barrier, ChainCompaction compaction, boolean damaged) {
+    participants = Optional.of(new Participants(members, barrier, compaction));
+    Optional<Manifest> from = metadata.checkpoint.get();
+    checkpoints.resumed(from, now());
+    currentCut = from.map(ConsistentCut::of).orElse(ConsistentCut.START);
+    resavePolicy.roundsBegin(currentCut.round(), now());
+    unsaved = false;
+    wanted = false;
+    resaveNanos = OptionalLong.empty();
+    // Holders may have gone with their disks, so it is saved again by those who are here now.
+    if (from.isPresent() && metadata.spec().savesOnWorkers()) {
+      boolean urgent =
+          damaged
+              || cluster.failureDetector().workers().stream()
+                  .anyMatch(cluster.exclusions()::isDrained);
+      resaveNanos =
+          OptionalLong.of(now() + (urgent ? 0 : resavePolicy.delayNanos(from.get(), members)));
+      continueCompaction();
+    }
+    consider(false);
+  }
 
-void reached(ConsistentCut cut, boolean numbered) {
+  void reached(ConsistentCut cut, boolean numbered) {
     currentCut = cut;
     unsaved = true;
     consider(checkpoints.isDue(cut.round(), numbered, now()));
@@ -137,9 +142,13 @@ void reached(ConsistentCut cut, boolean numbered) {
 
   /** Keeps taking checkpoints until all files of earlier epochs have been rewritten. */
   void continueCompaction() {
-    boolean due = resaveNanos.isPresent() ? now() >= resaveNanos.getAsLong() : checkpoints.isIdle() && participants.orElseThrow().compaction.unfinished(checkpoints.base());
-if (due) {
-unsaved = true;
+    boolean due =
+        resaveNanos.isPresent()
+            ? now() >= resaveNanos.getAsLong()
+            : checkpoints.isIdle()
+                && participants.orElseThrow().compaction.unfinished(checkpoints.base());
+    if (due) {
+      unsaved = true;
       want();
     }
   }
@@ -164,7 +173,7 @@ unsaved = true;
             .map(owners -> owners.members().get(saved.lastWriter()).name())
             .map(EventFields::slowest);
     resavePolicy.recorded(manifest, participants.orElseThrow().members, now());
-Runnable answerClients = calls.settle();
+    Runnable answerClients = calls.settle();
     Term.Changes changes = new Term.Changes();
     metadata.checkpoint.set(manifest, changes);
     cluster
@@ -212,7 +221,7 @@ Runnable answerClients = calls.settle();
       long id = cluster.term().nextStamp();
       checkpoints.begin(id, currentCut.round(), currentCut.history().encode(), now());
       calls.cut();
-resaveNanos = OptionalLong.empty();
+      resaveNanos = OptionalLong.empty();
       Participants epoch = participants.orElseThrow();
       epoch.barrier.save(id, epoch.compaction.choose(checkpoints.base()));
       unsaved = false;

@@ -1,5 +1,6 @@
 package tessera.core.coordinator.job;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -111,7 +112,7 @@ final class DriverProxy implements Launcher.Listener {
         driverWaits = true;
         tables.write(table, barrier, this::stepDone);
       }
-      case DriverMessage.GetSpeeds _ -> send(new DriverMessage.Speeds(listener.speeds()));
+      case DriverMessage.GetSpeeds _ -> sendSpeeds();
       case DriverMessage.TakeCalls _ -> takeCalls();
       case DriverMessage.AboutToPass _ -> nextIsPass = true;
       case DriverMessage.Reached reached -> reached(reached);
@@ -182,7 +183,15 @@ final class DriverProxy implements Launcher.Listener {
     send(new DriverMessage.StepDone(report));
   }
 
-  private void takeCalls() {
+  private void sendSpeeds() {
+int[] percents = Arrays.stream(listener.speeds()).mapToInt(speed -> (int) Math.round(100 * speed)).toArray();
+if (Arrays.stream(percents).anyMatch(percent -> percent != 100)) {
+LOG.info("the workers' speeds are {} to {}% of the median", Arrays.stream(percents).min().orElseThrow(), Arrays.stream(percents).max().orElseThrow());
+}
+send(new DriverMessage.Speeds(percents));
+}
+
+private void takeCalls() {
     driverWaits = true;
     CompletableFuture<List<Request.Call>> next = new CompletableFuture<>();
     var _ =

@@ -313,7 +313,10 @@ final class Epoch {
       if (result.isWhole()) {
         rebalancing.restored();
         checkpointScheduler.restored(
-            plan.members(), barrier, new ChainCompaction(plan, stamp, metadata.job().serves()), !result.bad().isEmpty());
+            plan.members(),
+            barrier,
+            new ChainCompaction(plan, stamp, metadata.job().serves()),
+            !result.bad().isEmpty());
       }
       outcome.restored(result, barrier.takeSlowest());
     }

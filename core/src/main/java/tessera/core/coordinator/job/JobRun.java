@@ -1,6 +1,5 @@
 package tessera.core.coordinator.job;
 
-import tessera.core.task.Ticks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +17,7 @@ import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.output.Lease;
 import tessera.core.output.Publication;
+import tessera.core.task.Ticks;
 import tessera.protocol.CheckpointFileName;
 import tessera.protocol.Failure;
 import tessera.protocol.JobState;
@@ -45,16 +45,16 @@ public final class JobRun {
   private static final Logger LOG = LoggerFactory.getLogger(JobRun.class);
 
   /** Workers repeat their reports of missing files more often than this. */
-private static final int REPAIR_TICKS = 10 * Ticks.PER_SECOND;
+  private static final int REPAIR_TICKS = 10 * Ticks.PER_SECOND;
 
-private final LeaderContext cluster;
+  private final LeaderContext cluster;
   private final JobMetadata metadata;
   private final Calls calls = new Calls();
   private final Recovery recovery;
   private final Optional<Lease> lease;
   private final Rereplication rereplication;
   private @Nullable JobCompletion completion;
-private long repairUntilTick;
+  private long repairUntilTick;
 
   /** The job's ending, but only once the metadata store is known to have it. */
   private Optional<JobMetadata.Ending> ended;
@@ -93,20 +93,21 @@ private long repairUntilTick;
   }
 
   /** Takes a worker's report on a checkpoint file, which may be another job's. */
-public void received(Member worker, Message.ReplicaReport report) {
-if (report.outcome() != Message.ReplicaReport.Outcome.MISSING) {
-rereplication.received(worker, report);
-return;
-}
-CheckpointFileName.parse(report.problem())
-  .filter(recovery.checkpoints().neededFrom(worker.name())::contains)
-  .ifPresent(missing -> {
-    repairUntilTick = cluster.failureDetector().now() + REPAIR_TICKS;
-    rereplication.checkAgain(worker, missing);
-  });
-}
+  public void received(Member worker, Message.ReplicaReport report) {
+    if (report.outcome() != Message.ReplicaReport.Outcome.MISSING) {
+      rereplication.received(worker, report);
+      return;
+    }
+    CheckpointFileName.parse(report.problem())
+        .filter(recovery.checkpoints().neededFrom(worker.name())::contains)
+        .ifPresent(
+            missing -> {
+              repairUntilTick = cluster.failureDetector().now() + REPAIR_TICKS;
+              rereplication.checkAgain(worker, missing);
+            });
+  }
 
-public JobMetadata metadata() {
+  public JobMetadata metadata() {
     return metadata;
   }
 
@@ -305,13 +306,17 @@ public JobMetadata metadata() {
     }
 
     /**
-     * A batch job's epoch saves everything again by itself, and needs help only if files vanish while it runs. A job that is being
-     * resumed gets a new run, which must find the metadata store as it is.
+     * A batch job's epoch saves everything again by itself, and needs help only if files vanish
+     * while it runs. A job that is being resumed gets a new run, which must find the metadata store
+     * as it is.
      */
     @Override
     public Optional<Manifest> manifest() {
       boolean resuming = ended.isPresent() && metadata.ending.get().isEmpty();
-      boolean savesItself = recovery.epoch().isPresent() && !metadata.job().serves() && cluster.failureDetector().now() >= repairUntilTick;
+      boolean savesItself =
+          recovery.epoch().isPresent()
+              && !metadata.job().serves()
+              && cluster.failureDetector().now() >= repairUntilTick;
       return resuming || savesItself || !metadata.spec().savesOnWorkers()
           ? Optional.empty()
           : metadata.checkpoint.get();

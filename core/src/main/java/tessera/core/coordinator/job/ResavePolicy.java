@@ -11,9 +11,9 @@ import tessera.protocol.Member;
  * When a restored checkpoint is saved again, to replace the copies that went with lost disks.
  *
  * <p>Usually that is at once. It slows the first round as any checkpoint does, though, and a batch
- * job's next checkpoint makes it needless. So a large batch job waits for that one, if it is due soon
- * and every file would still survive the loss of another disk. Losing two more in that time would
- * cost the job its progress, but no data that it cannot compute again.
+ * job's next checkpoint makes it needless. So a large batch job waits for that one, if it is due
+ * soon and every file would still survive the loss of another disk. Losing two more in that time
+ * would cost the job its progress, but no data that it cannot compute again.
  */
 final class ResavePolicy {
   private static final long MAX_DELAY_NANOS = Duration.ofSeconds(30).toNanos();

@@ -214,13 +214,16 @@ public final class FailureDetector {
   }
 
   private void take(Entry entry, Heartbeat heartbeat) {
-long silentTicks = tick - entry.heardTick;
-if (silentTicks > OVERDUE_TICKS + heartbeatTicks()) {
-LOG.info("{} was silent for {} ms", heartbeat.worker().name(), silentTicks * Ticks.LENGTH.toMillis());
-}
-entry.heartbeat = heartbeat;
-entry.heardTick = tick;
-}
+    long silentTicks = tick - entry.heardTick;
+    if (silentTicks > OVERDUE_TICKS + heartbeatTicks()) {
+      LOG.info(
+          "{} was silent for {} ms",
+          heartbeat.worker().name(),
+          silentTicks * Ticks.LENGTH.toMillis());
+    }
+    entry.heartbeat = heartbeat;
+    entry.heardTick = tick;
+  }
 
 /** Whether a relayed heartbeat may add its worker. */
   private boolean admits(Heartbeat carried) {

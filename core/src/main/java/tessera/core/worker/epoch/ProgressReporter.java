@@ -1,10 +1,10 @@
 package tessera.core.worker.epoch;
 
-import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.step.Step;
@@ -31,7 +31,7 @@ final class ProgressReporter {
   private final HealthSampler health;
   private volatile Supplier<Activity> activity = () -> Activity.of("starting");
   private volatile LongSupplier workDone = () -> 0;
-private volatile long step;
+  private volatile long step;
   private List<HotKey> hotKeys = List.of();
   private long ticks;
   private long sampledStep;
@@ -51,7 +51,7 @@ private volatile long step;
 
   void doing(Activity now) {
     activity = () -> now;
-workDone = () -> 0;
+    workDone = () -> 0;
   }
 
   void doing(Supplier<Activity> changing) {
