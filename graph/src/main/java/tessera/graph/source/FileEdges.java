@@ -67,11 +67,11 @@ public final class FileEdges implements EdgeSource {
   public Map<Integer, List<Split>> assign(List<Split> wanted, Placement placement) {
     Map<Integer, Split> byIndex = new HashMap<>();
     wanted.forEach(split -> byIndex.put(split.index(), split));
-    SplitAssignment assignment =
-        SplitAssignment.byThreads(
-            wanted.stream().map(split -> locations.get(split.index())).toList(),
-            locations.stream().mapToLong(SplitLocation::cost).sum(),
-            placement);
+    List<SplitLocation> chosen = wanted.stream().map(split -> locations.get(split.index())).toList();
+// A lost worker's splits lie on a few machines. Plain text costs them more to send than to parse,
+// so they read it all; compressed splits are shared by everyone, as if they were the whole input.
+SplitAssignment assignment = SplitAssignment.byThreads(chosen,
+            (wanted.stream().allMatch(FileEdges::isCompressed) ? chosen : locations).stream().mapToLong(SplitLocation::cost).sum(), placement);
     Map<Integer, List<Split>> byWorker = new TreeMap<>();
     for (int worker = 0; worker < placement.workers(); worker++) {
       // Large splits go first, so that a worker's threads end together.
@@ -99,7 +99,12 @@ public final class FileEdges implements EdgeSource {
     return found;
   }
 
-  private record Cut(
+  private static boolean isCompressed(Split split) {
+tessera.formats.records.Split part = Wire.decode(tessera.formats.records.Split.class, split.address());
+return part.bytes() > part.end() - part.start();
+}
+
+private record Cut(
       List<tessera.formats.records.Split> edges, List<tessera.formats.records.Split> vertices) {
     List<tessera.formats.records.Split> all() {
       return Stream.concat(edges.stream(), vertices.stream()).toList();
