@@ -1,4 +1,4 @@
-"""The cases that can be named, as WORKLOAD[:SIZE][+FAULT][@DEADLINE_SECONDS]."""
+"""The cases that can be named, as WORKLOAD[:SIZE][/PARTITIONS_A_WORKER][+FAULT][@DEADLINE_SECONDS]."""
 import random
 import re
 from typing import NamedTuple
@@ -42,13 +42,14 @@ class Strike(NamedTuple):
 
 class Case:
     def __init__(self, machine, table, number, text):
-        words = re.fullmatch(r"(\w+)(?::(\d+[KM]))?(?:\+([\w-]+))?(?:@(\d+))?", text)
-        if not words or words[1] not in WORKLOADS or words[3] not in (None, "chaos", "outside", *FAULTS):
+        words = re.fullmatch(r"(\w+)(?::(\d+[KM]))?(?:/(\d+))?(?:\+([\w-]+))?(?:@(\d+))?", text)
+        if not words or words[1] not in WORKLOADS or words[4] not in (None, "chaos", "outside", *FAULTS):
             raise SystemExit(f"{text}: expected one of {WORKLOADS}, and perhaps +chaos, +outside or one of {tuple(FAULTS)}")
-        self.machine, self.workload, self.fault = machine, words[1], words[3]
+        self.machine, self.workload, self.fault = machine, words[1], words[4]
         each = (dict.fromkeys(WEB, 67) | {"warm": 4, "kmeans": 1.5}).get(self.workload)
         self.size = words[2] or (f"{int(each * len(machine.workers))}M" if each else "500M")
-        self.deadline = int(words[4] or 200)
+        self.partitions = ["--partitions", str(int(words[3]) * len(machine.workers))] if words[3] else []
+        self.deadline = int(words[5] or 200)
         self.table, self.number = table, number
         self.name = "-".join(filter(None, (table, str(number), self.workload, self.fault)))
         self.data = self.workload if self.workload in ("ledger", "empty") else f"{self.workload}-{self.size}"
@@ -80,7 +81,7 @@ class Case:
             "hubs": ["pagerank", "--input", rmat + "&hubs=3"],
             "kmeans": ["kmeans", "--input", self.input, "--k", "256", "--iterations", "20"],
             "ledger": ["ledger", *map("=".join, zip(("--rounds", "--senders", "--updates", "--keys"), LEDGER))],
-        })[self.workload] + ["--output", self.output, "--checkpoint-every", "5"]
+        })[self.workload] + ["--output", self.output, "--checkpoint-every", "5", *self.partitions]
 
     def strikes(self):
         """Every machine draws the same victims. Within a table they differ, as far as there are workers."""

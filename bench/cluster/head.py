@@ -104,6 +104,7 @@ class Head:
         points.wait_for_all([f"{name}/back/{host}" for host in victims], 25)
         if summary.values(events, "done") and case.workload not in ("empty", "warm"):
             self.unchecked.append(case)
+        time.sleep(0.5)  # For the workers' reports.
         words += memory.words(points, case)
         say(self.machine, " ".join(words))
 

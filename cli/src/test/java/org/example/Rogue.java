@@ -40,9 +40,9 @@ public final class Rogue implements Job {
     PRINT,
     /** Returns, and leaves a thread and a process running. */
     LEAVE_RUNNING,
-/** Starts a process, then makes a second mark, and never returns. */
-START_PROCESS,
-NOTHING
+    /** Starts a process, then makes a second mark, and never returns. */
+    START_PROCESS,
+    NOTHING
   }
 
   private static final List<Object> HOARD = new ArrayList<>();
@@ -124,11 +124,11 @@ NOTHING
         new ProcessBuilder("bash", "-c", "sleep 600; true", mark).start();
       }
       case START_PROCESS -> {
-new ProcessBuilder("bash", "-c", "sleep 600; true", mark).start();
-Files.write(Path.of(mark + ".started"), new byte[0]);
-spin();
-}
-case NOTHING -> {}
+        new ProcessBuilder("bash", "-c", "sleep 600; true", mark).start();
+        Files.write(Path.of(mark + ".started"), new byte[0]);
+        spin();
+      }
+      case NOTHING -> {}
     }
   }
 

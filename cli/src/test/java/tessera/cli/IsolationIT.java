@@ -67,15 +67,18 @@ class IsolationIT {
     assertThat(childPids()).containsAll(neighboursProcesses);
   }
 
-  /** The nodes are killed while their children are paused, and so cannot notice. Processes that a job has started must end too. */
+  /**
+   * The nodes are killed while their children are paused, and so cannot notice. Processes that a
+   * job has started must end too.
+   */
   @AfterAll
   static void down() throws Exception {
     if (cluster != null) {
       try (TestCluster _ = cluster) {
         if (OS.LINUX.isCurrentOs()) {
-rogue(Where.KERNEL, What.START_PROCESS, "--detach").succeeds();
-eventually().until(() -> Files.exists(work.resolve("job-" + jobs + ".started")));
-for (long child : neighboursProcesses) {
+          rogue(Where.KERNEL, What.START_PROCESS, "--detach").succeeds();
+          eventually().until(() -> Files.exists(work.resolve("job-" + jobs + ".started")));
+          for (long child : neighboursProcesses) {
             Command.signal("STOP", child);
           }
         }

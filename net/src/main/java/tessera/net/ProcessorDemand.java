@@ -15,7 +15,8 @@ import tessera.protocol.Health;
 import tessera.protocol.spi.Scheduler;
 
 /**
- * Compares the processor time that a process's tasks ask for with what they get. Runs on the event loop.
+ * Compares the processor time that a process's tasks ask for with what they get. Runs on the event
+ * loop.
  *
  * <p>Demand is sampled from the threads' states. The operating system's run queue statistics would
  * be exact, but they leave out a process that is stopped or frozen, and only Linux has them.

@@ -19,11 +19,20 @@ class ResaveTest {
     LedgerWorkload.Size size = new LedgerWorkload.Size(8, workers, 3, 100);
     SingleJobRun.Ending ending =
         new SingleJobRun(Ledger::new, size.options(), Map.of())
-            .run(workers, workers, 1, stage -> stage.submission().onRound(5, () -> stage.cluster().workers().get(3).cutPower()))
+            .run(
+                workers,
+                workers,
+                1,
+                stage ->
+                    stage
+                        .submission()
+                        .onRound(5, () -> stage.cluster().workers().get(3).cutPower()))
             .requireDone();
 
-    List<Event> after = ending.events().stream().dropWhile(event -> !event.kind().equals("recovery")).toList();
-    Event next = after.stream().filter(event -> event.kind().equals("checkpoint")).findFirst().orElseThrow();
+    List<Event> after =
+        ending.events().stream().dropWhile(event -> !event.kind().equals("recovery")).toList();
+    Event next =
+        after.stream().filter(event -> event.kind().equals("checkpoint")).findFirst().orElseThrow();
     assertThat(next.get("round").equals(after.getFirst().get("from_round"))).isEqualTo(atOnce);
     assertThat(next.get("survives_lost_disks")).contains("2");
   }

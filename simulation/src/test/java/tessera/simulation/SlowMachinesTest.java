@@ -3,14 +3,6 @@ package tessera.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.simulation.world.EventQueue.MILLISECOND;
 
-import tessera.simulation.world.Latencies;
-import tessera.simulation.world.SeededRandom;
-import tessera.simulation.world.World;
-import tessera.simulation.cluster.Submission;
-import tessera.simulation.cluster.ClusterShape;
-import tessera.simulation.cluster.Cluster;
-import tessera.protocol.JobSpec;
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -29,11 +22,18 @@ import tessera.api.Kernel;
 import tessera.api.Partition;
 import tessera.jobs.ledger.Ledger;
 import tessera.protocol.Event;
+import tessera.protocol.JobSpec;
+import tessera.simulation.cluster.Cluster;
+import tessera.simulation.cluster.ClusterShape;
 import tessera.simulation.cluster.Interception;
 import tessera.simulation.cluster.SingleJobRun;
+import tessera.simulation.cluster.Submission;
 import tessera.simulation.invariant.Lines;
 import tessera.simulation.workload.LedgerWorkload;
+import tessera.simulation.world.Latencies;
 import tessera.simulation.world.Machine;
+import tessera.simulation.world.SeededRandom;
+import tessera.simulation.world.World;
 
 @Execution(ExecutionMode.CONCURRENT)
 class SlowMachinesTest {
@@ -58,24 +58,27 @@ class SlowMachinesTest {
   }
 
   @Test
-void machineThatHasRecoveredTakesPartInTheNextJob() {
-try (World world = new World(new SeededRandom(1), Latencies.USUAL)) {
-Cluster cluster = new Cluster(world, ClusterShape.plain(WORKERS));
-cluster.offer("job", () -> ledgerWith(_ -> IntStream.range(0, WORK_A_KERNEL).forEach(_ -> world.compute())));
-cluster.workers().get(5).setSlowness(10);
-assertThat(verdicts(runToEnd(cluster, 1))).containsOnly("worker-5 processor");
-SingleJobRun.Ending stillSlow = runToEnd(cluster, 2);
-assertThat(workersAfterChanges(stillSlow)).containsExactly(WORKERS - 1);
+  void machineThatHasRecoveredTakesPartInTheNextJob() {
+    try (World world = new World(new SeededRandom(1), Latencies.USUAL)) {
+      Cluster cluster = new Cluster(world, ClusterShape.plain(WORKERS));
+      cluster.offer(
+          "job",
+          () -> ledgerWith(_ -> IntStream.range(0, WORK_A_KERNEL).forEach(_ -> world.compute())));
+      cluster.workers().get(5).setSlowness(10);
+      assertThat(verdicts(runToEnd(cluster, 1))).containsOnly("worker-5 processor");
+      SingleJobRun.Ending stillSlow = runToEnd(cluster, 2);
+      assertThat(workersAfterChanges(stillSlow)).containsExactly(WORKERS - 1);
 
-cluster.workers().get(5).setSlowness(1);
-SingleJobRun.Ending recovered = runToEnd(cluster, 3);
+      cluster.workers().get(5).setSlowness(1);
+      SingleJobRun.Ending recovered = runToEnd(cluster, 3);
 
-assertThat(verdicts(recovered)).isEmpty();
-assertThat(workersAfterChanges(recovered)).isEmpty();
-}
-}
+      assertThat(verdicts(recovered)).isEmpty();
+      assertThat(workersAfterChanges(recovered)).isEmpty();
+    }
+  }
 
-@Test void slowDiskIsNamedAndCheckpointsGoAroundIt() {
+  @Test
+  void slowDiskIsNamedAndCheckpointsGoAroundIt() {
     SingleJobRun.Ending ending = run(stage -> from(3, stage, () -> slow(stage, 5, "disk")));
 
     assertThat(verdicts(ending)).containsOnly("worker-5 disk");
@@ -215,14 +218,25 @@ assertThat(workersAfterChanges(recovered)).isEmpty();
   }
 
   /** Runs a job that is shorter than a probation. */
-private static SingleJobRun.Ending runToEnd(Cluster cluster, int number) {
-List<String> arguments = new ArrayList<>(new LedgerWorkload.Size(6, WORKERS, 3, 100).options());
-arguments.addAll(List.of("--output", SingleJobRun.OUTPUT + number));
-JobSpec spec = new JobSpec("job-" + number, number, "job", new byte[0], arguments, World.SHARED, WORKERS, 1, "", PARTITIONS);
-return SingleJobRun.runToEnd(cluster.world(), new Submission(cluster, spec)).requireDone();
-}
+  private static SingleJobRun.Ending runToEnd(Cluster cluster, int number) {
+    List<String> arguments = new ArrayList<>(new LedgerWorkload.Size(6, WORKERS, 3, 100).options());
+    arguments.addAll(List.of("--output", SingleJobRun.OUTPUT + number));
+    JobSpec spec =
+        new JobSpec(
+            "job-" + number,
+            number,
+            "job",
+            new byte[0],
+            arguments,
+            World.SHARED,
+            WORKERS,
+            1,
+            "",
+            PARTITIONS);
+    return SingleJobRun.runToEnd(cluster.world(), new Submission(cluster, spec)).requireDone();
+  }
 
-private static void compute(SingleJobRun.Stage stage, int units) {
+  private static void compute(SingleJobRun.Stage stage, int units) {
     for (int unit = 0; unit < units; unit++) {
       stage.cluster().world().compute();
     }

@@ -66,7 +66,8 @@ public final class DriverMessage {
   /** Run an epoch's {@link DriverEpoch}. */
   public record RunEpoch(long epoch, Plan plan, DriverEpoch.Start start) implements ToDriver {}
 
-  /** The workers' {@linkplain tessera.core.step.Steps#speeds speeds}, in percent of the median. */ public record Speeds(int[] percents) implements ToDriver {}
+  /** The workers' {@linkplain tessera.core.step.Steps#speeds speeds}, in percent of the median. */
+  public record Speeds(int[] percents) implements ToDriver {}
 
   /** The workers' combined report on the open step. */
   public record StepDone(EpochMessage.Report report) implements ToDriver {}

@@ -52,7 +52,9 @@ public final class LeaderProxy implements DriverEpoch.Progress, DriverEpoch.Step
   }
 
   public void received(DriverMessage.Speeds measured) {
-    Objects.requireNonNull(speeds).complete(Arrays.stream(measured.percents()).mapToDouble(percent -> percent / 100.0).toArray());
+    Objects.requireNonNull(speeds)
+        .complete(
+            Arrays.stream(measured.percents()).mapToDouble(percent -> percent / 100.0).toArray());
   }
 
   public void received(DriverMessage.Calls taken) {

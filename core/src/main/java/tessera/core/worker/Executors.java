@@ -1,6 +1,5 @@
 package tessera.core.worker;
 
-import tessera.protocol.spi.Scheduler;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

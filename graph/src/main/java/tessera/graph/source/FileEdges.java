@@ -67,11 +67,18 @@ public final class FileEdges implements EdgeSource {
   public Map<Integer, List<Split>> assign(List<Split> wanted, Placement placement) {
     Map<Integer, Split> byIndex = new HashMap<>();
     wanted.forEach(split -> byIndex.put(split.index(), split));
-    List<SplitLocation> chosen = wanted.stream().map(split -> locations.get(split.index())).toList();
-// A lost worker's splits lie on a few machines. Plain text costs them more to send than to parse,
-// so they read it all; compressed splits are shared by everyone, as if they were the whole input.
-SplitAssignment assignment = SplitAssignment.byThreads(chosen,
-            (wanted.stream().allMatch(FileEdges::isCompressed) ? chosen : locations).stream().mapToLong(SplitLocation::cost).sum(), placement);
+    List<SplitLocation> chosen =
+        wanted.stream().map(split -> locations.get(split.index())).toList();
+    // A lost worker's splits lie on a few machines. Plain text costs them more to send than to
+    // parse,
+    // so they read it all; compressed splits are shared by everyone, as if they were the whole
+    // input.
+    SplitAssignment assignment =
+        SplitAssignment.byThreads(
+            chosen,
+            (wanted.stream().allMatch(FileEdges::isCompressed) ? chosen : locations)
+                .stream().mapToLong(SplitLocation::cost).sum(),
+            placement);
     Map<Integer, List<Split>> byWorker = new TreeMap<>();
     for (int worker = 0; worker < placement.workers(); worker++) {
       // Large splits go first, so that a worker's threads end together.
@@ -100,11 +107,12 @@ SplitAssignment assignment = SplitAssignment.byThreads(chosen,
   }
 
   private static boolean isCompressed(Split split) {
-tessera.formats.records.Split part = Wire.decode(tessera.formats.records.Split.class, split.address());
-return part.bytes() > part.end() - part.start();
-}
+    tessera.formats.records.Split part =
+        Wire.decode(tessera.formats.records.Split.class, split.address());
+    return part.bytes() > part.end() - part.start();
+  }
 
-private record Cut(
+  private record Cut(
       List<tessera.formats.records.Split> edges, List<tessera.formats.records.Split> vertices) {
     List<tessera.formats.records.Split> all() {
       return Stream.concat(edges.stream(), vertices.stream()).toList();

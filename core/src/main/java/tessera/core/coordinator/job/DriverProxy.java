@@ -184,14 +184,17 @@ final class DriverProxy implements Launcher.Listener {
   }
 
   private void sendSpeeds() {
-int[] percents = Arrays.stream(listener.speeds()).mapToInt(speed -> (int) Math.round(100 * speed)).toArray();
-if (Arrays.stream(percents).anyMatch(percent -> percent != 100)) {
-LOG.info("the workers' speeds are {} to {}% of the median", Arrays.stream(percents).min().orElseThrow(), Arrays.stream(percents).max().orElseThrow());
-}
-send(new DriverMessage.Speeds(percents));
-}
+    int[] percents =
+        Arrays.stream(listener.speeds()).mapToInt(speed -> (int) Math.round(100 * speed)).toArray();
+    if (Arrays.stream(percents).anyMatch(percent -> percent != 100)) {
+      LOG.info(
+          "the workers' speeds are {} to {}% of the median",
+          Arrays.stream(percents).min().orElseThrow(), Arrays.stream(percents).max().orElseThrow());
+    }
+    send(new DriverMessage.Speeds(percents));
+  }
 
-private void takeCalls() {
+  private void takeCalls() {
     driverWaits = true;
     CompletableFuture<List<Request.Call>> next = new CompletableFuture<>();
     var _ =

@@ -225,7 +225,7 @@ public final class FailureDetector {
     entry.heardTick = tick;
   }
 
-/** Whether a relayed heartbeat may add its worker. */
+  /** Whether a relayed heartbeat may add its worker. */
   private boolean admits(Heartbeat carried) {
     Member worker = carried.worker();
     if (departed.isStale(worker, carried.beat(), tick)) {
