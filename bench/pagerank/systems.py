@@ -20,7 +20,7 @@ PATIENCE_SECONDS = 400
 
 @dataclass
 class Trial:
-    shop: Workspace
+    workspace: Workspace
     graph: Graph
     scratch: Path
 
@@ -29,7 +29,7 @@ class Trial:
         return self.scratch / "output"
 
     def pinned(self, *command):
-        return ["taskset", "-c", self.shop.cores, *map(str, command)]
+        return ["taskset", "-c", self.workspace.cores, *map(str, command)]
 
     def workers(self):
         """The process ids of a throw-away cluster's workers and their executors."""
@@ -46,7 +46,7 @@ def attend(trial, command, at_round, environment=None):
     """Times a "tessera run" as a whole process, and calls at_round[R] when round R first ends."""
     log, events = trial.scratch / "events", []
     log.touch()
-    command = trial.pinned(*command, "--input", trial.shop.input(trial.graph),
+    command = trial.pinned(*command, "--input", trial.workspace.input(trial.graph),
                            "--output", trial.output, "--events", log)
     with open(log) as lines, open(trial.scratch / "console", "w") as console:
         start = time.monotonic()
@@ -90,17 +90,17 @@ def tessera(options=f"{LAYOUT} {CHECKPOINTS}"):
             for name, line in ("steady_mb", "VmRSS"), ("peak_mb", "VmHWM"):
                 memory[name] = round(sum(map(int, re.findall(line + r":\s+(\d+)", status))) * 1024 / 1e6)
 
-        return attend(trial, [trial.shop.tessera, "run", "pagerank", *options.split()], {20: weigh}) | memory
+        return attend(trial, [trial.workspace.tessera, "run", "pagerank", *options.split()], {20: weigh}) | memory
 
     return run
 
 
 def baseline(trial):
-    return attend(trial, [trial.shop.baseline(), "run", "pagerank", *f"{LAYOUT} {CHECKPOINTS}".split()], {})
+    return attend(trial, [trial.workspace.baseline(), "run", "pagerank", *f"{LAYOUT} {CHECKPOINTS}".split()], {})
 
 
 def updates(trial):
-    return attend(trial, [trial.shop.tessera, "run", "--jar", trial.shop.updates_jar(), "PlainPageRank",
+    return attend(trial, [trial.workspace.tessera, "run", "--jar", trial.workspace.updates_jar(), "PlainPageRank",
                           *f"{LAYOUT} {CHECKPOINTS}".split()], {})
 
 
@@ -118,7 +118,7 @@ def garbage(trial):
         return {thread: int(count) << 10 * "BKMG".index(unit)
                 for thread, count, unit in re.findall(r"allocated=(?=.*tid=(\w+))(\d+)([BKMG])", text)}
 
-    figures = attend(trial, [trial.shop.tessera, "run", "pagerank", *LAYOUT.split(), "--checkpoint-every", 0],
+    figures = attend(trial, [trial.workspace.tessera, "run", "pagerank", *LAYOUT.split(), "--checkpoint-every", 0],
                      {first: dump, last: dump}, {"TESSERA_JAVA_OPTS": "-XX:+PrintExtendedThreadInfo"})
     total = 0
     for console in consoles:
@@ -146,8 +146,8 @@ def rival(trial, command, environment=None):
 
 def spark(trial, job="pagerank"):
     subprocess.run([ROOT / "bench/spark/run"], stderr=subprocess.DEVNULL)  # builds, and then only complains
-    heap, young = ("62g", "-Xmn12g") if trial.shop.links > 100e6 else ("20g", "")
-    return rival(trial, [ROOT / "bench/spark/run", job, trial.shop.input(trial.graph), trial.output, 16],
+    heap, young = ("62g", "-Xmn12g") if trial.workspace.links > 100e6 else ("20g", "")
+    return rival(trial, [ROOT / "bench/spark/run", job, trial.workspace.input(trial.graph), trial.output, 16],
                  {"HEAP": heap, "JVM_OPTS": f"{young} -Dspark.local.dir={trial.scratch}"})
 
 
@@ -156,7 +156,7 @@ def spark_on_urls(trial):
 
 
 def single(trial):
-    return rival(trial, trial.shop.plain(trial.graph, trial.output, 1, "ldbc"))
+    return rival(trial, trial.workspace.plain(trial.graph, trial.output, 1, "ldbc"))
 
 
 def on_cluster(fault=None, from_round=18):
@@ -165,7 +165,7 @@ def on_cluster(fault=None, from_round=18):
     A fault is given the cluster's status and an Event for the job's end, on a thread of its own.
     """
     def run(trial):
-        command, cluster = trial.shop.tessera, trial.scratch / "cluster"
+        command, cluster = trial.workspace.tessera, trial.scratch / "cluster"
         ended = threading.Event()
         output_of(*trial.pinned(command, "cluster", "up", cluster, *LAYOUT.split(), "--controllers", 3),
                   stderr=subprocess.DEVNULL)

@@ -3,171 +3,88 @@ package tessera.api;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Type;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.Stream;
+import tessera.api.encoding.RecordSerializer;
 
-/** The reflection behind {@link Codec#ofRecord}. */
-final class RecordCodecs {
-  private static final Codec<Long> SHORTENED_LONG =
-      Codec.of(RecordCodecs::writeShortened, RecordCodecs::readShortened);
-
-  private static final Map<Type, Codec<?>> SIMPLE =
+/** The encoding of {@link Codec#ofRecord}. Saved tables depend on it, so it must not change. */
+final class RecordCodecs extends RecordSerializer<DataOutput, DataInput> {
+  private static final Map<Class<?>, Format<DataOutput, DataInput>> BASIC =
       Map.of(
-          boolean.class, Codec.BOOLEAN,
-          int.class, SHORTENED_LONG.as(Long::intValue, Integer::longValue),
-          long.class, SHORTENED_LONG,
-          double.class, Codec.DOUBLE,
-          String.class, Codec.STRING,
-          byte[].class, Codec.BYTES,
-          int[].class, Codec.INTS,
-          long[].class, Codec.LONGS,
-          float[].class, Codec.FLOATS,
-          double[].class, Codec.DOUBLES);
+          boolean.class,
+          new Format<>((value, out) -> out.writeBoolean((Boolean) value), DataInput::readBoolean),
+          int.class,
+          new Format<>(
+              (value, out) -> writeVarint((Integer) value, out), in -> (int) readVarint(in)),
+          long.class,
+          new Format<>((value, out) -> writeVarint((Long) value, out), RecordCodecs::readVarint),
+          double.class,
+          new Format<>((value, out) -> out.writeDouble((Double) value), DataInput::readDouble),
+          String.class,
+          new Format<>(
+              (value, out) -> Encoding.writeString((String) value, out), Encoding::readString),
+          byte[].class,
+          using(Codec.BYTES),
+          int[].class,
+          using(Codec.INTS),
+          long[].class,
+          using(Codec.LONGS),
+          float[].class,
+          using(Codec.FLOATS),
+          double[].class,
+          using(Codec.DOUBLES));
 
-  /** The records whose fields are being looked at. */
-  private final Set<Class<?>> enclosing = new HashSet<>();
+  private RecordCodecs() {
+    super(/* lazy= */ false);
+  }
 
-  private RecordCodecs() {}
-
+  @SuppressWarnings("unchecked") // The format was built from this type.
   static <T> Codec<T> of(Class<T> type) {
-    return new RecordCodecs().codecOf(type);
-  }
-
-  @SuppressWarnings("unchecked")
-  private <T> Codec<T> codecOf(Type type) {
-    Codec<?> simple = SIMPLE.get(unboxed(type));
-    return (Codec<T>) (simple != null ? simple : compositeOf(type));
-  }
-
-  private Codec<?> compositeOf(Type type) {
-    if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
-      return Codec.listOf(codecOf(list.getActualTypeArguments()[0]));
-    } else if (type instanceof ParameterizedType optional
-        && optional.getRawType() == Optional.class) {
-      return optionalOf(codecOf(optional.getActualTypeArguments()[0]));
-    } else if (type instanceof Class<?> record && record.isRecord()) {
-      return fieldsOf(record);
-    } else if (type instanceof Class<?> sealed && sealed.isSealed()) {
-      return choiceOf(sealed);
-    }
-    throw unsupported("no codec is known for " + type);
-  }
-
-  private static Type unboxed(Type type) {
-    return type instanceof Class<?> plain
-        ? MethodType.methodType(plain).unwrap().returnType()
-        : type;
-  }
-
-  private static Codec<Optional<Object>> optionalOf(Codec<Object> present) {
-    return Codec.of(
-        (value, out) -> {
-          out.writeBoolean(value.isPresent());
-          if (value.isPresent()) {
-            present.write(value.get(), out);
-          }
-        },
-        in -> in.readBoolean() ? Optional.of(present.read(in)) : Optional.empty());
-  }
-
-  private Codec<Object> choiceOf(Class<?> sealed) {
-    List<Class<?>> kinds = new ArrayList<>(List.of(sealed.getPermittedSubclasses()));
-    kinds.sort(Comparator.comparing(Class::getName));
-    List<Codec<Object>> codecs = kinds.stream().map(this::<Object>codecOf).toList();
-    return Codec.of(
-        (value, out) -> {
-          int kind = 0;
-          while (!kinds.get(kind).isInstance(value)) {
-            kind++;
-          }
-          Encoding.writeLength(kind, out);
-          codecs.get(kind).write(value, out);
-        },
-        in -> {
-          int kind = Encoding.readLength(in);
-          if (kind >= codecs.size()) {
-            throw new IOException(sealed.getSimpleName() + " has no kind " + kind);
-          }
-          return codecs.get(kind).read(in);
-        });
-  }
-
-  private Codec<Object> fieldsOf(Class<?> record) {
-    if (!enclosing.add(record)) {
-      throw unsupported(record.getName() + " contains itself");
-    }
-    RecordComponent[] fields = record.getRecordComponents();
-    Class<?>[] types = Arrays.stream(fields).map(RecordComponent::getType).toArray(Class[]::new);
     try {
-      MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(record, MethodHandles.lookup());
-      List<Codec<Object>> codecs = new ArrayList<>();
-      List<MethodHandle> getters = new ArrayList<>();
-      for (RecordComponent field : fields) {
-        codecs.add(codecOf(field.getGenericType()));
-        getters.add(lookup.unreflect(field.getAccessor()).asType(MethodType.genericMethodType(1)));
-      }
-      MethodHandle constructor =
-          lookup
-              .unreflectConstructor(record.getDeclaredConstructor(types))
-              .asType(MethodType.genericMethodType(fields.length))
-              .asSpreader(Object[].class, fields.length);
-      enclosing.remove(record);
-      return new Fields(codecs, getters, constructor);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalArgumentException("cannot reach the fields of " + record, e);
+      Format<DataOutput, DataInput> format = new RecordCodecs().formatOf(type);
+      return Codec.of(format.writer()::write, in -> (T) format.reader().read(in));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(e.getMessage() + "; write its codec with Codec.of", e);
     }
   }
 
-  private static IllegalArgumentException unsupported(String cause) {
-    return new IllegalArgumentException(cause + "; write its codec with Codec.of");
+  @SuppressWarnings("unchecked") // It is given only fields of the codec's type.
+  private static <T> Format<DataOutput, DataInput> using(Codec<T> codec) {
+    return new Format<>((value, out) -> codec.write((T) value, out), codec::read);
   }
 
-  private record Fields(
-      List<Codec<Object>> codecs, List<MethodHandle> getters, MethodHandle constructor)
-      implements Codec<Object> {
-    @Override
-    public void write(Object value, DataOutput out) throws IOException {
-      try {
-        for (int field = 0; field < codecs.size(); field++) {
-          codecs.get(field).write((Object) getters.get(field).invokeExact(value), out);
-        }
-      } catch (IOException | RuntimeException | Error e) {
-        throw e;
-      } catch (Throwable e) {
-        throw new IOException(e);
-      }
-    }
+  @Override
+  protected Optional<Format<DataOutput, DataInput>> basicFormat(Class<?> type) {
+    return Optional.ofNullable(BASIC.get(type));
+  }
 
-    @Override
-    public Object read(DataInput in) throws IOException {
-      Object[] values = new Object[codecs.size()];
-      for (int field = 0; field < values.length; field++) {
-        values[field] = codecs.get(field).read(in);
-      }
-      try {
-        return (Object) constructor.invokeExact(values);
-      } catch (Error e) {
-        throw e;
-      } catch (Throwable refused) {
-        throw new IOException(refused);
-      }
-    }
+  @Override
+  protected List<Class<?>> subtypesOf(Class<?> sealed) {
+    return Stream.<Class<?>>of(sealed.getPermittedSubclasses())
+        .sorted(Comparator.comparing(Class::getName))
+        .toList();
+  }
+
+  @Override
+  protected void writeCount(int count, DataOutput out) throws IOException {
+    Encoding.writeLength(count, out);
+  }
+
+  @Override
+  protected int readSize(DataInput in) throws IOException {
+    return Encoding.readLength(in);
+  }
+
+  @Override
+  protected int readIndex(DataInput in) throws IOException {
+    return Encoding.readLength(in);
   }
 
   /** Zigzag, then seven bits a byte: numbers near zero take one byte. */
-  private static void writeShortened(long value, DataOutput out) throws IOException {
+  private static void writeVarint(long value, DataOutput out) throws IOException {
     long rest = (value << 1) ^ (value >> 63);
     for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
       out.writeByte((int) rest | 0x80);
@@ -175,7 +92,7 @@ final class RecordCodecs {
     out.writeByte((int) rest);
   }
 
-  private static long readShortened(DataInput in) throws IOException {
+  private static long readVarint(DataInput in) throws IOException {
     long bits = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       byte next = in.readByte();

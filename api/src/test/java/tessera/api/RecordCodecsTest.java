@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.UncheckedIOException;
+import java.time.DayOfWeek;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class RecordCodecsTest {
@@ -59,6 +63,20 @@ class RecordCodecsTest {
     Codec.ofRecord(Cross.class);
     assertThatThrownBy(() -> Codec.ofRecord(Tree.class))
         .hasMessageContaining("Tree contains itself");
+  }
+
+  @Test
+  void enumsAndMapsRoundTripAndEqualMapsGiveEqualBytes() {
+    record Schedule(Map<String, DayOfWeek> days) {}
+    Codec<Schedule> codec = Codec.ofRecord(Schedule.class);
+    Map<String, DayOfWeek> days = new LinkedHashMap<>();
+    days.put("rank", DayOfWeek.FRIDAY);
+    days.put("crawl", DayOfWeek.MONDAY);
+
+    byte[] bytes = codec.encode(new Schedule(days));
+
+    assertThat(codec.decode(bytes).days()).isEqualTo(days);
+    assertThat(codec.encode(new Schedule(new TreeMap<>(days)))).isEqualTo(bytes);
   }
 
   @Test

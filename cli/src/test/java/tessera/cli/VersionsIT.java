@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.protocol.Frames;
 
-/** This release beside another one, which is made by changing one file in its engine. */
+/** This release beside another one, which is made by changing one file in one of its jars. */
 class VersionsIT {
   private static final int OTHER = 9999;
   private static final int OTHER_BUILD = Frames.BUILD ^ 1;

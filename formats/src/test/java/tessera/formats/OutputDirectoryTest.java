@@ -15,7 +15,7 @@ import tessera.core.output.Claims;
 import tessera.core.output.OutputDirectory;
 import tessera.core.output.Publication;
 
-/** What the engine leaves alone in a real output directory, unless it may overwrite. */
+/** What a job leaves alone in a real output directory, unless it may overwrite. */
 class OutputDirectoryTest {
   @TempDir Path directory;
 

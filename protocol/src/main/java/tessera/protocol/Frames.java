@@ -5,6 +5,8 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import tessera.api.encoding.ByteSink;
 
 /** A frame is its sender's build, one message, and then its payload, if it has one. */
 public final class Frames {
@@ -36,10 +38,10 @@ public final class Frames {
 
   /** The frame up to its payload. */
   public static ByteBuffer head(Message message) {
-    WireWriter out = new WireWriter();
-    out.number(BUILD);
-    Format.of(Message.class).write(message, out);
-    return ByteBuffer.wrap(out.toArray());
+    ByteSink out = new ByteSink(64);
+    Wire.write(Integer.class, BUILD, out);
+    Wire.write(Message.class, message, out);
+    return ByteBuffer.wrap(Arrays.copyOf(out.array(), out.length()));
   }
 
   /** Decodes a frame, keeping no reference to it, or throws {@link WireException}. */
@@ -82,7 +84,7 @@ public final class Frames {
   private static int readBuild() {
     try (InputStream checksum = Frames.class.getResourceAsStream("build")) {
       if (checksum == null) {
-        throw new IllegalStateException("the engine was not built by Maven; run \"mvn compile\"");
+        throw new IllegalStateException("Tessera was not built by Maven; run \"mvn compile\"");
       }
       return 1 << 28
           | Integer.parseInt(new String(checksum.readNBytes(7), StandardCharsets.US_ASCII), 16);

@@ -1,23 +1,34 @@
 package tessera.protocol;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tessera.api.encoding.ByteSink;
+import tessera.api.encoding.RecordSerializer;
 
 /**
- * Encodes records by their declared components: numbers, strings, enums, arrays of bytes, ints and
- * longs, lists, maps, optionals, other records, and sealed interfaces over those. The bytes never
- * name a class, and a length is believed only if that many bytes follow.
+ * The encoding of messages and metadata: records by their declared components, as {@link
+ * RecordSerializer} describes, with every number a zigzag varint. Decoding trusts no input. A
+ * length is believed only if that many bytes follow.
  *
  * <p>Components, enum constants and permitted types go by position, so changing any of them changes
  * the format. If the type is stored, {@code StoredFormatsTest} then asks for a new format number.
  */
 public final class Wire {
+  private static final Serializer SERIALIZER = new Serializer();
+
   private Wire() {}
 
   public static <T> byte[] encode(Class<T> type, T value) {
-    WireWriter out = new WireWriter();
-    Format.of(type).write(value, out);
-    return out.toArray();
+    ByteSink out = new ByteSink(64);
+    write(type, value, out);
+    return Arrays.copyOf(out.array(), out.length());
   }
 
   /** Decodes all of the bytes, or throws {@link WireException}. */
@@ -30,6 +41,14 @@ public final class Wire {
     return value;
   }
 
+  static <T> void write(Class<T> type, T value, ByteSink out) {
+    try {
+      SERIALIZER.formatOf(type).writer().write(value, out);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   static <T> T read(Class<T> type, ByteBuffer in) {
     return read(type, in, Long.MAX_VALUE);
   }
@@ -37,9 +56,145 @@ public final class Wire {
   /** Refuses a value whose lists, maps and arrays of numbers together have more elements. */
   static <T> T read(Class<T> type, ByteBuffer in, long maxElements) {
     try {
-      return type.cast(Format.of(type).read(new WireReader(in, maxElements)));
+      return type.cast(SERIALIZER.formatOf(type).reader().read(new Input(in, maxElements)));
     } catch (BufferUnderflowException e) {
       throw new WireException("a " + type.getSimpleName() + " was cut short");
+    } catch (IOException e) {
+      throw new WireException("not a valid " + type.getSimpleName() + ": " + e.getMessage());
+    }
+  }
+
+  private static void writeNumber(long value, ByteSink out) {
+    long rest = (value << 1) ^ (value >> 63);
+    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
+      out.write((int) rest | 0x80);
+    }
+    out.write((int) rest);
+  }
+
+  private static void writeNumbers(long[] values, ByteSink out) {
+    writeNumber(values.length, out);
+    for (long value : values) {
+      writeNumber(value, out);
+    }
+  }
+
+  private static void writeBytes(byte[] value, ByteSink out) {
+    writeNumber(value.length, out);
+    out.write(value, 0, value.length);
+  }
+
+  private static final class Serializer extends RecordSerializer<ByteSink, Input> {
+    private final Map<Class<?>, Format<ByteSink, Input>> basic =
+        Map.of(
+            long.class, new Format<>((value, out) -> writeNumber((Long) value, out), Input::number),
+            int.class,
+                new Format<>(
+                    (value, out) -> writeNumber((Integer) value, out), in -> (int) in.number()),
+            boolean.class,
+                new Format<>(
+                    (value, out) -> writeNumber((Boolean) value ? 1 : 0, out),
+                    in -> in.below(2) > 0),
+            double.class,
+                new Format<>(
+                    (value, out) -> writeNumber(Double.doubleToRawLongBits((Double) value), out),
+                    in -> Double.longBitsToDouble(in.number())),
+            byte[].class,
+                new Format<>((value, out) -> writeBytes((byte[]) value, out), Input::bytes),
+            String.class,
+                new Format<>(
+                    (value, out) ->
+                        writeBytes(((String) value).getBytes(StandardCharsets.UTF_8), out),
+                    in -> new String(in.bytes(), StandardCharsets.UTF_8)),
+            long[].class,
+                new Format<>((value, out) -> writeNumbers((long[]) value, out), Input::numbers),
+            int[].class,
+                new Format<>(
+                    (value, out) ->
+                        writeNumbers(Arrays.stream((int[]) value).asLongStream().toArray(), out),
+                    in -> Arrays.stream(in.numbers()).mapToInt(value -> (int) value).toArray()));
+
+    Serializer() {
+      super(/* lazy= */ true);
+    }
+
+    @Override
+    protected Optional<Format<ByteSink, Input>> basicFormat(Class<?> type) {
+      return Optional.ofNullable(basic.get(type));
+    }
+
+    @Override
+    protected List<Class<?>> subtypesOf(Class<?> sealed) {
+      return List.of(sealed.getPermittedSubclasses());
+    }
+
+    @Override
+    protected void writeCount(int count, ByteSink out) {
+      writeNumber(count, out);
+    }
+
+    @Override
+    protected int readSize(Input in) {
+      return in.size();
+    }
+
+    @Override
+    protected int readIndex(Input in) {
+      return in.below(Integer.MAX_VALUE);
+    }
+  }
+
+  /** The bytes being decoded, and how many more elements they may hold. */
+  private static final class Input {
+    private final ByteBuffer in;
+    private long elementsLeft;
+
+    Input(ByteBuffer in, long maxElements) {
+      this.in = in;
+      elementsLeft = maxElements;
+    }
+
+    long number() {
+      long bits = 0;
+      for (int shift = 0; shift < Long.SIZE; shift += 7) {
+        byte next = in.get();
+        bits |= (next & 0x7fL) << shift;
+        if (next >= 0) {
+          return (bits >>> 1) ^ -(bits & 1);
+        }
+      }
+      throw new WireException("a number runs past 64 bits");
+    }
+
+    /** A number from 0 to just under the limit. */
+    int below(int limit) {
+      long value = number();
+      if (value < 0 || value >= limit) {
+        throw new WireException("expected a number below " + limit + ", found " + value);
+      }
+      return (int) value;
+    }
+
+    /** How many elements follow, each of at least a byte. */
+    int size() {
+      int size = below(in.remaining());
+      elementsLeft -= size;
+      if (elementsLeft < 0) {
+        throw new WireException("the message has too many elements");
+      }
+      return size;
+    }
+
+    long[] numbers() {
+      long[] values = new long[size()];
+      Arrays.setAll(values, index -> number());
+      return values;
+    }
+
+    byte[] bytes() {
+      byte[] bytes = new byte[below(in.remaining())];
+      in.get(bytes);
+      return bytes;
     }
   }
 }

@@ -92,7 +92,7 @@ public final class ChildProcess {
         case SIDECAR -> process.startSidecar(sidecars);
       }
     } catch (IOException | RuntimeException e) {
-      parent.engineFailed(e);
+      parent.internalError(e);
     }
     NodeProcess.parkForever();
   }
@@ -156,7 +156,7 @@ public final class ChildProcess {
     try {
       sidecar.serve(cluster, settings.host, job);
     } catch (InterruptedException | RuntimeException e) {
-      parent.engineFailed(e);
+      parent.internalError(e);
     }
   }
 

@@ -58,8 +58,8 @@ public final class ClusterDirectory {
   public static ClusterDirectory create(
       Path directory, List<String> controllers, String zooKeeper, Duration validity)
       throws IOException {
-    List<Address> engines = controllers.stream().map(String::strip).map(Address::parse).toList();
-    return prepare(directory, ControllerPorts.derive(engines), zooKeeper).withAuthority(validity);
+    List<Address> addresses = controllers.stream().map(String::strip).map(Address::parse).toList();
+    return prepare(directory, ControllerPorts.derive(addresses), zooKeeper).withAuthority(validity);
   }
 
   /** Makes a cluster on this machine's loopback interface, on ports that are free now. */

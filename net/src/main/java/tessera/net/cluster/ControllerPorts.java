@@ -10,7 +10,7 @@ import tessera.api.BadInputException;
  * Where one controller listens. Only the other controllers use the last three, and only when
  * ZooKeeper is embedded in more than one.
  *
- * @param engine for workers and clients
+ * @param rpc for workers and clients
  * @param quorum ZooKeeper's replication
  * @param election ZooKeeper's votes
  * @param recovery tells a restarted member how far this member's log has come
@@ -25,30 +25,29 @@ public record ControllerPorts(Address rpc, Address quorum, Address election, Add
   private static final int LOW_PORTS_END = 16_384;
 
   /** Gives each controller three more ports near its own, all distinct on any one host. */
-  static List<ControllerPorts> derive(List<Address> engines) {
+  static List<ControllerPorts> derive(List<Address> addresses) {
     Set<Address> taken = new HashSet<>();
-    for (Address engine : engines) {
-      if (engine.port() == 0) {
-        throw new BadInputException("controller " + engine + " needs a fixed port");
+    for (Address rpc : addresses) {
+      if (rpc.port() == 0) {
+        throw new BadInputException("controller " + rpc + " needs a fixed port");
       }
-      if (!taken.add(engine)) {
-        throw new BadInputException("controller " + engine + " is listed twice");
+      if (!taken.add(rpc)) {
+        throw new BadInputException("controller " + rpc + " is listed twice");
       }
     }
     List<ControllerPorts> derived = new ArrayList<>();
-    for (Address engine : engines) {
+    for (Address rpc : addresses) {
       derived.add(
-          new ControllerPorts(
-              engine, near(engine, 0, taken), near(engine, 1, taken), near(engine, 2, taken)));
+          new ControllerPorts(rpc, near(rpc, 0, taken), near(rpc, 1, taken), near(rpc, 2, taken)));
     }
     return derived;
   }
 
-  private static Address near(Address engine, int index, Set<Address> taken) {
-    int end = engine.port() < LOW_PORTS_END ? LOW_PORTS_END : Address.HIGHEST_PORT + 1;
+  private static Address near(Address rpc, int index, Set<Address> taken) {
+    int end = rpc.port() < LOW_PORTS_END ? LOW_PORTS_END : Address.HIGHEST_PORT + 1;
     for (int offset = FIRST_OFFSET + index * OFFSET_STEP; ; offset++) {
-      int above = engine.port() + offset;
-      Address candidate = engine.withPort(above < end ? above : engine.port() - offset);
+      int above = rpc.port() + offset;
+      Address candidate = rpc.withPort(above < end ? above : rpc.port() - offset);
       if (taken.add(candidate)) {
         return candidate;
       }

@@ -28,7 +28,7 @@ public final class ParentPipe implements ParentChannel {
   private static final long LAST_FRAME_MILLIS = 2_000;
 
   private final Pipe pipe = new Pipe();
-  private final LoopScheduler scheduler = new LoopScheduler(this::engineFailed);
+  private final LoopScheduler scheduler = new LoopScheduler(this::internalError);
   private final DataInputStream in = Pipe.reader(new FileInputStream("/dev/fd/3"));
   private final Set<Thread> ownThreads = new HashSet<>();
   private final Thread writer;
@@ -116,7 +116,7 @@ public final class ParentPipe implements ParentChannel {
   }
 
   /** The loop's state can no longer be trusted, so the process ends. */
-  public void engineFailed(Throwable thrown) {
+  public void internalError(Throwable thrown) {
     try {
       Failure failure = Failure.of(thrown);
       Cause cause = failure.kind() == Failure.Kind.MEMORY ? Cause.OUT_OF_MEMORY : Cause.CRASHED;

@@ -1,0 +1,257 @@
+package tessera.api.encoding;
+
+import java.io.IOException;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+
+/**
+ * Serializes records by their declared components, with no class names in the bytes. It handles
+ * records, sealed interfaces, enums, lists, maps and optionals, none of which may contain itself. A
+ * subclass says how numbers, strings and arrays are encoded: there is one for jobs' codecs, and one
+ * for Tessera's own messages and metadata. Safe for any thread.
+ *
+ * @param <O> what is written to
+ * @param <I> what is read from
+ */
+public abstract class RecordSerializer<O, I> {
+  /** Writes values of one type. */
+  public interface Writer<O> {
+    void write(Object value, O out) throws IOException;
+  }
+
+  /** Reads values of one type. */
+  public interface Reader<I> {
+    Object read(I in) throws IOException;
+  }
+
+  /** How one type is written and read. */
+  public record Format<O, I>(Writer<O> writer, Reader<I> reader) {}
+
+  private final Map<Type, Format<O, I>> formats = new ConcurrentHashMap<>();
+  private final boolean lazy;
+
+  /**
+   * If {@code lazy}, each subtype of a sealed interface is inspected only when a value of it is
+   * first met. That shortens start-up, but reports an unsupported field late.
+   */
+  protected RecordSerializer(boolean lazy) {
+    this.lazy = lazy;
+  }
+
+  /** The format of a primitive, a string or an array; empty for any other type. */
+  protected abstract Optional<Format<O, I>> basicFormat(Class<?> type);
+
+  /** A sealed interface's subtypes, in the order in which they are numbered. */
+  protected abstract List<Class<?>> subtypesOf(Class<?> sealed);
+
+  /** Writes a size or an index, which is never negative. */
+  protected abstract void writeCount(int count, O out) throws IOException;
+
+  /** Reads the size of a list or map. */
+  protected abstract int readSize(I in) throws IOException;
+
+  /** Reads the number of a subtype or enum constant, or whether an optional is present. */
+  protected abstract int readIndex(I in) throws IOException;
+
+  /** Throws {@link IllegalArgumentException} if the type cannot be serialized. */
+  public final Format<O, I> formatOf(Class<?> type) {
+    return formatOf(type, List.of());
+  }
+
+  private Format<O, I> formatOf(Type type, List<Type> enclosing) {
+    if (enclosing.contains(type)) {
+      throw new IllegalArgumentException(type.getTypeName() + " contains itself");
+    }
+    Format<O, I> format = formats.get(type);
+    if (format == null) {
+      List<Type> path = new ArrayList<>(enclosing);
+      path.add(type);
+      format = build(type, path);
+      formats.put(type, format);
+    }
+    return format;
+  }
+
+  private Format<O, I> build(Type type, List<Type> path) {
+    if (type instanceof ParameterizedType generic) {
+      Type[] arguments = generic.getActualTypeArguments();
+      if (generic.getRawType() == List.class) {
+        return ofList(formatOf(arguments[0], path));
+      } else if (generic.getRawType() == Optional.class) {
+        return ofOptional(formatOf(arguments[0], path));
+      } else if (generic.getRawType() == Map.class && isComparable(arguments[0])) {
+        return ofMap(formatOf(arguments[0], path), formatOf(arguments[1], path));
+      }
+    } else if (type instanceof Class<?> plain) {
+      Optional<Format<O, I>> basic =
+          basicFormat(MethodType.methodType(plain).unwrap().returnType());
+      if (basic.isPresent()) {
+        return basic.get();
+      } else if (plain.isEnum()) {
+        return ofEnum(plain);
+      } else if (plain.isRecord()) {
+        return ofRecord(plain, path);
+      } else if (plain.isSealed()) {
+        return ofSealed(plain, path);
+      }
+    }
+    throw new IllegalArgumentException("no codec is known for " + type);
+  }
+
+  private static boolean isComparable(Type type) {
+    return type instanceof Class<?> plain && Comparable.class.isAssignableFrom(plain);
+  }
+
+  private int readIndex(I in, int limit, Class<?> type) throws IOException {
+    int index = readIndex(in);
+    if (index >= limit) {
+      throw new IOException(type.getSimpleName() + " has no kind " + index);
+    }
+    return index;
+  }
+
+  private Format<O, I> ofList(Format<O, I> element) {
+    return new Format<>(
+        (list, out) -> {
+          writeCount(((List<?>) list).size(), out);
+          for (Object value : (List<?>) list) {
+            element.writer.write(value, out);
+          }
+        },
+        in -> {
+          List<Object> list = new ArrayList<>();
+          for (int left = readSize(in); left > 0; left--) {
+            list.add(element.reader.read(in));
+          }
+          return list;
+        });
+  }
+
+  private Format<O, I> ofOptional(Format<O, I> element) {
+    return new Format<>(
+        (value, out) -> {
+          Optional<?> optional = (Optional<?>) value;
+          writeCount(optional.isPresent() ? 1 : 0, out);
+          if (optional.isPresent()) {
+            element.writer.write(optional.get(), out);
+          }
+        },
+        in ->
+            readIndex(in, 2, Optional.class) == 1
+                ? Optional.of(element.reader.read(in))
+                : Optional.empty());
+  }
+
+  /** Keys are written in their natural order, so equal maps give equal bytes. */
+  private Format<O, I> ofMap(Format<O, I> keys, Format<O, I> values) {
+    return new Format<>(
+        (map, out) -> {
+          Map<Object, Object> sorted = new TreeMap<Object, Object>((Map<?, ?>) map);
+          writeCount(sorted.size(), out);
+          for (Map.Entry<Object, Object> entry : sorted.entrySet()) {
+            keys.writer.write(entry.getKey(), out);
+            values.writer.write(entry.getValue(), out);
+          }
+        },
+        in -> {
+          Map<Object, Object> map = new LinkedHashMap<>();
+          for (int left = readSize(in); left > 0; left--) {
+            map.put(keys.reader.read(in), values.reader.read(in));
+          }
+          return map;
+        });
+  }
+
+  private Format<O, I> ofEnum(Class<?> type) {
+    List<?> constants = List.of(type.getEnumConstants());
+    return new Format<>(
+        (value, out) -> writeCount(constants.indexOf(value), out),
+        in -> constants.get(readIndex(in, constants.size(), type)));
+  }
+
+  private Format<O, I> ofSealed(Class<?> type, List<Type> path) {
+    List<Class<?>> subtypes = subtypesOf(type);
+    IntFunction<Format<O, I>> byIndex =
+        lazy
+            ? index -> formatOf(subtypes.get(index), path)
+            : subtypes.stream().map(subtype -> formatOf(subtype, path)).toList()::get;
+    return new Format<>(
+        (value, out) -> {
+          int index = 0;
+          while (!subtypes.get(index).isInstance(value)) {
+            index++;
+          }
+          writeCount(index, out);
+          byIndex.apply(index).writer.write(value, out);
+        },
+        in -> byIndex.apply(readIndex(in, subtypes.size(), type)).reader.read(in));
+  }
+
+  private Format<O, I> ofRecord(Class<?> type, List<Type> path) {
+    RecordComponent[] components = type.getRecordComponents();
+    Class<?>[] types =
+        Arrays.stream(components).map(RecordComponent::getType).toArray(Class[]::new);
+    List<Format<O, I>> fields = new ArrayList<>();
+    List<MethodHandle> getters = new ArrayList<>();
+    try {
+      MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
+      for (RecordComponent component : components) {
+        fields.add(formatOf(component.getGenericType(), path));
+        getters.add(
+            lookup.unreflect(component.getAccessor()).asType(MethodType.genericMethodType(1)));
+      }
+      MethodHandle constructor =
+          lookup
+              .unreflectConstructor(type.getDeclaredConstructor(types))
+              .asType(MethodType.genericMethodType(types.length))
+              .asSpreader(Object[].class, types.length);
+      return new Format<>(
+          (value, out) -> writeFields(fields, getters, value, out),
+          in -> readFields(fields, constructor, in));
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException("cannot reach the fields of " + type, e);
+    }
+  }
+
+  private void writeFields(
+      List<Format<O, I>> fields, List<MethodHandle> getters, Object value, O out)
+      throws IOException {
+    try {
+      for (int field = 0; field < fields.size(); field++) {
+        fields.get(field).writer.write((Object) getters.get(field).invokeExact(value), out);
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new IOException(e);
+    }
+  }
+
+  private Object readFields(List<Format<O, I>> fields, MethodHandle constructor, I in)
+      throws IOException {
+    Object[] values = new Object[fields.size()];
+    for (int field = 0; field < values.length; field++) {
+      values[field] = fields.get(field).reader.read(in);
+    }
+    try {
+      return (Object) constructor.invokeExact(values);
+    } catch (Error e) {
+      throw e;
+    } catch (Throwable refused) {
+      throw new IOException(refused);
+    }
+  }
+}
