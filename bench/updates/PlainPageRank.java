@@ -12,6 +12,7 @@ import tessera.api.Program;
 import tessera.api.Tables;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
+import tessera.graph.VertexIds;
 
 /**
  * PageRank with one plain update for each link, in place of {@code sendAlong}. Its output is the
@@ -56,12 +57,12 @@ public final class PlainPageRank implements Job {
             (partition, base) -> {
               DoubleTable.View sums = partition.of(received);
               Output.Lines lines = partition.of(output);
+              VertexIds ids = partition.of(links).ids();
               partition
                   .of(links)
                   .forEachVertex(
                       page ->
-                          lines
-                              .addUnsigned(page.id())
+                          ids.write(lines, page.id())
                               .add(base + DAMPING * sums.get(page.id()))
                               .endLine());
             });

@@ -68,6 +68,22 @@ class PersonalisedRankTest {
         .hasMessageContaining("--seeds");
   }
 
+  @Test
+  void seedsAreTextIdsEvenIfTheyLookLikeNumbers(JobTester tester) {
+    tester.file("links", "1 2\n2 1\n3 home\nhome 3\n").crashRuns(1);
+
+    assertThat(startingRanks(tester, "1"))
+        .isEqualTo(Map.of("1", "1.0", "2", "0.0", "3", "0.0", "home", "0.0"));
+    assertThat(startingRanks(tester, "home,3,home"))
+        .isEqualTo(Map.of("1", "0.0", "2", "0.0", "3", "0.5", "home", "0.5"));
+    assertThatThrownBy(() -> startingRanks(tester, "1,0")).hasMessageContaining("--seeds: 0 is");
+  }
+
+  private static Map<String, String> startingRanks(JobTester tester, String seeds) {
+    String options = "--input links --ids text --iterations 0 --seeds " + seeds;
+    return tester.run(PersonalisedRank::new, options.split(" ")).byKey();
+  }
+
   private static double[] plainLoop(List<Link> links, int iterations) {
     double[] outWeights = new double[PAGES];
     links.forEach(link -> outWeights[link.source] += link.weight);
