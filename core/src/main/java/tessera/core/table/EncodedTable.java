@@ -7,6 +7,7 @@ import tessera.api.KeyHash;
 import tessera.api.ObjectTable;
 import tessera.api.Partitioner;
 import tessera.core.table.log.ObjectPartition;
+import tessera.core.table.log.TableCodecs;
 import tessera.protocol.Placement;
 import tessera.protocol.encoding.Bytes;
 
@@ -53,7 +54,7 @@ public final class EncodedTable<K, V> extends OwnedTable<ObjectPartition<K, V>> 
     return partitionOf(
         placedByEncoding
             ? KeyHash.of(key, at, length)
-            : declared.placement().applyAsLong(declared.keyCodec().decode(key, at, length)));
+            : declared.placement().applyAsLong(TableCodecs.readKey(declared, key, at, length)));
   }
 
   public static void writeEntry(ByteBuffer out, int partition, byte[] key, byte[] value) {
@@ -62,7 +63,10 @@ public final class EncodedTable<K, V> extends OwnedTable<ObjectPartition<K, V>> 
 
   @Override
   public void receive(ShuffleMessages.Kind kind, ByteBuffer message) {
-    partition(ShuffleMessages.readBelow(message, Integer.MAX_VALUE)).receive(message);
+    int index = ShuffleMessages.readBelow(message, Integer.MAX_VALUE);
+    int length = message.remaining();
+    int start = ShuffleMessages.skip(message, length);
+    submit(index, partition(index)::receive, message.array(), start, length);
   }
 
   /**

@@ -15,13 +15,16 @@ import tessera.protocol.encoding.Bytes;
 /** A table of longs, doubles or vectors: here each value is some longs. */
 public final class NumberTable extends OwnedTable<NumberPartition> {
   /** How much of a message is unpacked at a time. */
-  private static final int BATCH_LONGS = 2 << 10;
+  private static final int BATCH_LONGS = 1 << 10;
 
   private final Fold fold;
   private final int width;
 
   /** By partition, and guarded by it: the greatest value that this round has put at each key. */
   private final @Nullable LongMap[] puts;
+
+  /** By partition, for the thread that is merging into it. */
+  private final long[] @Nullable [] unpacked;
 
   NumberTable(
       Table table,
@@ -35,6 +38,7 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
     this.fold = fold;
     this.width = width;
     puts = new LongMap[placement.partitions()];
+    unpacked = new long[placement.partitions()][];
   }
 
   public Fold fold() {
@@ -69,21 +73,37 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
    */
   @Override
   public void receive(ShuffleMessages.Kind kind, ByteBuffer message) {
-    int stride = strideOf(kind);
-    EntryPacking packing = EntryPacking.read(message, stride);
-    int most =
-        Math.max(1, Math.min(BATCH_LONGS / stride, message.remaining() / packing.entryBytes()));
-    long[] entries = new long[most * stride];
+    EntryPacking packing = EntryPacking.read(message, strideOf(kind));
     while (message.hasRemaining()) {
       int partition = ShuffleMessages.readBelow(message, Integer.MAX_VALUE);
-      for (int left = ShuffleMessages.readBelow(message, Integer.MAX_VALUE);
-          left > 0;
-          left -= most) {
-        int count = Math.min(left, most);
-        int at = ShuffleMessages.skip(message, (long) count * packing.entryBytes());
-        packing.unpack(message.array(), at, count, entries);
-        apply(kind, partition, entries, count);
-      }
+      int count = ShuffleMessages.readBelow(message, Integer.MAX_VALUE);
+      int start = ShuffleMessages.skip(message, (long) count * packing.entryBytes());
+      submit(
+          partition,
+          (bytes, at, _) -> unpackAndApply(kind, partition, packing, bytes, at, count),
+          message.array(),
+          start,
+          count * packing.entryBytes());
+    }
+  }
+
+  private void unpackAndApply(
+      ShuffleMessages.Kind kind,
+      int partition,
+      EntryPacking packing,
+      byte[] bytes,
+      int at,
+      int count) {
+    int most = Math.max(1, Math.min(BATCH_LONGS / packing.stride(), count));
+    long[] entries = unpacked[partition];
+    if (entries == null || entries.length < most * packing.stride()) {
+      entries = new long[most * packing.stride()];
+      unpacked[partition] = entries;
+    }
+    for (int done = 0; done < count; done += most) {
+      int batch = Math.min(most, count - done);
+      packing.unpack(bytes, at + done * packing.entryBytes(), batch, entries);
+      apply(kind, partition, entries, batch);
     }
   }
 
@@ -112,7 +132,7 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
 
   /** To its partition, a put that has won is a removal and an update. */
   @Override
-  public void commit(int index) {
+  void beforeCommit(int index) {
     NumberPartition partition = partition(index);
     synchronized (partition) {
       LongMap winners = puts[index];
@@ -128,7 +148,6 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
             });
       }
     }
-    super.commit(index);
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ public abstract sealed class OwnedTable<P extends TablePartition>
   private final Table table;
   private final Partitioner partitioner;
   private final List<@Nullable P> partitions;
+  private final @Nullable MergeQueue[] queues;
   private final int count;
   private final AtomicLong magnitude = new AtomicLong();
   private final KeySample sample = new KeySample();
@@ -30,7 +32,9 @@ public abstract sealed class OwnedTable<P extends TablePartition>
     this.partitioner = partitioner;
     count = placement.partitions();
     partitions = new ArrayList<>(Collections.nCopies(count, null));
+    queues = new MergeQueue[count];
     for (int partition : placement.partitionsOf(worker)) {
+      queues[partition] = new MergeQueue();
       partitions.set(partition, make.apply(partition));
     }
   }
@@ -81,8 +85,23 @@ public abstract sealed class OwnedTable<P extends TablePartition>
     return magnitude.getAndSet(0);
   }
 
+  /** Has writes merged into an owned partition, by one thread at a time and before its commit. */
+  final void submit(int partition, MergeQueue.Merger merger, byte[] bytes, int at, int length) {
+    queueOf(partition).submit(merger, bytes, at, length);
+  }
+
+  private MergeQueue queueOf(int partition) {
+    var _ = partition(partition);
+    return Objects.requireNonNull(queues[partition]);
+  }
+
+  /** Called once a partition has all of the round's writes. */
+  void beforeCommit(int partition) {}
+
   /** Ends the round for one partition. */
-  public void commit(int partition) {
+  public final void commit(int partition) {
+    queueOf(partition).endRound();
+    beforeCommit(partition);
     if (!partition(partition).commit()) {
       addMagnitude(Long.MAX_VALUE);
     }

@@ -1,8 +1,10 @@
 package tessera.core.table.access;
 
 import java.util.Arrays;
+import tessera.api.encoding.ByteSink;
 import tessera.core.table.EncodedTable;
 import tessera.core.table.log.EntryLimits;
+import tessera.core.table.log.TableCodecs;
 
 /** A key of an {@link EncodedTable}, equal to another when their bytes are. */
 final class EncodedKey implements Comparable<EncodedKey> {
@@ -13,7 +15,9 @@ final class EncodedKey implements Comparable<EncodedKey> {
   final byte[] bytes;
 
   <K> EncodedKey(EncodedTable<K, ?> table, K key) {
-    bytes = table.declared().keyCodec().encode(key);
+    ByteSink sink = new ByteSink(32);
+    int length = TableCodecs.writeKey(table.declared(), key, sink);
+    bytes = Arrays.copyOf(sink.array(), length);
     EntryLimits.checkKey(table.declared(), key, bytes.length);
     partition = table.partitionOfKey(bytes, 0, bytes.length);
   }

@@ -16,6 +16,7 @@ import tessera.core.step.TaskThread;
 import tessera.core.table.EncodedTable;
 import tessera.core.table.ShuffleMessages;
 import tessera.core.table.log.ObjectPartition;
+import tessera.core.table.log.TableCodecs;
 import tessera.protocol.encoding.Bytes;
 
 /** One thread's reads of a table of objects. What other workers answer is kept for the round. */
@@ -50,7 +51,7 @@ public final class ObjectReads<K, V> implements TableAccess {
     if (!cache.containsKey(encoded)) {
       prefetch(List.of(key));
     }
-    return Objects.requireNonNull(cache.get(encoded)).map(table.declared().valueCodec()::decode);
+    return Objects.requireNonNull(cache.get(encoded)).map(this::decode);
   }
 
   /** Afterwards all of these keys are at hand, even if earlier ones had to make room. */
@@ -111,7 +112,7 @@ public final class ObjectReads<K, V> implements TableAccess {
         ObjectPartition<K, V> owned = table.partitionIfOwned(keys.get(i).partition);
         found.add(
             owned == null
-                ? Optional.ofNullable(values[i]).map(table.declared().valueCodec()::decode)
+                ? Optional.ofNullable(values[i]).map(ObjectReads.this::decode)
                 : Optional.ofNullable(owned.get(keys.get(i).bytes)));
       }
       return found;
@@ -181,6 +182,10 @@ public final class ObjectReads<K, V> implements TableAccess {
     byte[] answer =
         thread.await(thread.ask(outbox.placement().ownerOf(key.partition), question.array()));
     value.put(answer, Integer.BYTES, answer.length - Integer.BYTES);
+  }
+
+  private V decode(byte[] value) {
+    return TableCodecs.readValue(table.declared(), value, 0, value.length);
   }
 
   @Override

@@ -21,7 +21,7 @@ final class OwnKeyCombiner {
   private @Nullable DensePartition partition;
   private long ownUpdates;
 
-  /** Identities, but while in use. The cell after the range takes all other keys' updates. */
+  /** Identities, but while in use. */
   private long[] cells = {};
 
   /** How many keys the range has, or 0 while the array is not in use. */
@@ -29,8 +29,7 @@ final class OwnKeyCombiner {
 
   OwnKeyCombiner(Fold fold, int width, long maxBytes) {
     this.fold = fold;
-    // A job's own merge must not be shown what gathers in the spare cell.
-    maxCells = width == 1 && fold.kind() != Fold.Kind.CUSTOM ? maxBytes / Long.BYTES : 0;
+    maxCells = width == 1 ? maxBytes / Long.BYTES : 0;
   }
 
   /** Merges all that it holds, and turns to another partition or to none. */
@@ -72,19 +71,15 @@ final class OwnKeyCombiner {
 
   private int mergeIntoCells(long[] entries, int count, long firstKey) {
     long[] values = cells;
-    long spare = range;
     int left = 0;
     for (int at = 0; at < 2 * count; at += 2) {
-      long key = entries[at];
-      long value = entries[at + 1];
-      long offset = key - firstKey;
-      // All ones if the offset is in the range, without a branch.
-      long inside = (~offset & (offset - spare)) >> 63;
-      int cell = (int) (spare ^ ((spare ^ offset) & inside));
-      values[cell] = fold.apply(values[cell], value);
-      entries[left] = key;
-      entries[left + 1] = value;
-      left += 2 & ~(int) inside;
+      long offset = entries[at] - firstKey;
+      if (Long.compareUnsigned(offset, range) < 0) {
+        values[(int) offset] = fold.apply(values[(int) offset], entries[at + 1]);
+      } else {
+        entries[left++] = entries[at];
+        entries[left++] = entries[at + 1];
+      }
     }
     return left / 2;
   }
@@ -104,7 +99,6 @@ final class OwnKeyCombiner {
       }
       into.merge(entries, length / 2);
     }
-    cells[range] = identity;
   }
 
   long bytes() {

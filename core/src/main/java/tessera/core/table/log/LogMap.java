@@ -226,8 +226,13 @@ final class LogMap {
       hash = Partitioner.mix(hash ^ Bytes.getLong(key, at));
     }
     long rest = 0;
-    for (; at < from + length; at++) {
-      rest = rest << 8 | (key[at] & 0xff);
+    if (length >= Long.BYTES) {
+      // The last eight bytes, of which some have been hashed already.
+      rest = Bytes.getLong(key, from + length - Long.BYTES);
+    } else {
+      for (; at < from + length; at++) {
+        rest = rest << 8 | (key[at] & 0xff);
+      }
     }
     return length % Long.BYTES == 0 ? hash : Partitioner.mix(hash ^ rest);
   }

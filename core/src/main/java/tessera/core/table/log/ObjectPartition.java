@@ -70,18 +70,15 @@ public final class ObjectPartition<K, V> implements TablePartition {
           byte[] slab = frozen.log().slab(address);
           int at = Log.offset(address);
           K key =
-              table
-                  .keyCodec()
-                  .decode(slab, LogRecord.keyAt(slab, at), LogRecord.keyLength(slab, at));
+              TableCodecs.readKey(
+                  table, slab, LogRecord.keyAt(slab, at), LogRecord.keyLength(slab, at));
           visitor.accept(key, valueOf(address));
         });
   }
 
-  /** Adds the rest of a message, which is writes as a {@link WriteBuffer} holds them. */
-  public synchronized void receive(ByteBuffer writes) {
-    byte[] bytes = writes.array();
-    int end = writes.arrayOffset() + writes.limit();
-    for (int at = writes.arrayOffset() + writes.position(), size; at < end; at += size) {
+  /** Adds writes from a message, which has them as a {@link WriteBuffer} does. */
+  public synchronized void receive(byte[] bytes, int from, int byteCount) {
+    for (int at = from, end = from + byteCount, size; at < end; at += size) {
       size = WriteBuffer.checkedSize(bytes, at, end);
       int shard = LogIndex.shard(WriteBuffer.hash(bytes, at));
       WriteBuffer bin = bins[shard];
@@ -153,9 +150,8 @@ public final class ObjectPartition<K, V> implements TablePartition {
   private V valueOf(long address) {
     byte[] slab = frozen.log().slab(address);
     int at = Log.offset(address);
-    return table
-        .valueCodec()
-        .decode(slab, LogRecord.valueAt(slab, at), LogRecord.valueLength(slab, at));
+    return TableCodecs.readValue(
+        table, slab, LogRecord.valueAt(slab, at), LogRecord.valueLength(slab, at));
   }
 
   @Override

@@ -1,9 +1,6 @@
 package tessera.core.table.log;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
-import tessera.api.Codec;
 import tessera.api.ObjectTable;
 import tessera.api.encoding.ByteSink;
 import tessera.protocol.WireException;
@@ -45,9 +42,9 @@ public final class WriteBuffer {
     int start = sink.reserve(SHORT_HEADER_BYTES);
     int before = count;
     try {
-      int keyLength = encode(table.keyCodec(), key, sink);
+      int keyLength = TableCodecs.writeKey(table, key, sink);
       EntryLimits.checkKey(table, key, keyLength);
-      int valueLength = operation == REMOVE ? 0 : encode(table.valueCodec(), value, sink);
+      int valueLength = operation == REMOVE ? 0 : TableCodecs.writeValue(table, value, sink);
       if (valueLength > EntryLimits.MAX_VALUE_BYTES) {
         EntryLimits.checkValue(table, () -> key, valueLength);
       }
@@ -65,18 +62,6 @@ public final class WriteBuffer {
         sink.truncate(start);
       }
     }
-  }
-
-  /** Returns how many bytes the value took. */
-  @SuppressWarnings("NullAway") // Whether a value may be null is for its codec to say.
-  static <T> int encode(Codec<T> codec, @Nullable T value, ByteSink sink) {
-    int start = sink.length();
-    try {
-      codec.write(value, sink);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return sink.length() - start;
   }
 
   /** Adds an update to the key of another buffer's write. */

@@ -251,9 +251,8 @@ public final class WriteCombiner<K, V> {
     }
 
     private V decode(int at) {
-      return table
-          .valueCodec()
-          .decode(writes, WriteBuffer.valueAt(writes, at), WriteBuffer.valueLength(writes, at));
+      return TableCodecs.readValue(
+          table, writes, WriteBuffer.valueAt(writes, at), WriteBuffer.valueLength(writes, at));
     }
 
     private V merge(V one, V other) {
@@ -267,11 +266,11 @@ public final class WriteCombiner<K, V> {
     private void encode(V merged) {
       encoded.truncate(0);
       valueAt = 0;
-      valueLength = WriteBuffer.encode(table.valueCodec(), merged, encoded);
+      valueLength = TableCodecs.writeValue(table, merged, encoded);
       value = encoded.array();
       if (valueLength > EntryLimits.MAX_VALUE_BYTES) {
         EntryLimits.checkValue(
-            table, () -> table.keyCodec().decode(writes, keyAt(), keyLength()), valueLength);
+            table, () -> TableCodecs.readKey(table, writes, keyAt(), keyLength()), valueLength);
       }
     }
 

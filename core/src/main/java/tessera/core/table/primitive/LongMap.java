@@ -7,6 +7,9 @@ import tessera.api.Partitioner;
 /**
  * A map from longs to a fixed number of longs, for what lasts one round. Each key lies just before
  * its value, so a lookup is one cache miss. Key 0 marks a free slot, and has a slot of its own.
+ *
+ * <p>With values of one long, a large map starts every probe at the first of four slots that share
+ * a cache line (a bucket). Most keys are then found by comparing those four, without a branch.
  */
 public final class LongMap {
   /** With the length of a key added, the seed of the hash in a table's index. */
@@ -14,6 +17,11 @@ public final class LongMap {
 
   private static final int MIN_CAPACITY = 8;
   private static final int BATCH = 256;
+
+  private static final int BUCKET_SLOTS = 4;
+
+  /** A large array is aligned to a cache line, and its header fills the place of one slot. */
+  private static final int FIRST_BUCKET_SLOT = 3;
 
   /** Fewer keys than this are not worth a pass of their own. */
   private static final int LEAST_PASS = 16;
@@ -42,16 +50,23 @@ public final class LongMap {
   private final long seed;
   private final int stride;
   private long[] slots = {};
-  private int shift;
+
+  // A probe starts at one of so many places, which are evenly spaced from the first.
+  private int homes;
+  private int firstHome;
+  private int homeSpacing;
+
   private int end;
   private int room;
   private int size;
   private int peak;
   private boolean hasZero;
 
-  // For each entry of a batch that is not merged yet: where it is, and the slot to try next.
-  private int[] waiting = {};
+  /** For each entry of a batch, the place where its key is expected. */
   private int[] places = {};
+
+  /** Where a batch's entries are whose keys were not in their buckets. */
+  private int[] missed = {};
 
   /** Written only so that the loads that warm the cache are not optimised away. */
   long warmed;
@@ -133,74 +148,80 @@ public final class LongMap {
   }
 
   /**
-   * A probing loop mispredicts its branches, and so takes cache misses one at a time. Here one pass
-   * loads the slots, and each later one tries one slot for every key that is left, without a
-   * branch.
+   * A probing loop mispredicts its branches, and so takes cache misses one at a time. Here a loop
+   * without branches loads the slots first.
    */
   private void mergeInPasses(long[] entries, int start, int count, Fold fold) {
-    while (stride == 2 && size + count > room) {
-      grow();
-    }
-    int left = findHomes(entries, start, count, fold);
-    warm(left);
-    while (left >= LEAST_PASS && stride == 2 && fold.kind() != Fold.Kind.CUSTOM) {
-      left = tryOneSlotEach(entries, left, fold);
-    }
-    for (int i = 0; i < left; i++) {
-      merge(entries, waiting[i], fold);
-    }
-  }
-
-  private int findHomes(long[] entries, int start, int count, Fold fold) {
-    if (waiting.length == 0) {
-      waiting = new int[BATCH];
-      places = new int[BATCH];
-    }
-    int left = 0;
-    for (int entry = start; entry < start + count * stride; entry += stride) {
-      if (entries[entry] == 0) {
-        merge(entries, entry, fold);
-      } else {
-        waiting[left] = entry;
-        places[left++] = home(entries[entry]);
+    findHomes(entries, start, count);
+    warm(count);
+    if (stride != 2) {
+      for (int i = 0; i < count; i++) {
+        merge(entries, start + i * stride, fold);
       }
+      return;
     }
-    return left;
+    searchBuckets(entries, start, count);
+    int left = mergeFound(entries, start, count, fold);
+    warm(left);
+    for (int i = 0; i < left; i++) {
+      merge(entries, missed[i], fold);
+    }
   }
 
-  /** The second load is for a probe that runs into the next cache line. */
+  private void findHomes(long[] entries, int start, int count) {
+    if (places.length == 0) {
+      places = new int[BATCH];
+      missed = new int[BATCH];
+    }
+    for (int i = 0; i < count; i++) {
+      places[i] = home(entries[start + i * stride]);
+    }
+  }
+
   private void warm(int count) {
     long[] cells = slots;
     long seen = 0;
     for (int i = 0; i < count; i++) {
-      seen += cells[places[i]] + cells[Math.min(places[i] + 5, end)];
+      seen += cells[places[i]];
     }
     warmed = seen;
   }
 
-  /** Returns how many entries found another key in their slot. The masks are all ones or zero. */
-  private int tryOneSlotEach(long[] entries, int count, Fold fold) {
+  /** Moves each place to the slot of its bucket that has the key, if one has. */
+  private void searchBuckets(long[] entries, int start, int count) {
+    long[] cells = slots;
+    for (int i = 0; i < count; i++) {
+      int at = places[i];
+      long key = entries[start + 2 * i];
+      int slot =
+          oneIfEqual(cells[at + 2], key)
+              | 2 * oneIfEqual(cells[at + 4], key)
+              | 3 * oneIfEqual(cells[at + 6], key);
+      places[i] = at + 2 * slot;
+    }
+  }
+
+  private static int oneIfEqual(long one, long other) {
+    return Long.numberOfLeadingZeros(one ^ other) >>> 6;
+  }
+
+  /**
+   * Merges the entries whose keys are at their places. Returns how many others there are, and
+   * leaves the next bucket of each at the front of the places.
+   */
+  private int mergeFound(long[] entries, int start, int count, Fold fold) {
     long[] cells = slots;
     int left = 0;
-    int added = 0;
     for (int i = 0; i < count; i++) {
-      int entry = waiting[i];
       int at = places[i];
-      long key = entries[entry];
-      long held = cells[at];
-      long used = (held | -held) >> 63;
-      long taken = used & ((held ^ key) | -(held ^ key)) >> 63;
-      long before = cells[at + 1];
-      long value = entries[entry + 1];
-      long merged = (fold.apply(before, value) & used) | (value & ~used);
-      cells[at] = held | (key & ~used);
-      cells[at + 1] = (before & taken) | (merged & ~taken);
-      waiting[left] = entry;
-      places[left] = (at + 2) & (end - 1);
-      left -= (int) taken;
-      added -= (int) ~used;
+      int entry = start + 2 * i;
+      if (cells[at] == entries[entry] && cells[at] != 0) {
+        cells[at + 1] = fold.apply(cells[at + 1], entries[entry + 1]);
+      } else {
+        missed[left] = entry;
+        places[left++] = Math.min(at + 2 * BUCKET_SLOTS, end);
+      }
     }
-    size += added;
     return left;
   }
 
@@ -275,7 +296,8 @@ public final class LongMap {
   }
 
   private int home(long key) {
-    return (int) (Long.reverseBytes(Partitioner.mix(key ^ seed)) >>> shift) * stride;
+    long hash = Long.reverseBytes(Partitioner.mix(key ^ seed)) >>> Integer.SIZE;
+    return firstHome + (int) (hash * homes >>> Integer.SIZE) * homeSpacing;
   }
 
   private int probe(long key) {
@@ -308,7 +330,10 @@ public final class LongMap {
 
   private void allocate(int capacity) {
     slots = new long[Math.multiplyExact(capacity + 1, stride)];
-    shift = Long.SIZE - Integer.numberOfTrailingZeros(capacity);
+    boolean buckets = stride == 2 && slots.length > CACHED_LONGS;
+    homes = buckets ? capacity / BUCKET_SLOTS - 1 : capacity;
+    firstHome = buckets ? FIRST_BUCKET_SLOT * stride : 0;
+    homeSpacing = buckets ? BUCKET_SLOTS * stride : stride;
     end = capacity * stride;
     room = roomIn(capacity);
   }

@@ -80,6 +80,16 @@ class CombinerTest {
   }
 
   @Test
+  void keyThatTurnsHotWhileTheCacheIsBypassedIsCombinedAgain() {
+    Combiner combiner = new Combiner(SUM, 1, 64 << 20, this::receive);
+    send(combiner, 3 * UPDATES, Random::nextLong);
+    send(combiner, UPDATES, random -> random.nextInt(50) == 0 ? 7 : random.nextLong());
+    combiner.endRound(0);
+
+    assertThat(timesReceived.get(7L)).isLessThan(UPDATES / 50 / 10);
+  }
+
+  @Test
   void keysThatWouldFitButSeldomRepeatAreNotHeld() {
     Combiner combiner = new Combiner(SUM, 1, 256 << 20, this::receive);
     send(combiner, UPDATES, random -> random.nextInt(3_000_000) * 0x1234_5678_9abL);
