@@ -53,6 +53,17 @@ class GraphJobsTest {
   }
 
   @Test
+  void componentsAreRightWhenTheVertexOfGreatestDegreeIsInASmallOne(JobTester tester) {
+    String chain = "1 50\n50 2\n2 60\n60 3\n3 70\n";
+    String star = "90 80\n90 40\n90 99\n";
+    JobResult result =
+        tester.file("links", chain + star).crashRuns(3).run(Components::new, "--input", "links");
+    assertThat(result.lines())
+        .containsExactlyInAnyOrder(
+            "1 1", "2 1", "3 1", "50 1", "60 1", "70 1", "40 40", "80 40", "90 40", "99 40");
+  }
+
+  @Test
   void theLargestIdCanBeAComponentAlone(JobTester tester) {
     String id = Long.toUnsignedString(-1);
     JobResult result =

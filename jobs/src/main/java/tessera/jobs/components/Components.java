@@ -1,6 +1,10 @@
 package tessera.jobs.components;
 
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
 import tessera.api.Codec;
+import tessera.api.Controller;
 import tessera.api.Derived;
 import tessera.api.Job;
 import tessera.api.Kernel;
@@ -9,22 +13,48 @@ import tessera.api.LongTable;
 import tessera.api.Merge;
 import tessera.api.Options;
 import tessera.api.Output;
+import tessera.api.Partition;
 import tessera.api.Program;
 import tessera.api.Tables;
+import tessera.api.TopK;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.VertexIds;
 
 /**
- * Labels every vertex with the smallest id in its weak component.
+ * Labels every vertex with the smallest id in its weak component, by the Multistep method (Slota,
+ * Rajamanickam and Madduri, IPDPS 2014).
  *
- * <p>Each partition first finds its {@link LocalComponents}, whose roots hold their labels. Then,
- * until no label falls, a root whose label fell sends it along the edges of its boundary vertices,
- * and each receiver passes it to its own root. Only local components with no smaller neighbour
- * start with a label. The one that holds a component's smallest vertex always does.
+ * <ol>
+ *   <li>Each partition joins its own vertices into {@link LocalComponents}, whose roots hold their
+ *       labels.
+ *   <li>One label spreads from the <em>pivot</em>, the vertex of the greatest degree. That usually
+ *       covers the largest component, and crosses each of its edges once.
+ *   <li>In the other components the smallest label spreads, until no label falls. A vertex may
+ *       change its label several times here.
+ *   <li>The pivot's label is replaced by the smallest id that has it.
+ * </ol>
+ *
+ * <p>To spread a label, a root offers it across the edges that leave the partition, and a vertex
+ * that is offered one passes it to its own root.
  */
 public final class Components implements Job {
   private static final int LABELS_PER_BATCH = 1 << 14;
+
+  /** The label of a vertex that has none yet, and of the greatest id if that is alone. */
+  private static final long NO_LABEL = Long.MAX_VALUE;
+
+  /** A vertex, by its {@link LocalComponents#keyOf key}. */
+  record Pivot(long key, long degree) {}
+
+  /** The label that spread from the pivot, and the one that takes its place in the output. */
+  record Relabelling(long from, long to) {}
+
+  private record Context(Graph.View graph, LocalComponents local, LongTable.View labels) {
+    long labelAt(int index) {
+      return labels.get(graph.idAt(local.rootOf(index)));
+    }
+  }
 
   @Override
   public Program declare(Tables tables, Options options) {
@@ -32,91 +62,140 @@ public final class Components implements Job {
         Graph.declare(tables, "links", GraphInput.from(options, GraphInput.Use.FOLLOW).bothWays());
     LongTable labels = tables.longs("labels", links.vertices(), Merge.min());
     Derived<LocalComponents> localComponents =
-        tables.derived("islands", partition -> new LocalComponents(partition.of(links)));
+        tables.derived("local-components", partition -> new LocalComponents(partition.of(links)));
     LongAggregate changed = tables.longAggregate("changed", Merge.sum());
+    LongAggregate smallest = tables.longAggregate("smallest", Merge.min());
+    TopK<Pivot> pivots =
+        tables.topK(
+            "pivot", 1, Codec.ofRecord(Pivot.class), Comparator.comparingLong(Pivot::degree));
     Output output = tables.output();
+    Function<Partition, Context> open =
+        partition ->
+            new Context(partition.of(links), partition.get(localComponents), partition.of(labels));
 
-    Kernel<Codec.Nothing> seed =
+    Kernel<Codec.Nothing> findPivot =
         tables.kernel(
-            "seed",
-            partition -> {
-              Graph.View own = partition.of(links);
-              LocalComponents local = partition.get(localComponents);
-              for (int place = 0; place < own.size(); place++) {
-                int root = local.rootOf(place);
-                long key = local.keyOf(own.idAt(place));
-                // Negative ids come after the others, so the root's need not be the smallest.
-                if (local.mayHoldMinimum(root) && key <= local.keyOf(own.idAt(root))) {
-                  partition.of(labels).update(own.idAt(root), key);
-                }
+            "find-pivot",
+            partition ->
+                partition
+                    .get(localComponents)
+                    .pivot()
+                    .ifPresent(own -> partition.update(pivots, own)));
+    Kernel<Long> seedPivot =
+        tables.kernel(
+            "seed-pivot",
+            Codec.LONG,
+            (partition, pivot) -> {
+              Context own = open.apply(partition);
+              int index = own.graph.indexOf(own.local.idOf(pivot));
+              if (index >= 0) {
+                own.labels.update(own.graph.idAt(own.local.rootOf(index)), pivot);
               }
             });
-    Kernel<Codec.Nothing> spread =
+    Kernel<Long> seedOthers =
+        tables.kernel(
+            "seed-others",
+            Codec.LONG,
+            (partition, pivot) -> partition.update(smallest, seed(open.apply(partition), pivot)));
+    Kernel<Boolean> spread =
         tables.kernel(
             "spread",
-            partition -> {
-              Graph.View own = partition.of(links);
-              LocalComponents local = partition.get(localComponents);
-              LongTable.View table = partition.of(labels);
-              table.forEachChanged(
-                  (page, label) -> {
+            Codec.BOOLEAN,
+            (partition, fromPivot) -> {
+              Context own = open.apply(partition);
+              own.labels.forEachChanged(
+                  (vertex, label) -> {
                     partition.update(changed, 1);
-                    offer(own, local, table, own.indexOf(page), label);
+                    offer(own, own.graph.indexOf(vertex), label, fromPivot);
                   });
             });
-    Kernel<Codec.Nothing> write =
+    Kernel<Relabelling> write =
         tables.kernel(
             "write",
-            partition ->
-                write(
-                    partition.of(links),
-                    partition.get(localComponents),
-                    partition.of(labels),
-                    partition.of(output)));
+            Codec.ofRecord(Relabelling.class),
+            (partition, pivot) -> write(open.apply(partition), pivot, partition.of(output)));
 
     return controller -> {
-      controller.pass(seed);
-      controller.loop(
-          Codec.BOOLEAN,
-          true,
-          unsettled -> unsettled,
-          _ -> {
-            controller.round(spread);
-            return controller.get(changed) > 0;
-          });
-      controller.pass(write);
+      controller.pass(findPivot);
+      List<Pivot> best = controller.get(pivots);
+      long pivot = best.isEmpty() ? NO_LABEL : best.getFirst().key;
+      controller.pass(seedPivot, pivot);
+      spreadUntilSettled(controller, spread, true, changed);
+      controller.pass(seedOthers, pivot);
+      Relabelling relabelling = new Relabelling(pivot, controller.get(smallest));
+      spreadUntilSettled(controller, spread, false, changed);
+      controller.pass(write, relabelling);
     };
   }
 
-  private static void offer(
-      Graph.View own, LocalComponents local, LongTable.View labels, int place, long label) {
-    int root = local.rootOf(place);
-    if (root != place) {
-      labels.update(own.idAt(root), label);
+  private static void spreadUntilSettled(
+      Controller controller, Kernel<Boolean> spread, boolean fromPivot, LongAggregate changed) {
+    controller.loop(
+        Codec.BOOLEAN,
+        true,
+        unsettled -> unsettled,
+        _ -> {
+          controller.round(spread, fromPivot);
+          return controller.get(changed) > 0;
+        });
+  }
+
+  /**
+   * Gives a label to each unlabelled local component that may hold its component's smallest id, and
+   * returns the smallest key that has the pivot's label.
+   */
+  private static long seed(Context own, long pivot) {
+    long smallest = NO_LABEL;
+    for (int index = 0; index < own.graph.size(); index++) {
+      int root = own.local.rootOf(index);
+      long key = own.local.keyOf(own.graph.idAt(index));
+      // Negative ids come after the others, so the root's need not be the smallest.
+      if (!own.local.mayHoldMinimum(root) || key > own.local.keyOf(own.graph.idAt(root))) {
+        continue;
+      }
+      long label = own.labelAt(index);
+      if (label == NO_LABEL) {
+        own.labels.update(own.graph.idAt(root), key);
+      } else if (label == pivot) {
+        smallest = Math.min(smallest, key);
+      }
+    }
+    return smallest;
+  }
+
+  private static void offer(Context own, int index, long label, boolean fromPivot) {
+    LocalComponents local = own.local;
+    LongTable.View labels = own.labels;
+    int root = local.rootOf(index);
+    if (root != index) {
+      labels.update(own.graph.idAt(root), label);
       return;
     }
+    // Where the smallest label wins, a vertex has no use for one that is greater than its own id.
+    long leastUseful = fromPivot ? Long.MIN_VALUE : label;
     local.forEachBoundaryEdge(
-        own,
+        own.graph,
         root,
         (neighbour, _) -> {
-          if (label < local.keyOf(neighbour) && !local.isInside(neighbour)) {
+          if (local.keyOf(neighbour) >= leastUseful && !local.isInside(neighbour)) {
             labels.update(neighbour, label);
           }
         });
   }
 
-  private static void write(
-      Graph.View own, LocalComponents local, LongTable.View labels, Output.Lines lines) {
-    VertexIds ids = own.ids();
-    long[] batch = new long[Math.min(own.size(), LABELS_PER_BATCH)];
-    for (int first = 0; first < own.size(); first += batch.length) {
-      int count = Math.min(batch.length, own.size() - first);
+  private static void write(Context own, Relabelling pivot, Output.Lines lines) {
+    VertexIds ids = own.graph.ids();
+    int size = own.graph.size();
+    long[] batch = new long[Math.min(size, LABELS_PER_BATCH)];
+    for (int first = 0; first < size; first += batch.length) {
+      int count = Math.min(batch.length, size - first);
       for (int i = 0; i < count; i++) {
-        batch[i] = local.idOf(labels.get(own.idAt(local.rootOf(first + i))));
+        long label = own.labelAt(first + i);
+        batch[i] = own.local.idOf(label == pivot.from ? pivot.to : label);
       }
       ids.prefetch(batch, count);
       for (int i = 0; i < count; i++) {
-        ids.write(lines, own.idAt(first + i));
+        ids.write(lines, own.graph.idAt(first + i));
         ids.write(lines, batch[i]).endLine();
       }
     }

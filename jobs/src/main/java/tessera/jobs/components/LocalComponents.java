@@ -2,13 +2,14 @@ package tessera.jobs.components;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import tessera.graph.Graph;
 
 /**
- * One partition's vertices, grouped by the edges that stay inside it. Such a local component is
- * known by its <em>root</em>, the index of its first vertex. Its <em>boundary</em> is the vertices
- * that have edges to other partitions.
+ * The connected components of the edges that stay inside one partition. Each is known by its
+ * <em>root</em>, the index of its first vertex. Its <em>boundary</em> is the vertices that have
+ * edges to other partitions.
  */
 final class LocalComponents {
   private static final int NONE = -1;
@@ -16,7 +17,7 @@ final class LocalComponents {
   /** A forest while it is built, and then each vertex's root. A parent is never after its child. */
   private final int[] roots;
 
-  /** Leads from each root through the rest of its boundary. */
+  /** Leads from each root through the rest of its local component's boundary. */
   private final int[] nextOnBoundary;
 
   private final BitSet boundary = new BitSet();
@@ -29,50 +30,59 @@ final class LocalComponents {
 
   private final long smallestKey;
 
-  LocalComponents(Graph.View links) {
-    int size = links.size();
-    firstId = size == 0 ? 0 : links.idAt(0);
-    idSpan = size == 0 ? 0 : links.idAt(size - 1) - firstId;
-    signFlip = links.ids().areSigned() ? 0 : Long.MIN_VALUE;
-    smallestKey = IntStream.range(0, size).mapToLong(i -> keyOf(links.idAt(i))).min().orElse(0);
+  /** Of the vertex of the greatest degree; negative if there are no vertices. */
+  private long greatestDegree = -1;
+
+  private long pivotKey;
+
+  LocalComponents(Graph.View graph) {
+    int size = graph.size();
+    firstId = size == 0 ? 0 : graph.idAt(0);
+    idSpan = size == 0 ? 0 : graph.idAt(size - 1) - firstId;
+    signFlip = graph.ids().areSigned() ? 0 : Long.MIN_VALUE;
+    smallestKey = IntStream.range(0, size).mapToLong(i -> keyOf(graph.idAt(i))).min().orElse(0);
     roots = new int[size];
-    Arrays.setAll(roots, place -> place);
-    links.forEachVertex(page -> survey(links, page));
+    Arrays.setAll(roots, index -> index);
+    graph.forEachVertex(vertex -> survey(graph, vertex));
     nextOnBoundary = new int[size];
     Arrays.fill(nextOnBoundary, NONE);
-    for (int place = 0; place < size; place++) {
-      int root = roots[roots[place]];
-      roots[place] = root;
-      if (root != place && boundary.get(place)) {
-        nextOnBoundary[place] = nextOnBoundary[root];
-        nextOnBoundary[root] = place;
-        if (nextToSmaller.get(place)) {
+    for (int index = 0; index < size; index++) {
+      int root = roots[roots[index]];
+      roots[index] = root;
+      if (root != index && boundary.get(index)) {
+        nextOnBoundary[index] = nextOnBoundary[root];
+        nextOnBoundary[root] = index;
+        if (nextToSmaller.get(index)) {
           nextToSmaller.set(root);
         }
       }
     }
   }
 
-  private void survey(Graph.View links, Graph.Vertex page) {
-    int place = links.indexOf(page.id());
-    page.forEachEdge(
+  private void survey(Graph.View graph, Graph.Vertex vertex) {
+    int index = graph.indexOf(vertex.id());
+    if (vertex.outDegree() > greatestDegree) {
+      greatestDegree = vertex.outDegree();
+      pivotKey = keyOf(vertex.id());
+    }
+    vertex.forEachEdge(
         (neighbour, _) -> {
           if (!isInside(neighbour)) {
-            boundary.set(place);
+            boundary.set(index);
             if (keyOf(neighbour) < smallestKey) {
-              nextToSmaller.set(place);
+              nextToSmaller.set(index);
             }
-          } else if (Long.compareUnsigned(neighbour, page.id()) < 0) {
+          } else if (Long.compareUnsigned(neighbour, vertex.id()) < 0) {
             // Edges go both ways, so joining at the larger end is enough.
-            int one = find(place);
-            int other = find(links.indexOf(neighbour));
+            int one = find(index);
+            int other = find(graph.indexOf(neighbour));
             roots[Math.max(one, other)] = Math.min(one, other);
           }
         });
   }
 
-  private int find(int place) {
-    int at = place;
+  private int find(int index) {
+    int at = index;
     while (roots[at] != at) {
       roots[at] = roots[roots[at]];
       at = roots[at];
@@ -81,12 +91,19 @@ final class LocalComponents {
   }
 
   /** A partition is one range of ids. */
-  boolean isInside(long page) {
-    return Long.compareUnsigned(page - firstId, idSpan) <= 0;
+  boolean isInside(long vertex) {
+    return Long.compareUnsigned(vertex - firstId, idSpan) <= 0;
   }
 
-  int rootOf(int place) {
-    return roots[place];
+  /** A vertex of the greatest degree. */
+  Optional<Components.Pivot> pivot() {
+    return greatestDegree < 0
+        ? Optional.empty()
+        : Optional.of(new Components.Pivot(pivotKey, greatestDegree));
+  }
+
+  int rootOf(int index) {
+    return roots[index];
   }
 
   /** Whether the local component with this root may hold the smallest id of its component. */
@@ -103,11 +120,11 @@ final class LocalComponents {
     return key ^ signFlip;
   }
 
-  /** Visits the edges of a local component's boundary, some of which stay inside. */
-  void forEachBoundaryEdge(Graph.View links, int root, Graph.EdgeVisitor visitor) {
-    for (int place = root; place != NONE; place = nextOnBoundary[place]) {
-      if (boundary.get(place)) {
-        links.forEachEdge(links.idAt(place), visitor);
+  /** Visits the edges of an local component's boundary, some of which stay inside. */
+  void forEachBoundaryEdge(Graph.View graph, int root, Graph.EdgeVisitor visitor) {
+    for (int index = root; index != NONE; index = nextOnBoundary[index]) {
+      if (boundary.get(index)) {
+        graph.forEachEdge(graph.idAt(index), visitor);
       }
     }
   }
