@@ -27,6 +27,8 @@
   </modules>
 
   <properties>
+    <!-- "package" in the modules whose sources "tessera new" gives a project, for their Javadoc. -->
+    <sources.phase>none</sources.phase>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <maven.compiler.testRelease>25</maven.compiler.testRelease>
@@ -196,6 +198,19 @@
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.4.2</version>
+          <executions>
+            <execution>
+              <id>sources</id>
+              <phase>${sources.phase}</phase>
+              <goals>
+                <goal>jar</goal>
+              </goals>
+              <configuration>
+                <classesDirectory>${project.build.sourceDirectory}</classesDirectory>
+                <classifier>sources</classifier>
+              </configuration>
+            </execution>
+          </executions>
         </plugin>
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>

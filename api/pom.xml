@@ -8,27 +8,8 @@
   </parent>
   <artifactId>tessera-api</artifactId>
   <properties>
+    <sources.phase>package</sources.phase>
     <!-- Applications on Java 17 depend on this module. -->
     <maven.compiler.release>17</maven.compiler.release>
   </properties>
-  <build>
-    <plugins>
-      <!-- The API's Javadoc is its contract, so "tessera new" gives a project these sources. -->
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <executions>
-          <execution>
-            <id>sources</id>
-            <goals>
-              <goal>jar</goal>
-            </goals>
-            <configuration>
-              <classesDirectory>${project.build.sourceDirectory}</classesDirectory>
-              <classifier>sources</classifier>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
 </project>

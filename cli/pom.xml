@@ -131,6 +131,20 @@
                   </includes>
                   <targetPath>lib/testkit</targetPath>
                 </resource>
+                <resource>
+                  <directory>../graph/${build.folder}</directory>
+                  <includes>
+                    <include>tessera-graph-${project.version}-sources.jar</include>
+                  </includes>
+                  <targetPath>lib/testkit</targetPath>
+                </resource>
+                <resource>
+                  <directory>../testkit/${build.folder}</directory>
+                  <includes>
+                    <include>tessera-testkit-${project.version}-sources.jar</include>
+                  </includes>
+                  <targetPath>lib/testkit</targetPath>
+                </resource>
               </resources>
             </configuration>
           </execution>

@@ -7,6 +7,9 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tessera-testkit</artifactId>
+  <properties>
+    <sources.phase>package</sources.phase>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.tessera</groupId>
