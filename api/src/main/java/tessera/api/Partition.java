@@ -43,6 +43,12 @@ public interface Partition {
   /** What the program last set. Kernels share the one instance, so none may change it. */
   <T> T get(Shared<T> shared);
 
+  /**
+   * This worker's copy, which is built now if it has none. Kernels share the one instance, so none
+   * may change it.
+   */
+  <T> T get(Broadcast<T> broadcast);
+
   /** This partition's own value, which is built now if it has none. */
   <T> T get(Derived<T> derived);
 

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collector;
 
 /**
  * Where a job declares its tables and kernels. Names are unique within a job. What is returned is
@@ -107,6 +108,23 @@ public interface Tables {
 
   /** A small table or other value that the program sets and every worker holds a copy of. */
   <T> Shared<T> shared(String name, Codec<T> codec);
+
+  /**
+   * A copy on every worker of all the records of a small input. Declare the records with {@link
+   * Records.Source#scan}, so that they are not also held by partition.
+   *
+   * @param collector gets the records in the order of the files. Any that it keeps must not refer
+   *     to the parser's {@link Fields}
+   */
+  <R, T> Broadcast<T> broadcast(
+      String name, Records<R> records, Collector<? super R, ?, T> collector);
+
+  /**
+   * A copy on every worker of all the rows of a small published table. With {@link
+   * PublishedInput.Mode#LATEST} it is built again for each new version.
+   */
+  <T> Broadcast<T> broadcast(
+      String name, PublishedInput table, Collector<? super Row, ?, T> collector);
 
   /** Something that a partition derives from its tables and keeps between rounds. */
   <T> Derived<T> derived(String name, Function<Partition, T> build);

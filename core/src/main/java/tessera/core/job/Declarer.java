@@ -10,8 +10,10 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collector;
 import tessera.api.Aggregate;
 import tessera.api.BadInputException;
+import tessera.api.Broadcast;
 import tessera.api.Codec;
 import tessera.api.Column;
 import tessera.api.Derived;
@@ -31,6 +33,8 @@ import tessera.api.Output;
 import tessera.api.Partition;
 import tessera.api.Partitioner;
 import tessera.api.PublishedInput;
+import tessera.api.Records;
+import tessera.api.Row;
 import tessera.api.Service;
 import tessera.api.Shared;
 import tessera.api.Table;
@@ -45,6 +49,7 @@ final class Declarer implements Tables {
   final List<DoubleAggregate> doubleAggregates = new ArrayList<>();
   final List<Aggregate<?>> aggregates = new ArrayList<>();
   final List<Shared<?>> shared = new ArrayList<>();
+  final List<Broadcast<?>> broadcasts = new ArrayList<>();
   final List<Derived<?>> derived = new ArrayList<>();
   final List<Kernel<?>> kernels = new ArrayList<>();
   final List<Service<?, ?>> services = new ArrayList<>();
@@ -144,6 +149,18 @@ final class Declarer implements Tables {
   @Override
   public <T> Shared<T> shared(String name, Codec<T> codec) {
     return add(shared, name, new Shared<>(shared.size(), name, codec));
+  }
+
+  @Override
+  public <R, T> Broadcast<T> broadcast(
+      String name, Records<R> records, Collector<? super R, ?, T> collector) {
+    return add(broadcasts, name, new Broadcast<>(broadcasts.size(), name, records, collector));
+  }
+
+  @Override
+  public <T> Broadcast<T> broadcast(
+      String name, PublishedInput table, Collector<? super Row, ?, T> collector) {
+    return add(broadcasts, name, new Broadcast<>(broadcasts.size(), name, table, collector));
   }
 
   @Override

@@ -3,6 +3,7 @@ package tessera.core.kernel;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import tessera.api.Input;
 import tessera.core.kernel.view.KernelRun;
@@ -29,6 +30,16 @@ public interface KernelInput extends InputTable {
   /** Whether it is loaded again, between rounds of serving, when a published table changes. */
   default boolean followsLatest() {
     return false;
+  }
+
+  /** Changes when a table that {@link #followsLatest} is loaded with other contents. */
+  default long version() {
+    return 0;
+  }
+
+  /** Visits the rows of all partitions, in the same order on every worker, for a broadcast. */
+  default void scanAll(KernelRun run, Consumer<Object> visitor) {
+    throw new IllegalArgumentException("\"" + name() + "\" cannot be broadcast");
   }
 
   /** Connects the loaded table to one worker's mutable tables, for one epoch. */

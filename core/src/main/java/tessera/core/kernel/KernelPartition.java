@@ -3,6 +3,7 @@ package tessera.core.kernel;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Aggregate;
+import tessera.api.Broadcast;
 import tessera.api.Derived;
 import tessera.api.DoubleAggregate;
 import tessera.api.DoubleTable;
@@ -124,6 +125,12 @@ final class KernelPartition implements Partition {
   @Override
   public <T> T get(Shared<T> shared) {
     return taskContext.get(shared);
+  }
+
+  @Override
+  public <T> T get(Broadcast<T> broadcast) {
+    run.checkRunning();
+    return taskContext.broadcasts().get(broadcast, run);
   }
 
   @Override

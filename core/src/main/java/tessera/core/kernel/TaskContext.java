@@ -26,6 +26,7 @@ final class TaskContext {
   private final OwnedTables tables;
   private final List<KernelInput.Views> inputs;
   private final List<PreparedExchange> exchanges;
+  private final Broadcasts broadcasts;
   private final Map<Integer, Object> shared = new ConcurrentHashMap<>();
   private final Map<DerivedAt, Object> derived = new ConcurrentHashMap<>();
   private final Map<Integer, ThreadContext> threadContexts = new ConcurrentHashMap<>();
@@ -42,6 +43,7 @@ final class TaskContext {
         new OwnedTables(
             job.allTables(), placement, worker, input -> keysOf(loaded.get(input.index())));
     inputs = loaded.stream().map(input -> input.attach(tables, placement, worker)).toList();
+    broadcasts = new Broadcasts(loaded);
     exchanges = inputs.stream().flatMap(input -> input.exchange().stream()).toList();
   }
 
@@ -77,6 +79,10 @@ final class TaskContext {
 
   List<PreparedExchange> exchanges() {
     return exchanges;
+  }
+
+  Broadcasts broadcasts() {
+    return broadcasts;
   }
 
   IllegalCall illegalCall() {

@@ -58,6 +58,12 @@ public final class RecordTable<T> implements KernelInput {
   private final Map<Integer, Long> checksums = new ConcurrentHashMap<>();
   private final Map<Integer, EncodedRecords<T>> cached = new ConcurrentHashMap<>();
 
+  /** On a worker, once the table is loaded. */
+  private volatile Listing listing = new Listing(0, 0);
+
+  /** What every worker is told, so that it can list all the splits itself and check the list. */
+  public record Listing(long splitBytes, long hash) {}
+
   /**
    * What a load settles. The splits themselves are too many to record, so each epoch lists them.
    *
@@ -107,11 +113,7 @@ public final class RecordTable<T> implements KernelInput {
   public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
     if (recorded.isPresent()) {
       Layout layout = Wire.decode(Layout.class, recorded.get().layout());
-      List<Split> splits = split(layout.splitBytes);
-      if (hash(splits) != layout.listing) {
-        throw changed();
-      }
-      distribute(steps, splits, layout, true);
+      distribute(steps, listAgain(new Listing(layout.splitBytes, layout.listing)), layout, true);
       return recorded.get();
     }
     List<Split> splits = split(LARGEST_SPLIT_BYTES);
@@ -121,10 +123,10 @@ public final class RecordTable<T> implements KernelInput {
     if (splitBytes < LARGEST_SPLIT_BYTES) {
       splits = split(splitBytes);
     }
-    long listing = hash(splits);
+    long hash = hash(splits);
     int[] partitions = SplitPlacement.assign(splits, steps.placement());
     Report report =
-        distribute(steps, splits, new Layout(splitBytes, listing, partitions, Map.of()), false);
+        distribute(steps, splits, new Layout(splitBytes, hash, partitions, Map.of()), false);
     report.badRecords.check(records.source().files().maxBadRecords());
     report.badRecords.report().forEach(steps::note);
 
@@ -133,7 +135,7 @@ public final class RecordTable<T> implements KernelInput {
       counts.put("records", report.records);
       counts.put("bad_records", report.badRecords.count());
     }
-    Layout layout = new Layout(splitBytes, listing, partitions, report.checksums);
+    Layout layout = new Layout(splitBytes, hash, partitions, report.checksums);
     return new Loaded(counts, Wire.encode(Layout.class, layout));
   }
 
@@ -151,6 +153,14 @@ public final class RecordTable<T> implements KernelInput {
 
   private List<Split> split(long splitBytes) throws IOException {
     return files.split(records.source().files(), splitBytes);
+  }
+
+  private List<Split> listAgain(Listing earlier) throws IOException {
+    List<Split> splits = split(earlier.splitBytes);
+    if (hash(splits) != earlier.hash) {
+      throw changed();
+    }
+    return splits;
   }
 
   /** Leaves out the hosts, which change when the store moves its replicas. */
@@ -180,12 +190,14 @@ public final class RecordTable<T> implements KernelInput {
             commands.get(placement.ownerOf(partition)).checksums.put(partition, sum));
     Map<Integer, byte[]> encoded = new HashMap<>();
     commands.forEach(command -> encoded.put(encoded.size(), Wire.encode(Command.class, command)));
-    return Wire.decode(Report.class, steps.run(new byte[0], encoded));
+    byte[] common = Wire.encode(Listing.class, new Listing(layout.splitBytes, layout.listing));
+    return Wire.decode(Report.class, steps.run(common, encoded));
   }
 
   @Override
   public Step step(Placement placement, int worker, byte[] common, byte[] own) {
     Command command = Wire.decode(Command.class, own);
+    listing = Wire.decode(Listing.class, common);
     cached.keySet().removeIf(partition -> !isCurrent(partition, command));
     if (!command.recorded) {
       checksums.clear();
@@ -251,8 +263,32 @@ public final class RecordTable<T> implements KernelInput {
       held.forEach(run.thread()::checkAborted, visitor);
       return;
     }
+    readInKernel(run, () -> read(run.partition(), run.thread(), visitor));
+  }
+
+  @Override
+  public void scanAll(KernelRun run, Consumer<Object> visitor) {
+    readInKernel(
+        run,
+        () -> {
+          for (Split split : listAgain(listing)) {
+            run.thread().checkAborted();
+            files.read(
+                split,
+                new ParsingSink<>(records.source(), run.thread()::checkAborted, visitor::accept));
+          }
+        });
+  }
+
+  @FunctionalInterface
+  private interface Reading {
+    void run() throws IOException;
+  }
+
+  /** A failure ends the round even if the kernel catches it, since it has missed some records. */
+  private static void readInKernel(KernelRun run, Reading reading) {
     try {
-      read(run.partition(), run.thread(), visitor);
+      reading.run();
     } catch (IOException e) {
       throw run.failInput(new UncheckedIOException(e));
     } catch (BadInputException e) {

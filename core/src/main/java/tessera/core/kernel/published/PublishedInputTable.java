@@ -77,6 +77,16 @@ final class PublishedInputTable implements KernelInput {
   }
 
   @Override
+  public long version() {
+    return reader.map(each -> each.table().version()).orElse(0L);
+  }
+
+  @Override
+  public void scanAll(KernelRun run, Consumer<Object> visitor) {
+    reader.ifPresent(each -> each.scan(0, 1, run.thread(), visitor::accept));
+  }
+
+  @Override
   public Views attach(OwnedTables tables, Placement placement, int worker) {
     return run -> new View(reader, run, placement.partitions());
   }

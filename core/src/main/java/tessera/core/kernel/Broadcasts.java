@@ -1,0 +1,82 @@
+package tessera.core.kernel;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Collector;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Broadcast;
+import tessera.core.kernel.view.KernelRun;
+
+/**
+ * One worker's copies of a job's {@link Broadcast} inputs, for one epoch. The first kernel to ask
+ * for a copy builds it, and others that ask meanwhile wait for it.
+ */
+final class Broadcasts {
+  private static final class Copy {
+    final long version;
+
+    /** Completes when building has ended. The value is still null if it failed. */
+    final CompletableFuture<byte[]> ended = new CompletableFuture<>();
+
+    volatile @Nullable Object value;
+
+    Copy(long version) {
+      this.version = version;
+    }
+  }
+
+  private final List<KernelInput> inputs;
+  private final Map<Integer, Copy> copies = new ConcurrentHashMap<>();
+
+  Broadcasts(List<KernelInput> inputs) {
+    this.inputs = inputs;
+  }
+
+  @SuppressWarnings("unchecked") // It was built by this handle's collector.
+  <T> T get(Broadcast<T> handle, KernelRun run) {
+    KernelInput input = inputs.get(handle.input().index());
+    Copy copy = copies.get(handle.index());
+    Object value = copy != null && copy.version == input.version() ? copy.value : null;
+    while (value == null) {
+      value = buildOrAwait(handle, input, run);
+    }
+    return (T) value;
+  }
+
+  /** Returns null if another kernel was building the copy, and failed. */
+  @SuppressWarnings("ReferenceEquality")
+  private @Nullable Object buildOrAwait(Broadcast<?> handle, KernelInput input, KernelRun run) {
+    Copy fresh = new Copy(input.version());
+    Copy copy =
+        copies.merge(handle.index(), fresh, (old, _) -> old.version == fresh.version ? old : fresh);
+    if (copy != fresh) {
+      var _ = run.thread().await(copy.ended);
+      return copy.value;
+    }
+    try {
+      fresh.value =
+          Objects.requireNonNull(
+              collect(handle.collector(), input, run),
+              () -> "the collector of \"" + handle.name() + "\" returned null");
+      return fresh.value;
+    } finally {
+      if (fresh.value == null) {
+        copies.remove(handle.index());
+      }
+      fresh.ended.complete(new byte[0]);
+    }
+  }
+
+  @SuppressWarnings("unchecked") // The declaration matched the collector to the input's rows.
+  private static <R, A> Object collect(
+      Collector<R, A, ?> collector, KernelInput input, KernelRun run) {
+    A container = collector.supplier().get();
+    BiConsumer<A, R> accumulator = collector.accumulator();
+    input.scanAll(run, row -> accumulator.accept(container, (R) row));
+    return collector.finisher().apply(container);
+  }
+}
