@@ -71,6 +71,15 @@ public interface Step {
    */
   byte[] finish(TaskThreads threads) throws IOException;
 
+  /**
+   * Answers another worker's {@link TaskThread#ask} during loading. Called on several threads at
+   * once, until this worker begins its next step. So a request that overtakes its own step's command
+   * gets the answer of the step before, or an empty one.
+   */
+  default byte[] answer(byte[] request) {
+    return new byte[0];
+  }
+
   /** Combines two reports into one; commutative and associative. Called after {@link #finish}. */
   byte[] combine(byte[] report, byte[] other);
 

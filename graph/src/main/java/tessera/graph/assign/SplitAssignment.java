@@ -78,7 +78,7 @@ public final class SplitAssignment {
   }
 
   /** For each split, ascending. Where all workers hold it, that says nothing, and none is named. */
-  private static int[][] holders(List<SplitLocation> splits, Placement placement) {
+  public static int[][] holders(List<SplitLocation> splits, Placement placement) {
     Map<String, List<Integer>> onHost = new HashMap<>();
     for (int worker = 0; worker < placement.workers(); worker++) {
       String host = placement.machines().get(worker).host();

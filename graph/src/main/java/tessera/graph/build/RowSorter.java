@@ -39,19 +39,21 @@ final class RowSorter {
     reserveEdges(next);
   }
 
-  /** Places the edges at some positions of a batch, whose targets have these cells. */
-  void place(int[] cursors, int[] cells, int[] positions, int count, int[] slotOf, long[] bits) {
+  /** Places a range of the internal edges, given the cursor and the slot that each cell holds. */
+  void place(UnpackedEdges edges, int from, int to, int[] cursors, int[] slotOf) {
     char[] sorted = slots;
-    for (int i = 0; i < count; i++) {
-      int at = cursors[cells[i]]++;
-      sorted[at] = (char) slotOf[positions[i]];
+    int[] sources = edges.internalSources;
+    int[] targets = edges.internalTargets;
+    for (int i = from; i < to; i++) {
+      int at = cursors[targets[i]]++;
+      sorted[at] = (char) slotOf[sources[i]];
       if (weighted) {
-        weights[at] = Double.longBitsToDouble(bits[positions[i]]);
+        weights[at] = Double.longBitsToDouble(edges.internalWeights[i]);
       }
     }
   }
 
-  /** Appends the edges at some positions of a batch, whose targets have these rows. */
+/** Appends the edges at some positions of a batch, whose targets have these rows. */
   void append(int[] rows, int[] positions, int count, int[] slotOf, long[] bits) {
     if (appendedRows.length < appended + count) {
       appendedRows = Arrays.copyOf(appendedRows, 2 * (appended + count));

@@ -30,8 +30,9 @@ import tessera.graph.layout.SourceBlock;
 import tessera.graph.layout.TargetBlock;
 
 /**
- * One thread's means of making source blocks. It reads a bucket twice: first to count the sources
- * and the internal targets, and then to put each edge in its place, as a counting sort does.
+ * Makes source blocks on one thread, by a counting sort: a first pass over a bucket counts the
+ * sources and the internal targets, and a second puts each edge in its place. The edges stay unpacked
+ * between the passes, unless the bucket is too large for that.
  */
 final class SourceBlockBuilder {
   private static final int BATCH = EdgeBatch.CAPACITY;
@@ -46,6 +47,12 @@ final class SourceBlockBuilder {
 
   /** A mirror's targets are sorted so many at a time. */
   private static final int MIRROR_TARGETS_SORTED = 1 << 18;
+
+  /** The unpacked edges of all threads together may take one part in so many of the heap. */
+  private static final int UNPACKED_HEAP_PARTS = 16;
+
+  /** A bucket that is more than this many times the usual size is unpacked twice. */
+  private static final int MAX_UNPACKED_BUCKETS = 3;
 
   /** What the threads that build one group share. */
   static final class Shared {
@@ -86,14 +93,15 @@ final class SourceBlockBuilder {
   private final EdgeBatch leaving = new EdgeBatch();
   private final int[] slots = new int[BATCH];
   private final int[] cells = new int[BATCH];
-  private final long[] internalTargets = new long[BATCH];
+  private final UnpackedEdges unpacked;
+  private final long maxUnpackedEdges;
 
-  /** Positions in the batch: the internal edges, and the external ones. */
-  private final int[] internal = new int[BATCH];
+  /** Positions in the batch: the edges to popular targets, and the other external ones. */
+  private final int[] popular = new int[BATCH];
 
   private final int[] external = new int[BATCH];
 
-  // The block that is being built.
+// The block that is being built.
   private final RowSorter internalRows;
   private final RowSorter popularRows;
   private final List<LongStream.Builder> mirrorTargets = new ArrayList<>();
@@ -106,13 +114,15 @@ final class SourceBlockBuilder {
 
   private long[] totals = new long[0];
 
-  SourceBlockBuilder(Shared shared) {
+  SourceBlockBuilder(Shared shared, int threads) {
     this.shared = shared;
     context = shared.context;
     sizes = context.sizes();
     distributor =
         new Distributor(shared.external.index, context.weighs(), shared.external.expectedEdges);
     toBuckets = shared.external::add;
+    unpacked = new UnpackedEdges(context.weighs());
+    maxUnpackedEdges = Math.min((long) MAX_UNPACKED_BUCKETS * sizes.bucketEdges(), context.heapBytes() / UNPACKED_HEAP_PARTS / threads / UnpackedEdges.EDGE_BYTES);
     internalRows = new RowSorter(context.weighs());
     popularRows = new RowSorter(context.weighs());
   }
@@ -126,7 +136,16 @@ final class SourceBlockBuilder {
       TaskThread thread) {
     sources.reset(bucket.leastSource(), bucket.mostSource(), bucket.edges());
     targets.reset(partition.least, partition.most, bucket.edges());
-    bucket.read(thread, packed -> count(packed, partition));
+    unpacked.clear();
+    bucket.read(
+        thread,
+        packed -> {
+          if (!staysUnpacked(bucket)) {
+            unpacked.clear();
+          }
+          packed.unpack(batch);
+          unpacked.add(batch, partition, sources::add, targets::add);
+        });
     int count = sources.sort();
     if (count <= sizes.blockVertices()) {
       built.add(buildBlock(partition, bucket, Math.toIntExact(firstEdge), count, thread));
@@ -162,30 +181,11 @@ final class SourceBlockBuilder {
     distributor.flush(toBuckets);
   }
 
-  private void count(PackedEdges packed, PartitionDraft partition) {
-    packed.unpack(batch);
-    sources.add(batch.sources, batch.count, cells);
-    targets.add(internalTargets, classify(partition), cells);
+  private boolean staysUnpacked(EdgeBuffer bucket) {
+    return bucket.edges() <= maxUnpackedEdges;
   }
 
-  /**
-   * Lists the batch's internal and external edges without a branch. Returns how many are internal.
-   */
-  private int classify(PartitionDraft partition) {
-    long least = partition.least;
-    long span = partition.most - least;
-    int inside = 0;
-    for (int i = 0; i < batch.count; i++) {
-      long target = batch.targets[i];
-      internalTargets[inside] = target;
-      internal[inside] = i;
-      external[i - inside] = i;
-      inside += 1 - Bits.isBelow(span, target - least);
-    }
-    return inside;
-  }
-
-  private PartitionDraft.Block buildBlock(
+private PartitionDraft.Block buildBlock(
       PartitionDraft partition, EdgeBuffer bucket, int firstEdge, int count, TaskThread thread) {
     int[] degrees = numberSources(count, firstEdge);
     double[] outWeights =
@@ -199,7 +199,7 @@ final class SourceBlockBuilder {
       internalRows.expect(targets, rows);
     }
 
-    bucket.drain(thread, packed -> place(packed, partition));
+    place(bucket, partition, thread);
 
     List<GroupedRows> grouped = new ArrayList<>();
     List<PackedIds> rowIds = new ArrayList<>();
@@ -313,19 +313,50 @@ final class SourceBlockBuilder {
     return TargetBuckets.handle(sizes.hubBlocks() + tile, slot);
   }
 
-  private void place(PackedEdges packed, PartitionDraft partition) {
-    packed.unpack(batch);
-    sources.lookUp(batch.sources, batch.count, slots);
+  /** The second pass, which frees the bucket. */
+  private void place(EdgeBuffer bucket, PartitionDraft partition, TaskThread thread) {
     if (context.input().use() != GraphInput.Use.SEND_ALONG) {
-      placeBySource(partition);
+      bucket.read(thread, packed -> placeBySource(packed, partition));
     }
-    int inside = classify(partition);
-    if (context.sendsAlong()) {
-      targets.find(internalTargets, inside, cells);
-      internalRows.place(targets.values(), cells, internal, inside, slots, batch.weights);
+    if (staysUnpacked(bucket)) {
+      bucket.discard();
+      placeUnpacked();
+      return;
     }
-    int outside = batch.count - inside;
-    if (!mirrorTargets.isEmpty()) {
+    bucket.drain(
+        thread,
+        packed -> {
+          packed.unpack(batch);
+          unpacked.clear();
+          unpacked.add(batch, partition, sources::find, targets::find);
+          placeUnpacked();
+        });
+  }
+
+  /** In batches, because the JIT compiles a long loop twice: while it runs, and for later calls. */
+  private void placeUnpacked() {
+    for (int from = 0; context.sendsAlong() && from < unpacked.internal; from += BATCH) {
+      int to = Math.min(unpacked.internal, from + BATCH);
+      internalRows.place(unpacked, from, to, targets.values(), sources.values());
+    }
+    for (int from = 0; from < unpacked.external; from += BATCH) {
+      placeExternal(from, Math.min(BATCH, unpacked.external - from));
+    }
+  }
+
+  private void placeExternal(int from, int count) {
+    int[] slotOf = sources.values();
+    for (int i = 0; i < count; i++) {
+      slots[i] = slotOf[unpacked.externalSources[from + i]];
+      external[i] = i;
+    }
+    System.arraycopy(unpacked.externalTargets, from, batch.targets, 0, count);
+    if (context.weighs()) {
+      System.arraycopy(unpacked.externalWeights, from, batch.weights, 0, count);
+    }
+    int outside = count;
+
+if (!mirrorTargets.isEmpty()) {
       outside = takeMirrored(outside);
     }
     if (shared.external.popularIds.length > 1) {
@@ -341,7 +372,9 @@ final class SourceBlockBuilder {
     distributor.add(leaving, leaving.targets, toBuckets);
   }
 
-  private void placeBySource(PartitionDraft partition) {
+  private void placeBySource(PackedEdges packed, PartitionDraft partition) {
+    packed.unpack(batch);
+    sources.lookUp(batch.sources, batch.count, slots);
     CsrEdges.Targets adjacency =
         partition.targets(Bits.toHold(context.partitioning().most()) > Integer.SIZE);
     for (int i = 0; i < batch.count; i++) {
@@ -372,11 +405,11 @@ final class SourceBlockBuilder {
       int edge = external[i];
       int number = shared.external.popularNumber(batch.targets[edge]);
       external[left] = edge;
-      internal[i - left] = edge;
+      popular[i - left] = edge;
       cells[i - left] = number;
       left += (number - 1) >>> 31;
     }
-    popularRows.append(cells, internal, count - left, slots, batch.weights);
+    popularRows.append(cells, popular, count - left, slots, batch.weights);
     return left;
   }
 

@@ -145,7 +145,11 @@ public final class TextGraphTable implements KernelInput {
     }
 
     @Override
-    public ReadSummary read(Split split, TaskThread thread, Sink sink) {
+  public int[][] holders(Placement placement) {
+    return Arrays.stream(holders).mapToObj(worker -> new int[] {worker}).toArray(int[][]::new);
+  }
+
+  @Override public ReadSummary read(Split split, TaskThread thread, Sink sink) {
       dictionary.split(split.index()).forEachBatch(sink::accept);
       return ReadSummary.EMPTY;
     }

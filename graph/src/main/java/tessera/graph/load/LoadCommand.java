@@ -9,7 +9,7 @@ import tessera.protocol.Wire;
 /** What every worker is told about a step of loading. {@link Loader} gives their sequence. */
 sealed interface LoadCommand {
   /**
-   * Forget everything, then read and sample your splits. Keep their edges as far as memory allows.
+   * Forget everything, then read and sample the splits of your {@link tessera.graph.source.SplitQueue}. Keep their edges as far as memory allows.
    *
    * @param edgesPerSample how many edges each sampled one stands for
    * @param edges how many all workers are expected to read
@@ -43,7 +43,7 @@ sealed interface LoadCommand {
   record ExchangeKeys(long[] groups, long[] newGroups, int[] newPartitions, IdType idType)
       implements LoadCommand {}
 
-  /** What one worker alone is told. */
+  /** What one worker alone is told of a {@link Shuffle}. */
   record Splits(List<EdgeSource.Split> splits) {
     static List<EdgeSource.Split> decode(byte[] own) {
       return own.length == 0 ? List.of() : Wire.decode(Splits.class, own).splits;

@@ -1,5 +1,8 @@
 package tessera.graph.load;
 
+import tessera.graph.source.SplitQueue;
+import tessera.protocol.Activity;
+import java.util.Optional;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,6 +27,9 @@ import tessera.protocol.Wire;
 final class ReadStep implements Step {
   /** Once packed edges take this part of the heap, further splits are sampled and dropped. */
   private static final double KEPT_HEAP = 0.6;
+
+  /** A worker steals splits only while its packed edges take less than this part of the heap. */
+  private static final double STEALING_HEAP = 0.55;
 
   /**
    * What was in a split.
@@ -62,17 +68,18 @@ final class ReadStep implements Step {
   }
 
   private final SplitReader reader;
+ private final SplitQueue queue;
   private final LoadCommand.Read command;
   private final KeptSplits kept;
-  private final double mostKeptBytes;
+  private final long heapBytes;
   private final List<Packer> packers = new ArrayList<>();
   private final LongAdder edgesRead = new LongAdder();
 
-  ReadStep(SplitReader reader, LoadCommand.Read command, KeptSplits kept, long heapBytes) {
+  ReadStep(SplitReader reader, SplitQueue queue, LoadCommand.Read command, KeptSplits kept, long heapBytes) {
     this.reader = reader;
     this.command = command;
     this.kept = kept;
-    mostKeptBytes = KEPT_HEAP * heapBytes;
+    this.queue = queue; this.heapBytes = heapBytes;
   }
 
   @Override
@@ -80,16 +87,22 @@ final class ReadStep implements Step {
     for (int thread = 0; thread < threads.count(); thread++) {
       packers.add(new Packer());
     }
-    List<EdgeSource.Split> splits = reader.splits();
-    List<EdgeBuffer> buffers =
-        splits.stream().map(_ -> new EdgeBuffer(kept.pool(), reader.input().weighted())).toList();
-    for (int i = 0; i < splits.size(); i++) {
-      kept.of(splits.get(i).verticesOnly()).add(buffers.get(i));
-    }
     threads.forEach(
-        splits.size(),
-        (thread, item) ->
-            packers.get(thread.index()).read(splits.get(item), buffers.get(item), thread));
+        packers.size(),
+        (thread, item) -> {
+          for (var split = next(thread); split.isPresent(); split = next(thread)) {
+            EdgeBuffer buffer = new EdgeBuffer(kept.pool(), reader.input().weighted());
+            synchronized (kept) {
+              kept.of(split.get().verticesOnly()).add(buffer);
+            }
+            packers.get(item).read(split.get(), buffer, thread);
+          }
+        });
+  }
+
+  private Optional<EdgeSource.Split> next(TaskThread thread) {
+    boolean hasRoom = kept.pool().usedBytes() < STEALING_HEAP * heapBytes;
+    return queue.next().or(() -> hasRoom ? queue.steal(thread) : Optional.empty());
   }
 
   @Override
@@ -98,6 +111,16 @@ final class ReadStep implements Step {
   }
 
   @Override
+  public byte[] answer(byte[] request) {
+    return queue.answer(request);
+  }
+
+  @Override
+  public Optional<Activity> activity() {
+    return Optional.of(Activity.of("reading edges").withPercent(queue.percentTaken()));
+  }
+
+@Override
   public byte[] finish(TaskThreads threads) {
     return Wire.encode(
         Report.class, packers.stream().map(Packer::report).reduce(Report::with).orElseThrow());
@@ -167,7 +190,7 @@ final class ReadStep implements Step {
       packedBytes += packed.length();
       leastSource = Bits.minUnsigned(leastSource, packed.leastSource());
       mostSource = Bits.maxUnsigned(mostSource, packed.mostSource());
-      if (keeping && kept.pool().usedBytes() > mostKeptBytes) {
+      if (keeping && kept.pool().usedBytes() > KEPT_HEAP * heapBytes) {
         keeping = false;
         buffer.discard();
       }

@@ -47,6 +47,7 @@ final class ShuffleStep implements Step {
   private final Placement placement;
   private final LoadCommand.Shuffle command;
   private final SplitReader reader;
+ private final List<EdgeSource.Split> unread;
   private final KeptSplits kept;
   private final Consumer<GroupDraft> drafts;
   private final boolean weighted;
@@ -62,13 +63,12 @@ final class ShuffleStep implements Step {
       Placement placement,
       int worker,
       LoadCommand.Shuffle command,
-      SplitReader reader,
-      KeptSplits kept,
+      SplitReader reader, List<EdgeSource.Split> unread, KeptSplits kept,
       Consumer<GroupDraft> drafts) {
     this.context = context;
     this.placement = placement;
     this.command = command;
-    this.reader = reader;
+    this.reader = reader; this.unread = unread;
     this.kept = kept;
     this.drafts = drafts;
     weighted = context.input().weighted();
@@ -112,7 +112,7 @@ final class ShuffleStep implements Step {
   private void send(TaskThreads threads, boolean verticesOnly) throws IOException {
     List<EdgeBuffer> buffers = kept.of(verticesOnly);
     List<EdgeSource.Split> splits =
-        reader.splits().stream().filter(split -> split.verticesOnly() == verticesOnly).toList();
+        unread.stream().filter(split -> split.verticesOnly() == verticesOnly).toList();
     if (buffers.isEmpty() && splits.isEmpty()) {
       return;
     }

@@ -8,8 +8,8 @@ import tessera.graph.GraphInput;
 import tessera.graph.buffer.EdgeBatch;
 import tessera.graph.source.EdgeSource;
 
-/** Reads the splits that a worker was given as the graph's edges. */
-record SplitReader(GraphInput input, EdgeSource source, List<EdgeSource.Split> splits) {
+/** Reads splits as the graph's edges. */
+record SplitReader(GraphInput input, EdgeSource source) {
   /** Takes from 1 to {@link EdgeBatch#CAPACITY} edges of some columns, which it may not change. */
   @FunctionalInterface
   interface Sink {

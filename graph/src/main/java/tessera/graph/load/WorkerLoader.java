@@ -1,5 +1,6 @@
 package tessera.graph.load;
 
+import tessera.graph.source.SplitQueue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -56,14 +57,14 @@ public final class WorkerLoader {
     KeptSplits before = kept;
     kept = null;
     long heapBytes = placement.machines().get(worker).heapBytes();
-    SplitReader reader = new SplitReader(input, source, LoadCommand.Splits.decode(own));
+    SplitReader reader = new SplitReader(input, source);
     return switch (Wire.decode(LoadCommand.class, common)) {
       case LoadCommand.Read read -> {
         graph = null;
         drafts.clear();
         KeptSplits fresh = KeptSplits.none(read.edges() / placement.workers(), heapBytes);
         kept = fresh;
-        yield new ReadStep(reader, read, fresh, heapBytes);
+        yield new ReadStep(reader, new SplitQueue(worker, own), read, fresh, heapBytes);
       }
       case LoadCommand.Survey survey -> {
         drafts.clear();
@@ -86,7 +87,7 @@ public final class WorkerLoader {
                 read.pool(),
                 heapBytes,
                 releaseMemory);
-        yield new ShuffleStep(context, placement, worker, shuffle, reader, read, drafts::add);
+        yield new ShuffleStep(context, placement, worker, shuffle, reader, LoadCommand.Splits.decode(own), read, drafts::add);
       }
       case LoadCommand.ExchangeKeys exchange -> {
         idType = exchange.idType();

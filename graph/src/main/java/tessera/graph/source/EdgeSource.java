@@ -27,6 +27,12 @@ public interface EdgeSource {
   Map<Integer, List<Split>> assign(List<Split> wanted, Placement placement);
 
   /**
+   * For each split of the last listing, the workers that can read it without the network, ascending.
+   * None are named if it is as near to one as to another.
+   */
+  int[][] holders(Placement placement);
+
+  /**
    * Hands over each edge of the split once; the same edges every time, or else it throws.
    *
    * @return what else was found. Its checksum comes back with the split if it is read again

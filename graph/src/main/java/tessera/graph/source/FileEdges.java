@@ -93,7 +93,11 @@ public final class FileEdges implements EdgeSource {
   }
 
   @Override
-  public ReadSummary read(Split split, TaskThread thread, Sink sink) throws IOException {
+  public int[][] holders(Placement placement) {
+    return SplitAssignment.holders(locations, placement);
+  }
+
+  @Override public ReadSummary read(Split split, TaskThread thread, Sink sink) throws IOException {
     Columns ofEdges = weighted ? Columns.WEIGHTED_LINKS : Columns.LINKS;
     tessera.formats.records.Split part =
         Wire.decode(tessera.formats.records.Split.class, split.address());

@@ -44,9 +44,13 @@ public final class FakeSteps implements Steps {
   long heldBytes;
   long releasedBytes;
 
+  /** Whether workers answer thieves. They run in turn, so the first steals all that it may. */
+  public boolean stealing;
+
   private final List<Participant> participants;
   private final int[] owners;
   private final Random random;
+ private List<Step> steps = List.of();
   private final List<Message> inFlight = new ArrayList<>();
 
   FakeSteps(List<GraphTable> workers, int[] owners, Random random) {
@@ -82,13 +86,13 @@ public final class FakeSteps implements Steps {
   }
 
   byte[] run(IntFunction<Step> make) {
-    List<Step> steps = IntStream.range(0, participants.size()).mapToObj(make).toList();
+    steps = IntStream.range(0, participants.size()).mapToObj(make).toList();
     try {
       for (int worker = 0; worker < steps.size(); worker++) {
         steps.get(worker).send(new FakeThreads(worker));
       }
       Collections.shuffle(inFlight, random);
-      inFlight.removeIf(message -> isHeld(message, steps));
+      inFlight.removeIf(message -> isHeld(message));
       long sentBytes = remoteBytes;
       for (int worker = 0; worker < steps.size(); worker++) {
         steps.get(worker).release(new FakeThreads(worker));
@@ -107,7 +111,7 @@ public final class FakeSteps implements Steps {
     }
   }
 
-  private boolean isHeld(Message message, List<Step> steps) {
+  private boolean isHeld(Message message) {
     int relay = message.sender() / rowLength * rowLength + message.worker() % rowLength;
     if (relay >= steps.size() || relay == message.sender() || relay == message.worker()) {
       return false;
@@ -164,16 +168,16 @@ public final class FakeSteps implements Steps {
     }
 
     @Override
-    public CompletableFuture<byte[]> ask(int other, byte[] question) {
-      throw new UnsupportedOperationException();
+    public CompletableFuture<byte[]> ask(int other, byte[] request) {
+      return CompletableFuture.completedFuture(stealing ? steps.get(other).answer(request) : new byte[0]);
     }
 
     @Override
     public byte[] await(CompletableFuture<byte[]> answer) {
-      throw new UnsupportedOperationException();
+      return answer.join();
     }
 
-    @Override
+@Override
     public long nowNanos() {
       return 0;
     }

@@ -66,6 +66,7 @@ class GraphTableTest {
     for (int epoch = 0; epoch < 14; epoch++) {
       FakeSteps steps = disturb(all, owners);
       steps.rowLength = 2 + seed % 3;
+ steps.stealing = seed % 2 == 1;
       steps.itemsLeft =
           epoch < 13 && random.nextBoolean()
               ? random.nextInt(1 + random.nextInt(400))
@@ -282,7 +283,26 @@ class GraphTableTest {
   }
 
   @Test
-  void aChangedInputIsNotMixedWithTheOld() throws IOException {
+  void workerThatRunsAheadStealsSplitsAndEachIsReadOnce() throws IOException {
+    for (int i = 0; i < 60_000; i++) {
+      source.add(i / 10, random.nextInt(6_000));
+    }
+    Probe probe = new Probe(source, input);
+    FakeSteps steps = new FakeSteps(workers(3), evenly(12, 3), random);
+    table().load(steps, Optional.empty());
+    long withoutStealing = steps.remoteBytes;
+
+    source.edgesRead = 0;
+    steps = new FakeSteps(workers(3), evenly(12, 3), random);
+    steps.stealing = true;
+    table().load(steps, Optional.empty());
+    assertThat(source.edgesRead).isEqualTo(60_000);
+    // The first worker read all the edges, and sent two thirds of them to their owners.
+    assertThat(steps.remoteBytes - withoutStealing).isGreaterThan(80_000);
+    probe.check(steps);
+  }
+
+  @Test void aChangedInputIsNotMixedWithTheOld() throws IOException {
     IntStream.range(0, 100).forEach(i -> source.add(i, i + 1));
     Loaded loaded = table().load(new FakeSteps(workers(2), evenly(4, 2), random), Optional.empty());
     source.version = "2";

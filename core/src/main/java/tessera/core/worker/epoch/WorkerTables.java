@@ -43,7 +43,8 @@ final class WorkerTables {
   private final Placement placement;
   private final CompletableFuture<Optional<CachedInputs>> inherited;
   private volatile @Nullable CachedInputs cached;
-  private volatile @Nullable TableState tableState;
+  private volatile @Nullable Step loading;
+ private volatile @Nullable TableState tableState;
   private Optional<RowCollector> published = Optional.empty();
 
   WorkerTables(
@@ -80,8 +81,12 @@ final class WorkerTables {
   Step stepFor(EpochMessage.Command command) throws IOException {
     byte[] own = command.own().getOrDefault(context.self(), new byte[0]);
     return switch (command.kind()) {
-      case LOAD ->
-          inputs().get(command.input()).step(placement, context.self(), command.common(), own);
+      case LOAD -> {
+      loading = null;
+      Step step = inputs().get(command.input()).step(placement, context.self(), command.common(), own);
+      loading = step;
+      yield step;
+    }
       case RESTORE -> new RestoreStep(context, store, newTableState(), own);
       case ROUND, QUIET_ROUND -> tableState().round(command.common(), own);
       case FIND_SCHEMA -> published.orElseThrow().schemaStep();
@@ -101,7 +106,12 @@ final class WorkerTables {
   }
 
   byte[] answer(byte[] request) {
-    return tableState().answer(request);
+    TableState restored = tableState;
+    if (restored != null) {
+      return restored.answer(request);
+    }
+    Step step = loading;
+    return step == null ? new byte[0] : step.answer(request);
   }
 
   /** Rewrites go first: their positions are in the chains as the last checkpoint left them. */
@@ -136,6 +146,7 @@ final class WorkerTables {
   }
 
   private TableState newTableState() {
+ loading = null;
     CachedInputs held = Objects.requireNonNull(cached);
     if (!held.inputs().isEmpty()) {
       // Loading is over.
