@@ -161,7 +161,9 @@ public final class GroupBuilder {
   private void buildSourceBlocks(List<Bucket> buckets, SourceBlockBuilder.Shared shared)
       throws IOException {
     List<SourceBlockBuilder> builders =
-        Stream.generate(() -> new SourceBlockBuilder(shared, threads.count())).limit(threads.count()).toList();
+        Stream.generate(() -> new SourceBlockBuilder(shared, threads.count()))
+            .limit(threads.count())
+            .toList();
     inSteps(
         buckets.size(),
         (thread, item) -> {

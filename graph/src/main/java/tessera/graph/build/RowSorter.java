@@ -53,7 +53,7 @@ final class RowSorter {
     }
   }
 
-/** Appends the edges at some positions of a batch, whose targets have these rows. */
+  /** Appends the edges at some positions of a batch, whose targets have these rows. */
   void append(int[] rows, int[] positions, int count, int[] slotOf, long[] bits) {
     if (appendedRows.length < appended + count) {
       appendedRows = Arrays.copyOf(appendedRows, 2 * (appended + count));

@@ -31,8 +31,8 @@ import tessera.graph.layout.TargetBlock;
 
 /**
  * Makes source blocks on one thread, by a counting sort: a first pass over a bucket counts the
- * sources and the internal targets, and a second puts each edge in its place. The edges stay unpacked
- * between the passes, unless the bucket is too large for that.
+ * sources and the internal targets, and a second puts each edge in its place. The edges stay
+ * unpacked between the passes, unless the bucket is too large for that.
  */
 final class SourceBlockBuilder {
   private static final int BATCH = EdgeBatch.CAPACITY;
@@ -101,7 +101,7 @@ final class SourceBlockBuilder {
 
   private final int[] external = new int[BATCH];
 
-// The block that is being built.
+  // The block that is being built.
   private final RowSorter internalRows;
   private final RowSorter popularRows;
   private final List<LongStream.Builder> mirrorTargets = new ArrayList<>();
@@ -122,7 +122,10 @@ final class SourceBlockBuilder {
         new Distributor(shared.external.index, context.weighs(), shared.external.expectedEdges);
     toBuckets = shared.external::add;
     unpacked = new UnpackedEdges(context.weighs());
-    maxUnpackedEdges = Math.min((long) MAX_UNPACKED_BUCKETS * sizes.bucketEdges(), context.heapBytes() / UNPACKED_HEAP_PARTS / threads / UnpackedEdges.EDGE_BYTES);
+    maxUnpackedEdges =
+        Math.min(
+            (long) MAX_UNPACKED_BUCKETS * sizes.bucketEdges(),
+            context.heapBytes() / UNPACKED_HEAP_PARTS / threads / UnpackedEdges.EDGE_BYTES);
     internalRows = new RowSorter(context.weighs());
     popularRows = new RowSorter(context.weighs());
   }
@@ -185,7 +188,7 @@ final class SourceBlockBuilder {
     return bucket.edges() <= maxUnpackedEdges;
   }
 
-private PartitionDraft.Block buildBlock(
+  private PartitionDraft.Block buildBlock(
       PartitionDraft partition, EdgeBuffer bucket, int firstEdge, int count, TaskThread thread) {
     int[] degrees = numberSources(count, firstEdge);
     double[] outWeights =
@@ -356,7 +359,7 @@ private PartitionDraft.Block buildBlock(
     }
     int outside = count;
 
-if (!mirrorTargets.isEmpty()) {
+    if (!mirrorTargets.isEmpty()) {
       outside = takeMirrored(outside);
     }
     if (shared.external.popularIds.length > 1) {

@@ -6,9 +6,9 @@ import tessera.graph.ids.Bits;
 import tessera.graph.ids.IdCounts;
 
 /**
- * Edges of one partition by column, with the internal ones apart from the external ones. Sources and
- * internal targets are held as their cells in an {@link IdCounts}, so that a counting sort need not
- * unpack the edges and look up their ids again for its second pass.
+ * Edges of one partition by column, with the internal ones apart from the external ones. Sources
+ * and internal targets are held as their cells in an {@link IdCounts}, so that a counting sort need
+ * not unpack the edges and look up their ids again for its second pass.
  */
 final class UnpackedEdges {
   /** The most that an edge takes. */

@@ -145,11 +145,12 @@ public final class TextGraphTable implements KernelInput {
     }
 
     @Override
-  public int[][] holders(Placement placement) {
-    return Arrays.stream(holders).mapToObj(worker -> new int[] {worker}).toArray(int[][]::new);
-  }
+    public int[][] holders(Placement placement) {
+      return Arrays.stream(holders).mapToObj(worker -> new int[] {worker}).toArray(int[][]::new);
+    }
 
-  @Override public ReadSummary read(Split split, TaskThread thread, Sink sink) {
+    @Override
+    public ReadSummary read(Split split, TaskThread thread, Sink sink) {
       dictionary.split(split.index()).forEachBatch(sink::accept);
       return ReadSummary.EMPTY;
     }

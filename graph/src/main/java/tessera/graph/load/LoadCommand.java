@@ -9,7 +9,8 @@ import tessera.protocol.Wire;
 /** What every worker is told about a step of loading. {@link Loader} gives their sequence. */
 sealed interface LoadCommand {
   /**
-   * Forget everything, then read and sample the splits of your {@link tessera.graph.source.SplitQueue}. Keep their edges as far as memory allows.
+   * Forget everything, then read and sample the splits of your {@link
+   * tessera.graph.source.SplitQueue}. Keep their edges as far as memory allows.
    *
    * @param edgesPerSample how many edges each sampled one stands for
    * @param edges how many all workers are expected to read

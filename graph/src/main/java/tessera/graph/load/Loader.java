@@ -1,6 +1,5 @@
 package tessera.graph.load;
 
-import tessera.graph.source.SplitQueue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +23,7 @@ import tessera.graph.ids.Partitioning;
 import tessera.graph.ids.Ranges;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.source.EdgeSource;
+import tessera.graph.source.SplitQueue;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
@@ -140,8 +140,11 @@ public final class Loader {
   private ReadStep.Report read(Map<Integer, List<EdgeSource.Split>> readers, long expectedEdges) {
     long samples = Math.clamp(128L * placement.partitions(), 1 << 15, 1 << 18);
     LoadCommand command = new LoadCommand.Read(Math.max(1, expectedEdges / samples), expectedEdges);
-    Map<Integer, byte[]> shares = SplitQueue.shares(readers, source.holders(placement), placement.workers());
-    ReadStep.Report read = Wire.decode(ReadStep.Report.class, steps.run(Wire.encode(LoadCommand.class, command), shares));
+    Map<Integer, byte[]> shares =
+        SplitQueue.shares(readers, source.holders(placement), placement.workers());
+    ReadStep.Report read =
+        Wire.decode(
+            ReadStep.Report.class, steps.run(Wire.encode(LoadCommand.class, command), shares));
     read.summary().check(input.files());
     if (read.extents().stream().allMatch(extent -> extent.count() == 0)) {
       throw new BadInputException(input.location() + ": holds no links");
@@ -232,7 +235,7 @@ public final class Loader {
   }
 
   /** A stolen split counts for its victim, whose range would otherwise have gaps. */
- private static List<RangeAssignment.Read> splitsRead(
+  private static List<RangeAssignment.Read> splitsRead(
       Map<Integer, List<EdgeSource.Split>> readers, List<ReadStep.Extent> extents) {
     List<RangeAssignment.Read> read = new ArrayList<>();
     readers.forEach(

@@ -1,12 +1,10 @@
 package tessera.graph.load;
 
-import tessera.graph.source.SplitQueue;
-import tessera.protocol.Activity;
-import java.util.Optional;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import tessera.core.step.Step;
@@ -18,6 +16,8 @@ import tessera.graph.buffer.EdgeBuffer;
 import tessera.graph.buffer.PackedEdges;
 import tessera.graph.ids.Bits;
 import tessera.graph.source.EdgeSource;
+import tessera.graph.source.SplitQueue;
+import tessera.protocol.Activity;
 import tessera.protocol.Wire;
 
 /**
@@ -68,18 +68,24 @@ final class ReadStep implements Step {
   }
 
   private final SplitReader reader;
- private final SplitQueue queue;
+  private final SplitQueue queue;
   private final LoadCommand.Read command;
   private final KeptSplits kept;
   private final long heapBytes;
   private final List<Packer> packers = new ArrayList<>();
   private final LongAdder edgesRead = new LongAdder();
 
-  ReadStep(SplitReader reader, SplitQueue queue, LoadCommand.Read command, KeptSplits kept, long heapBytes) {
+  ReadStep(
+      SplitReader reader,
+      SplitQueue queue,
+      LoadCommand.Read command,
+      KeptSplits kept,
+      long heapBytes) {
     this.reader = reader;
     this.command = command;
     this.kept = kept;
-    this.queue = queue; this.heapBytes = heapBytes;
+    this.queue = queue;
+    this.heapBytes = heapBytes;
   }
 
   @Override
@@ -120,7 +126,7 @@ final class ReadStep implements Step {
     return Optional.of(Activity.of("reading edges").withPercent(queue.percentTaken()));
   }
 
-@Override
+  @Override
   public byte[] finish(TaskThreads threads) {
     return Wire.encode(
         Report.class, packers.stream().map(Packer::report).reduce(Report::with).orElseThrow());

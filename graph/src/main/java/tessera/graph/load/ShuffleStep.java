@@ -47,7 +47,7 @@ final class ShuffleStep implements Step {
   private final Placement placement;
   private final LoadCommand.Shuffle command;
   private final SplitReader reader;
- private final List<EdgeSource.Split> unread;
+  private final List<EdgeSource.Split> unread;
   private final KeptSplits kept;
   private final Consumer<GroupDraft> drafts;
   private final boolean weighted;
@@ -63,12 +63,15 @@ final class ShuffleStep implements Step {
       Placement placement,
       int worker,
       LoadCommand.Shuffle command,
-      SplitReader reader, List<EdgeSource.Split> unread, KeptSplits kept,
+      SplitReader reader,
+      List<EdgeSource.Split> unread,
+      KeptSplits kept,
       Consumer<GroupDraft> drafts) {
     this.context = context;
     this.placement = placement;
     this.command = command;
-    this.reader = reader; this.unread = unread;
+    this.reader = reader;
+    this.unread = unread;
     this.kept = kept;
     this.drafts = drafts;
     weighted = context.input().weighted();

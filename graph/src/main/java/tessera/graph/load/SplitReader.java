@@ -1,7 +1,6 @@
 package tessera.graph.load;
 
 import java.io.IOException;
-import java.util.List;
 import tessera.core.step.TaskThread;
 import tessera.formats.edges.ReadSummary;
 import tessera.graph.GraphInput;

@@ -1,6 +1,5 @@
 package tessera.graph.load;
 
-import tessera.graph.source.SplitQueue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +16,7 @@ import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.PopularTarget;
 import tessera.graph.source.EdgeSource;
+import tessera.graph.source.SplitQueue;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
@@ -87,7 +87,15 @@ public final class WorkerLoader {
                 read.pool(),
                 heapBytes,
                 releaseMemory);
-        yield new ShuffleStep(context, placement, worker, shuffle, reader, LoadCommand.Splits.decode(own), read, drafts::add);
+        yield new ShuffleStep(
+            context,
+            placement,
+            worker,
+            shuffle,
+            reader,
+            LoadCommand.Splits.decode(own),
+            read,
+            drafts::add);
       }
       case LoadCommand.ExchangeKeys exchange -> {
         idType = exchange.idType();

@@ -27,8 +27,8 @@ public interface EdgeSource {
   Map<Integer, List<Split>> assign(List<Split> wanted, Placement placement);
 
   /**
-   * For each split of the last listing, the workers that can read it without the network, ascending.
-   * None are named if it is as near to one as to another.
+   * For each split of the last listing, the workers that can read it without the network,
+   * ascending. None are named if it is as near to one as to another.
    */
   int[][] holders(Placement placement);
 

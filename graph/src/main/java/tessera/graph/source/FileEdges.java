@@ -97,7 +97,8 @@ public final class FileEdges implements EdgeSource {
     return SplitAssignment.holders(locations, placement);
   }
 
-  @Override public ReadSummary read(Split split, TaskThread thread, Sink sink) throws IOException {
+  @Override
+  public ReadSummary read(Split split, TaskThread thread, Sink sink) throws IOException {
     Columns ofEdges = weighted ? Columns.WEIGHTED_LINKS : Columns.LINKS;
     tessera.formats.records.Split part =
         Wire.decode(tessera.formats.records.Split.class, split.address());

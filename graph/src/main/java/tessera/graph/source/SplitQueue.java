@@ -22,7 +22,8 @@ import tessera.protocol.Wire;
  *
  * <p>A thief asks its victims how many splits each has left that the thief can read from its own
  * disk, and takes the last such split of the victim with the most. Only the victim removes a split
- * from its queue, so each is read exactly once. If a thief dies, the epoch ends and the step with it.
+ * from its queue, so each is read exactly once. If a thief dies, the epoch ends and the step with
+ * it.
  */
 public final class SplitQueue {
   /** Each steal costs a request to every victim. */
@@ -105,8 +106,7 @@ public final class SplitQueue {
     while (true) {
       List<CompletableFuture<byte[]>> replies =
           Arrays.stream(victims).mapToObj(victim -> ask(victim, false, thread)).toList();
-      int[] backlogs =
-          replies.stream().mapToInt(reply -> await(reply, thread).backlog).toArray();
+      int[] backlogs = replies.stream().mapToInt(reply -> await(reply, thread).backlog).toArray();
       int most = Arrays.stream(backlogs).max().orElse(0);
       if (most == 0) {
         return Optional.empty();
@@ -127,7 +127,9 @@ public final class SplitQueue {
   public synchronized byte[] answer(byte[] bytes) {
     Request request = Wire.decode(Request.class, bytes);
     List<Entry> allowed =
-        unread.stream().filter(each -> Arrays.binarySearch(each.thieves, request.thief) >= 0).toList();
+        unread.stream()
+            .filter(each -> Arrays.binarySearch(each.thieves, request.thief) >= 0)
+            .toList();
     Optional<EdgeSource.Split> taken = Optional.empty();
     if (request.take && !allowed.isEmpty()) {
       unread.removeLastOccurrence(allowed.getLast());

@@ -50,7 +50,7 @@ public final class FakeSteps implements Steps {
   private final List<Participant> participants;
   private final int[] owners;
   private final Random random;
- private List<Step> steps = List.of();
+  private List<Step> steps = List.of();
   private final List<Message> inFlight = new ArrayList<>();
 
   FakeSteps(List<GraphTable> workers, int[] owners, Random random) {
@@ -169,7 +169,8 @@ public final class FakeSteps implements Steps {
 
     @Override
     public CompletableFuture<byte[]> ask(int other, byte[] request) {
-      return CompletableFuture.completedFuture(stealing ? steps.get(other).answer(request) : new byte[0]);
+      return CompletableFuture.completedFuture(
+          stealing ? steps.get(other).answer(request) : new byte[0]);
     }
 
     @Override
@@ -177,7 +178,7 @@ public final class FakeSteps implements Steps {
       return answer.join();
     }
 
-@Override
+    @Override
     public long nowNanos() {
       return 0;
     }

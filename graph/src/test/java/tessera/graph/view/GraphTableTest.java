@@ -66,7 +66,7 @@ class GraphTableTest {
     for (int epoch = 0; epoch < 14; epoch++) {
       FakeSteps steps = disturb(all, owners);
       steps.rowLength = 2 + seed % 3;
- steps.stealing = seed % 2 == 1;
+      steps.stealing = seed % 2 == 1;
       steps.itemsLeft =
           epoch < 13 && random.nextBoolean()
               ? random.nextInt(1 + random.nextInt(400))
@@ -302,7 +302,8 @@ class GraphTableTest {
     probe.check(steps);
   }
 
-  @Test void aChangedInputIsNotMixedWithTheOld() throws IOException {
+  @Test
+  void aChangedInputIsNotMixedWithTheOld() throws IOException {
     IntStream.range(0, 100).forEach(i -> source.add(i, i + 1));
     Loaded loaded = table().load(new FakeSteps(workers(2), evenly(4, 2), random), Optional.empty());
     source.version = "2";

@@ -1,6 +1,5 @@
 package tessera.jobs.pagerank;
 
-import java.util.Optional;
 import tessera.api.DoubleAggregate;
 import tessera.api.DoubleTable;
 import tessera.api.Job;
@@ -30,11 +29,8 @@ public final class PageRank implements Job {
     Output output = tables.output();
 
     double damping = options.number("--damping", 0, 1, 0.85);
-    Optional<StartingRanks> start = StartingRanks.from(options, tables, links, received);
-    Convergence convergence = Convergence.from(options, tables, links);
-    long iterations =
-        options.integer(
-            "--iterations", start.isPresent() ? 1 : 0, 1_000_000, convergence.defaultIterations());
+    InitialRanks initial = InitialRanks.from(options, tables, links, received);
+    StoppingRule stop = StoppingRule.from(options, tables, links, initial.minIterations());
 
     Kernel<Ranks> spread =
         tables.kernel(
@@ -47,7 +43,7 @@ public final class PageRank implements Job {
                         received,
                         page -> {
                           double rank = ranks.of(page.get(received));
-                          convergence.observe(partition, page, rank);
+                          stop.observe(partition, page, rank);
                           if (page.outDegree() == 0) {
                             partition.update(dangling, rank);
                           }
@@ -69,15 +65,11 @@ public final class PageRank implements Job {
 
     return controller -> {
       long pages = links.vertexCount(controller);
-      Ranks ranks =
-          start.flatMap(earlier -> earlier.load(controller)).orElse(new Ranks(1.0 / pages, 0));
-      controller.expectRounds(convergence.expectedRounds(iterations));
-      for (long done = 0; done < iterations; done++) {
+      Ranks ranks = initial.load(controller);
+      controller.expectRounds(stop.expectedRounds());
+      for (long done = 0; !stop.isMet(controller, done); done++) {
         controller.round(spread, ranks);
         ranks = new Ranks((1 - damping + damping * controller.get(dangling)) / pages, damping);
-        if (convergence.isReached(controller)) {
-          break;
-        }
       }
       controller.pass(write, ranks);
     };

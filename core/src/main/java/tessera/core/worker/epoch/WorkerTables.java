@@ -44,7 +44,7 @@ final class WorkerTables {
   private final CompletableFuture<Optional<CachedInputs>> inherited;
   private volatile @Nullable CachedInputs cached;
   private volatile @Nullable Step loading;
- private volatile @Nullable TableState tableState;
+  private volatile @Nullable TableState tableState;
   private Optional<RowCollector> published = Optional.empty();
 
   WorkerTables(
@@ -82,11 +82,12 @@ final class WorkerTables {
     byte[] own = command.own().getOrDefault(context.self(), new byte[0]);
     return switch (command.kind()) {
       case LOAD -> {
-      loading = null;
-      Step step = inputs().get(command.input()).step(placement, context.self(), command.common(), own);
-      loading = step;
-      yield step;
-    }
+        loading = null;
+        Step step =
+            inputs().get(command.input()).step(placement, context.self(), command.common(), own);
+        loading = step;
+        yield step;
+      }
       case RESTORE -> new RestoreStep(context, store, newTableState(), own);
       case ROUND, QUIET_ROUND -> tableState().round(command.common(), own);
       case FIND_SCHEMA -> published.orElseThrow().schemaStep();
@@ -146,7 +147,7 @@ final class WorkerTables {
   }
 
   private TableState newTableState() {
- loading = null;
+    loading = null;
     CachedInputs held = Objects.requireNonNull(cached);
     if (!held.inputs().isEmpty()) {
       // Loading is over.

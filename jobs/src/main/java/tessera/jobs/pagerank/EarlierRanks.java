@@ -24,7 +24,7 @@ import tessera.graph.VertexValues;
  * An earlier night's ranks, fitted to tonight's pages: those that have gone are dropped, new ones
  * get 1/N, and all are scaled to sum to 1. That takes three passes, just before the first round.
  */
-final class StartingRanks {
+final class EarlierRanks {
   private static final double GREATEST_TOTAL = 1.01;
 
   /** Reads one partition's share of the earlier ranks. */
@@ -46,7 +46,7 @@ final class StartingRanks {
   /**
    * Reads {@code --start} and {@code --start-table}. The ranks will be put into {@code received}.
    */
-  static Optional<StartingRanks> from(
+  static Optional<EarlierRanks> from(
       Options options, Tables tables, Graph links, DoubleTable received) {
     Optional<String> files = options.optionalLocation("--start");
     Optional<String> name = options.optionalText("--start-table");
@@ -62,10 +62,10 @@ final class StartingRanks {
         name.map(each -> PublishedInput.declare(tables, "results", each, mode));
     return files
         .or(() -> name)
-        .map(location -> new StartingRanks(tables, links, location, table, received));
+        .map(location -> new EarlierRanks(tables, links, location, table, received));
   }
 
-  private StartingRanks(
+  private EarlierRanks(
       Tables tables,
       Graph links,
       String location,

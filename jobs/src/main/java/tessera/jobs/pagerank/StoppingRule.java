@@ -11,62 +11,47 @@ import tessera.api.Tables;
 import tessera.graph.Graph;
 
 /**
- * With {@code --tolerance}, PageRank ends one round after the ranks change by less than that in
- * total.
+ * When PageRank ends: after {@code --iterations} rounds, or with {@code --tolerance} one round
+ * after the ranks change by less than that in total.
  */
-sealed interface Convergence {
-  static Convergence from(Options options, Tables tables, Graph links) {
+sealed interface StoppingRule {
+  static StoppingRule from(Options options, Tables tables, Graph links, int minIterations) {
     double tolerance = options.number("--tolerance", 0, 2, 0);
+    long iterations =
+        options.integer("--iterations", minIterations, 1_000_000, tolerance == 0 ? 30 : 1000);
     return tolerance == 0
-        ? new Unchecked()
-        : new Within(
+        ? new FixedCount(iterations)
+        : new Convergence(
+            iterations,
             tolerance,
             tables.doubles("previous", links.vertices(), Merge.sum(), Lifetime.ROUND),
             tables.doubleAggregate("change", Merge.exactSum(2)));
   }
 
-  /** The most rounds to run if {@code --iterations} is not given. */
-  long defaultIterations();
-
   /** For the progress bar: 0 if the number cannot be foreseen. */
-  long expectedRounds(long iterations);
+  long expectedRounds();
 
   /** Notes the rank with which a page begins a round. */
   void observe(Partition partition, Graph.Vertex page, double rank);
 
-  boolean isReached(Controller controller);
+  boolean isMet(Controller controller, long roundsDone);
 
   /** Without a tolerance there is no second table to hold and save. */
-  record Unchecked() implements Convergence {
-    @Override
-    public long defaultIterations() {
-      return 30;
-    }
-
-    @Override
-    public long expectedRounds(long iterations) {
-      return iterations;
-    }
-
+  record FixedCount(long expectedRounds) implements StoppingRule {
     @Override
     public void observe(Partition partition, Graph.Vertex page, double rank) {}
 
     @Override
-    public boolean isReached(Controller controller) {
-      return false;
+    public boolean isMet(Controller controller, long roundsDone) {
+      return roundsDone == expectedRounds;
     }
   }
 
   /** Compares each rank with that of the round before. */
-  record Within(double tolerance, DoubleTable previous, DoubleAggregate change)
-      implements Convergence {
+  record Convergence(long maxRounds, double tolerance, DoubleTable previous, DoubleAggregate change)
+      implements StoppingRule {
     @Override
-    public long defaultIterations() {
-      return 1000;
-    }
-
-    @Override
-    public long expectedRounds(long iterations) {
+    public long expectedRounds() {
       return 0;
     }
 
@@ -77,8 +62,8 @@ sealed interface Convergence {
     }
 
     @Override
-    public boolean isReached(Controller controller) {
-      return controller.get(change) < tolerance;
+    public boolean isMet(Controller controller, long roundsDone) {
+      return (roundsDone > 0 && controller.get(change) < tolerance) || roundsDone == maxRounds;
     }
   }
 }
