@@ -1,5 +1,7 @@
 package tessera.cli;
 
+import tessera.cli.operate.RestoreCommand;
+import tessera.cli.operate.BackupCommand;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -68,6 +70,8 @@ final class TesseraCommand {
     commands.put("resume", ResumeCommand::new);
     commands.put("drain", DrainCommand::new);
     commands.put("table", TableCommand::new);
+    commands.put("backup", BackupCommand::new);
+    commands.put("restore", RestoreCommand::parser);
     commands.put("train", TrainCommand::new);
     commands.put("completion", CompletionCommand::new);
     return commands;

@@ -75,6 +75,10 @@ public record JobSpec(
     return checkpoints.isEmpty();
   }
 
+  public JobSpec withPartitions(int count) {
+    return new JobSpec(name, submission, code, jar, arguments, directory, minWorkers, checkpointEvery, checkpoints, count, memoryBytes);
+  }
+
   public JobSpec withoutJar() {
     return new JobSpec(
         name,

@@ -71,6 +71,15 @@ public sealed interface Reply {
   /** That version of a published table has been replaced or dropped. */
   record VersionGone() implements Reply {}
 
+  /** A backup or restore is under way. The problem is what holds it up, or empty. */
+  record Transferring(long copiedBytes, long totalBytes, String problem) implements Reply {}
+
+  /** The data files of a backup are durable, and this describes them. */
+  record BackedUp(byte[] backup) implements Reply {}
+
+  /** This leader has no such backup or restore: start it again. */
+  record UnknownTransfer() implements Reply {}
+
   static Reply badInput(String message) {
     return new Refused(new Failure(Failure.Kind.BAD_INPUT, message, ""));
   }

@@ -123,4 +123,34 @@ public sealed interface Request {
 
   /** From the leader or an executor, to a worker. Answered by {@link Reply.Rows}. */
   record ReadReplica(byte[] read) implements OfTables {}
+
+  /**
+   * About a backup or a restore. Answered by {@link Reply.Transferring} until it has finished. The id
+   * is chosen at random by the client.
+   */
+  sealed interface OfBackups extends Request {
+    long id();
+  }
+
+  /** Starts to copy saved data into an existing directory. Ends with {@link Reply.BackedUp}. */
+  record BackUp(long id, String name, Kind kind, String location) implements OfBackups {
+    /** What the name may be that of. */
+    public enum Kind {
+      ANY,
+      JOB,
+      TABLE
+    }
+  }
+
+  /**
+   * Starts to restore an encoded backup. Ends with {@link Reply.Accepted} once that is recorded.
+   *
+   * @param location the directory of its data files
+   * @param overwrite whether it may replace a published table
+   */
+  record Restore(long id, String name, String location, byte[] backup, boolean overwrite)
+      implements OfBackups {}
+
+  /** Asks how far a backup or restore has come. May be answered by {@link Reply.UnknownTransfer}. */
+  record PollTransfer(long id) implements OfBackups {}
 }

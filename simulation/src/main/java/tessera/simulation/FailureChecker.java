@@ -83,7 +83,7 @@ final class FailureChecker {
         || failure.message().contains("Connection refused");
   }
 
-  private boolean isBeyondRepair(Workload workload) {
+  boolean isBeyondRepair(Workload workload) {
     return workload.serves() && saved.isUnrecoverable(workload.submission().spec().name());
   }
 

@@ -1,5 +1,8 @@
 package tessera.simulation;
 
+import tessera.simulation.workload.Restorable;
+import tessera.simulation.workload.BackupOperator;
+import java.util.LinkedHashMap;
 import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
@@ -46,6 +49,9 @@ public final class Simulation {
   /** In the billion seeds from this one, every job publishes a table that clients read. */
   public static final long FIRST_PUBLISHING_SEED = 5_000_000_000L;
 
+  /** In the billion seeds from this one, serving jobs and tables are backed up and restored. */
+  public static final long FIRST_BACKUP_SEED = 6_000_000_000L;
+
   /** Longer than any run's faults. */
   private static final long FAULT_PERIOD = 2000 * SECOND;
 
@@ -54,6 +60,7 @@ public final class Simulation {
   private final Cluster cluster;
   private final boolean textIds;
   private final boolean publishing;
+  private final boolean backingUp;
 
   /** Whether the only faults are pauses of the leader or of everyone. */
   private final boolean harmless;
@@ -65,6 +72,7 @@ public final class Simulation {
   private final boolean oneSlowMachine;
 
   private final List<Workload> workloads = new ArrayList<>();
+  private final Map<Workload, BackupOperator> operators = new LinkedHashMap<>();
 
   /**
    * How a run went.
@@ -96,6 +104,7 @@ public final class Simulation {
     this.world = world;
     textIds = seed / 1_000_000_000 == FIRST_TEXT_ID_SEED / 1_000_000_000;
     publishing = seed / 1_000_000_000 == FIRST_PUBLISHING_SEED / 1_000_000_000;
+    backingUp = seed / 1_000_000_000 == FIRST_BACKUP_SEED / 1_000_000_000;
     random = world.random();
     int kind = random.below(13);
     oneSlowMachine = kind == 12;
@@ -179,6 +188,7 @@ public final class Simulation {
     nemesis.limitTo(1);
     eventQueue.runUntil(nemesis::isOver, FAULT_PERIOD);
     world.log("the faults are over");
+    operators.forEach((workload, operator) -> operator.finish(() -> failureChecker.isBeyondRepair(workload)));
     failureChecker.awaitEnd();
     checkResults();
     failureChecker.awaitCleanDisks();
@@ -199,7 +209,7 @@ public final class Simulation {
         return false;
       }
     }
-    return true;
+    return operators.values().stream().allMatch(BackupOperator::idle);
   }
 
   private void checkResults() {
@@ -212,6 +222,12 @@ public final class Simulation {
   }
 
   private Workload anyWorkload(String name) {
+    if (backingUp) {
+      Restorable workload =
+          random.oneIn(3) ? new PublishingWorkload(cluster, name) : new CountersWorkload(cluster, name);
+      operators.put(workload, new BackupOperator(cluster, workload));
+      return workload;
+    }
     if (publishing) {
       return new PublishingWorkload(cluster, name);
     }

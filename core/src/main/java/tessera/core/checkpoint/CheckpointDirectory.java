@@ -17,10 +17,13 @@ import tessera.protocol.Payload;
 public record CheckpointDirectory(FileStore files, String location) {
   /** The job's directory under its {@code --checkpoints}, if it has that. */
   public static Optional<CheckpointDirectory> shared(FileStore files, JobSpec spec) {
+    return sharedLocation(spec).map(location -> new CheckpointDirectory(files, location));
+  }
+
+  /** Where that directory is. */
+  public static Optional<String> sharedLocation(JobSpec spec) {
     String name = spec.name() + "-" + Long.toHexString(spec.submission());
-    return spec.savesOnWorkers()
-        ? Optional.empty()
-        : Optional.of(new CheckpointDirectory(files, spec.checkpoints() + "/" + name));
+    return spec.savesOnWorkers() ? Optional.empty() : Optional.of(spec.checkpoints() + "/" + name);
   }
 
   String locationOf(CheckpointFileName checkpointFile) {

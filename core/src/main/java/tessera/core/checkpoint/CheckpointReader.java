@@ -88,17 +88,17 @@ final class CheckpointReader {
         addresses);
   }
 
-  /** For re-replication. The addresses include this worker's own. */
+  /** For re-replication and backups. The addresses include this worker's own. */
   static CheckpointReader outsideAnEpoch(
       Scope scope,
       CheckpointStore store,
-      long dataset,
+      Replicator.Place place,
       String self,
       Map<String, String> addresses) {
     List<String> names = addresses.keySet().stream().sorted().toList();
     Reader reader = new Reader(names, new Grid(names.size(), 1), names.indexOf(self));
     return new CheckpointReader(
-        scope, store.fetchClient(), store.onDisk(dataset), dataset, reader, addresses);
+        scope, store.fetchClient(), store.directoryAt(place), place.dataset(), reader, addresses);
   }
 
   /** The file's holders, in the order in which to try them. */

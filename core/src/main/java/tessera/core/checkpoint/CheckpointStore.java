@@ -58,6 +58,10 @@ public final class CheckpointStore {
     return CheckpointDirectory.shared(files, plan.spec()).orElseGet(() -> onDisk(plan.job()));
   }
 
+  CheckpointDirectory directoryAt(Replicator.Place place) {
+    return place.isShared() ? new CheckpointDirectory(files, place.shared()) : onDisk(place.dataset());
+  }
+
   FetchClient fetchClient() {
     return fetchClient;
   }

@@ -1,5 +1,7 @@
 package tessera.core.checkpoint;
 
+import tessera.core.spi.FileStore;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -74,6 +76,19 @@ public record Manifest(
   public record Segment(CheckpointFileName checkpointFile, long offset, long bytes, int crc) {
     long end() {
       return offset + bytes;
+    }
+
+    /** Reads it from its file, a buffer at a time, and compares it with its checksum. */
+    public boolean isIntactIn(FileStore.Reader file, byte[] buffer) throws IOException {
+      CRC32C sum = new CRC32C();
+      for (long at = offset; at < end(); at += buffer.length) {
+        int length = (int) Math.min(buffer.length, end() - at);
+        if (file.read(at, buffer, 0, length) < length) {
+          return false;
+        }
+        sum.update(buffer, 0, length);
+      }
+      return (int) sum.getValue() == crc;
     }
 
     boolean matches(List<ByteBuffer> content) {

@@ -23,12 +23,35 @@ import tessera.protocol.spi.Scheduler;
 
 /**
  * A worker's part in {@link tessera.core.coordinator.checkpoint.Rereplication}: it copies
- * checkpoint files to its own disk, and checks those that it has. It does one task at a time, and
- * holds a bounded part of one segment in memory. Runs on the event loop.
+ * checkpoint files to its own disk, and checks those that it has. It also copies files into and out of backups. It does one task of
+ * each kind at a time, and each holds a bounded part of one segment in memory. Lives on the loop.
  */
 public final class Replicator {
+  /** What the leader asks for. */
+  public sealed interface Task {}
+
+  /** A directory of checkpoint files: one in shared storage, or else a dataset's on the workers. */
+  public record Place(long dataset, String shared) {
+    public boolean isShared() {
+      return !shared.isEmpty();
+    }
+  }
+
+  /** Some segments of one checkpoint file, in order. */
+  public record Source(Manifest.CheckpointFile checkpointFile, List<Manifest.Segment> segments) {}
+
+  /** For a backup or a restore: makes one file of the sources' segments, laid end to end. */
+  public record Transfer(
+      Place from,
+      List<Source> sources,
+      Place to,
+      CheckpointFileName name,
+      Map<String, String> addresses,
+      int partBytes)
+      implements Task {}
+
   /**
-   * One task.
+   * For re-replication.
    *
    * @param segments those of the file that are still in use, in order
    * @param copyAs the name of the copy to make; empty to verify this worker's replica instead
@@ -40,12 +63,16 @@ public final class Replicator {
       List<Manifest.Segment> segments,
       Optional<CheckpointFileName> copyAs,
       Map<String, String> addresses,
-      int partBytes) {}
+      int partBytes) implements Task {}
 
   private final CheckpointStore store;
   private final String self;
   private final Scope scope;
-  private final TaskQueue queue;
+  private final TaskQueue repairs;
+
+  /** Apart from repairs, which must not wait for a backup's store. */
+  private final TaskQueue transfers;
+
   private final Map<Long, ReplicaReport> reports = new TreeMap<>();
   private volatile Set<Long> wanted = Set.of();
   private long latestTask;
@@ -54,7 +81,8 @@ public final class Replicator {
     this.store = store;
     this.self = self;
     scope = new Scope(scheduler, _ -> {});
-    queue = new TaskQueue(scope, "replicate", 1);
+    repairs = new TaskQueue(scope, "replicate", 1);
+    transfers = new TaskQueue(scope, "transfer", 1);
   }
 
   /** Takes the leader's list of open tasks. None is run twice, which would truncate its copy. */
@@ -65,7 +93,8 @@ public final class Replicator {
     for (ReplicaTask task : tasks) {
       if (task.id() > begunUpTo) {
         latestTask = Math.max(latestTask, task.id());
-        queue.add(_ -> runIfWanted(task));
+        Task work = Wire.decode(Task.class, task.work());
+        (work instanceof Transfer ? transfers : repairs).add(_ -> runIfWanted(task.id(), work));
       }
     }
   }
@@ -75,36 +104,53 @@ public final class Replicator {
     return List.copyOf(reports.values());
   }
 
-  private void runIfWanted(ReplicaTask task) {
-    if (wanted.contains(task.id())) {
-      ReplicaReport report = run(task);
-      scope.post(() -> reports.put(task.id(), report));
+  private void runIfWanted(long id, Task task) {
+    if (wanted.contains(id)) {
+      ReplicaReport report = run(id, task);
+      scope.post(() -> reports.put(id, report));
     }
   }
 
-  /** It must not throw, since the queue would then run nothing more. */
-  private ReplicaReport run(ReplicaTask task) {
+  /** It must not throw, since its queue would then run nothing more. */
+  private ReplicaReport run(long id, Task task) {
     try {
-      Work work = Wire.decode(Work.class, task.work());
       Optional<String> problem =
-          work.copyAs.isPresent() ? copy(work, work.copyAs.get()) : check(work);
+          switch (task) {
+            case Transfer transfer -> copy(transfer);
+            case Work work when work.copyAs.isEmpty() -> check(work);
+            case Work work -> {
+              Place disks = new Place(work.dataset, "");
+              List<Source> source = List.of(new Source(work.checkpointFile, work.segments));
+              yield copy(
+                  new Transfer(disks, source, disks, work.copyAs.get(), work.addresses, work.partBytes));
+            }
+          };
       return new ReplicaReport(
-          task.id(), problem.isEmpty() ? Outcome.DONE : Outcome.UNREADABLE, problem.orElse(""));
-    } catch (IOException | RuntimeException e) {
-      return new ReplicaReport(task.id(), Outcome.FAILED, e.toString());
+          id, problem.isEmpty() ? Outcome.DONE : Outcome.UNREADABLE, problem.orElse(""));
+    } catch (IOException | RuntimeException | LinkageError e) {
+      return new ReplicaReport(id, Outcome.FAILED, e.toString());
     }
   }
 
-  /** Returns why the source cannot be read, and throws if the copy cannot be written. */
-  private Optional<String> copy(Work work, CheckpointFileName name) throws IOException {
-    CheckpointDirectory directory = store.onDisk(work.dataset);
+  /** Returns why a source cannot be read, and throws if the copy cannot be written. */
+  private Optional<String> copy(Transfer work) throws IOException {
+    CheckpointDirectory from = store.directoryAt(work.from);
+    CheckpointDirectory to = store.directoryAt(work.to);
     CheckpointReader reader =
-        CheckpointReader.outsideAnEpoch(scope, store, work.dataset, self, work.addresses);
-    directory.files().makeDirectory(directory.location());
-    try (FileStore.Writer file = directory.files().createUncached(directory.locationOf(name))) {
-      for (Manifest.Segment segment : work.segments) {
-        if (!transfer(work, reader, segment, file)) {
-          return Optional.of("no good copy is within reach");
+        CheckpointReader.outsideAnEpoch(scope, store, work.from, self, work.addresses);
+    // A shared directory must exist, or a path that is not shared would silently take the file.
+    if (!work.to.isShared()) {
+      to.files().makeDirectory(to.location());
+    }
+    try (FileStore.Writer file = to.files().createUncached(to.locationOf(work.name))) {
+      for (Source source : work.sources) {
+        for (Manifest.Segment segment : source.segments) {
+          if (!append(reader, source.checkpointFile, segment, work.partBytes, file)) {
+            return Optional.of(
+                work.from.isShared()
+                    ? from.locationOf(segment.checkpointFile()) + " is missing or fails its checksum"
+                    : "no good copy is within reach");
+          }
         }
       }
       file.commit();
@@ -113,13 +159,16 @@ public final class Replicator {
   }
 
   /** Returns whether all of the segment was found. */
-  private static boolean transfer(
-      Work work, CheckpointReader reader, Manifest.Segment segment, OutputStream file)
+  private static boolean append(
+      CheckpointReader reader,
+      Manifest.CheckpointFile source,
+      Manifest.Segment segment,
+      int partBytes,
+      OutputStream file)
       throws IOException {
-    Optional<List<Manifest.Segment>> parts =
-        new SegmentParts(reader, work.checkpointFile, work.partBytes).of(segment);
+    Optional<List<Manifest.Segment>> parts = new SegmentParts(reader, source, partBytes).of(segment);
     for (Manifest.Segment part : parts.orElse(List.of())) {
-      SegmentSearch search = new SegmentSearch(reader, work.checkpointFile, part, _ -> {});
+      SegmentSearch search = new SegmentSearch(reader, source, part, _ -> {});
       Optional<InputStream> bytes = search.find();
       if (bytes.isEmpty()) {
         return false;
@@ -146,25 +195,12 @@ public final class Replicator {
       } else {
         byte[] buffer = new byte[Payload.CAPACITY];
         for (Manifest.Segment segment : work.segments) {
-          intact &= passesChecksum(file, segment, buffer);
+          intact &= segment.isIntactIn(file, buffer);
         }
       }
       return intact ? Optional.empty() : Optional.of("its copy is corrupt");
     } catch (IOException e) {
       return Optional.of(e.toString());
     }
-  }
-
-  private static boolean passesChecksum(
-      FileStore.Reader file, Manifest.Segment segment, byte[] buffer) throws IOException {
-    CRC32C crc = new CRC32C();
-    for (long at = segment.offset(); at < segment.end(); at += buffer.length) {
-      int length = (int) Math.min(buffer.length, segment.end() - at);
-      if (file.read(at, buffer, 0, length) < length) {
-        return false;
-      }
-      crc.update(buffer, 0, length);
-    }
-    return (int) crc.getValue() == segment.crc();
   }
 }

@@ -43,6 +43,7 @@ final class Leader {
   private final Submissions submissions;
   private final RollbackCheck rollbackCheck;
   private final Drains drains;
+  private final Backups backups;
   private final Requests requests;
   private final HeartbeatRelaySelection relaySelection;
 
@@ -56,8 +57,9 @@ final class Leader {
     submissions = new Submissions(cluster, jobs, this::updateRequests);
     rollbackCheck = new RollbackCheck(cluster.term(), controllers);
     drains = new Drains(cluster, () -> requestedStamp = cluster.term().nextStamp());
+    backups = new Backups(cluster, jobs, submissions);
     requests =
-        new Requests(cluster, jobs, submissions, drains, rollbackCheck, controllers, forwarder);
+        new Requests(cluster, jobs, submissions, drains, backups, rollbackCheck, controllers, forwarder);
     relaySelection =
         new HeartbeatRelaySelection(
             cluster.failureDetector(),
@@ -82,6 +84,7 @@ final class Leader {
         .catalog()
         .tick(version -> jobs.all().stream().anyMatch(job -> job.metadata().hasPinned(version)));
     drains.tick();
+    backups.tick();
     if (cluster.failureDetector().now() % REVIEW_TICKS == 0) {
       relaySelection.review(largestJobMembers());
     }
@@ -115,6 +118,7 @@ final class Leader {
     for (Message.ReplicaReport report : heartbeat.replicaReports()) {
       jobs.all().forEach(job -> job.received(heartbeat.worker(), report));
       cluster.catalog().received(heartbeat.worker(), report);
+      backups.received(heartbeat.worker(), report);
     }
     // On a large cluster the jobs wait for their tick: each look costs a pass over the workers.
     if (cluster.failureDetector().names().size() <= cluster.shuffleSettings().mostHeardDirectly()) {
@@ -133,10 +137,10 @@ final class Leader {
         relaySelection.routeFor(heartbeat),
         jobs.all().stream().flatMap(job -> job.directiveFor(heartbeat.worker()).stream()).toList(),
         cluster.catalog().retentionFor(heartbeat.worker()),
-        Stream.concat(
+        Stream.of(
                 jobs.all().stream()
                     .flatMap(job -> job.rereplication().tasksFor(heartbeat.worker()).stream()),
-                cluster.catalog().tasksFor(heartbeat.worker()))
+                cluster.catalog().tasksFor(heartbeat.worker()), backups.tasksFor(heartbeat.worker())).flatMap(tasks -> tasks)
             .toList(),
         new Processes.Requests(
             requestedStamp,

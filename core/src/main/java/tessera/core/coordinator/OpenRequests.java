@@ -58,7 +58,7 @@ final class OpenRequests {
           case Request.Call _ -> callBytes;
           case Request.Lookup _ -> lookupBytes;
           case Request.ReadSegment _, Request.ReadTableFiles _ -> scans;
-          case Request.Submit _ -> submissions;
+          case Request.Submit _, Request.Restore _ -> submissions;
           case Request.Watch _ -> watchers;
           case Request.Log _ -> logs;
           default -> others;

@@ -25,6 +25,7 @@ final class Requests {
   private final Jobs jobs;
   private final Submissions submissions;
   private final Drains drains;
+  private final Backups backups;
   private final RollbackCheck rollbackCheck;
   private final Controllers controllers;
   private final Forwarder forwarder;
@@ -38,6 +39,7 @@ final class Requests {
       Jobs jobs,
       Submissions submissions,
       Drains drains,
+      Backups backups,
       RollbackCheck rollbackCheck,
       Controllers controllers,
       Forwarder forwarder) {
@@ -45,6 +47,7 @@ final class Requests {
     this.jobs = jobs;
     this.submissions = submissions;
     this.drains = drains;
+    this.backups = backups;
     this.rollbackCheck = rollbackCheck;
     this.controllers = controllers;
     this.forwarder = forwarder;
@@ -77,6 +80,7 @@ final class Requests {
       case Request.ListJobs _ ->
           client.accept(new Reply.Listed(jobs.all().stream().map(JobRun::summary).toList()));
       case Request.OfTables ofTables -> tables.answer(ofTables, client);
+      case Request.OfBackups ofBackups -> backups.answer(ofBackups, client);
       case Request.Log log -> fetch(log, client);
       case Request.Revoke revoke -> revocations.revoke(revoke, status(), client);
       case Request.ListRevoked _ -> client.accept(new Reply.Revoked(revocations.serials()));
@@ -145,7 +149,8 @@ final class Requests {
         .filter(job -> job.needs(worker))
         .map(JobRun::name)
         .findFirst()
-        .or(() -> cluster.catalog().tableThatNeeds(worker).map(name -> "the table " + name));
+        .or(() -> cluster.catalog().tableThatNeeds(worker).map(name -> "the table " + name))
+.or(() -> Optional.of("a restore").filter(_ -> backups.isRecordingRestore()));
   }
 
   private Optional<String> exclusionOf(Member worker) {

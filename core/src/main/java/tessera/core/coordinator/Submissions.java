@@ -1,5 +1,7 @@
 package tessera.core.coordinator;
 
+import java.util.function.LongSupplier;
+import java.util.function.BiConsumer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -64,7 +66,43 @@ final class Submissions {
   }
 
   void submit(JobSpec spec, Consumer<Reply> client) {
+    submit(spec, cluster.term()::nextStamp, (_, _) -> {}, client);
+  }
+
+  /**
+   * Submits a job whose saved state is durable already.
+   *
+   * @param id a staged dataset, which the caller releases once it is answered
+   * @param state adds that state to the write that records the job
+   */
+  void restore(
+      JobSpec spec, long id, BiConsumer<JobMetadata, Term.Changes> state, Consumer<Reply> client) {
+    submit(spec, () -> id, state, client);
+  }
+
+  /** The answer to a submission, if the job that now has its name decides it. */
+  Optional<Reply> checkName(JobSpec spec) {
     Optional<JobRun> sameName = jobs.named(spec.name());
+    if (sameName.filter(job -> job.metadata().spec().submission() == spec.submission()).isPresent()) {
+      // The client did not hear the first answer.
+      return Optional.of(new Reply.Accepted());
+    }
+    return sameName
+        .filter(job -> !isDisposable(job))
+        .map(
+            _ ->
+                Reply.badInput(
+                    "there is a job named "
+                        + spec.name()
+                        + " already, running or with saved updates; resume it, cancel it, or choose another name"));
+  }
+
+  private void submit(
+      JobSpec spec,
+      LongSupplier id,
+      BiConsumer<JobMetadata, Term.Changes> state,
+      Consumer<Reply> client) {
+    Optional<Reply> decidedByName = checkName(spec);
     if (admissions.isNameTaken(spec)) {
       client.accept(
           Reply.badInput(
@@ -78,22 +116,13 @@ final class Submissions {
       client.accept(new Reply.Busy());
     } else if (admissions.abortOf(spec).isPresent()) {
       client.accept(new Reply.Refused(admissions.abortOf(spec).get()));
-    } else if (sameName
-        .filter(job -> job.metadata().spec().submission() == spec.submission())
-        .isPresent()) {
-      // The client did not hear the first answer.
-      client.accept(new Reply.Accepted());
-    } else if (sameName.filter(job -> !isDisposable(job)).isPresent()) {
-      client.accept(
-          Reply.badInput(
-              "there is a job named "
-                  + spec.name()
-                  + " already, running or with saved updates; resume it, cancel it, or choose another --name"));
+    } else if (decidedByName.isPresent()) {
+      client.accept(decidedByName.get());
     } else {
       submitters.put(spec.name(), client);
       Consumer<Reply> latest =
           reply -> Objects.requireNonNull(submitters.remove(spec.name())).accept(reply);
-      admit(spec, Optional.empty(), latest, job -> recordNew(job, latest));
+      admit(spec, Optional.empty(), latest, job -> recordNew(job, id.getAsLong(), state, latest));
     }
   }
 
@@ -173,12 +202,15 @@ final class Submissions {
     client.accept(reply);
   }
 
-  private void recordNew(JobMetadata.Submitted submitted, Consumer<Reply> client) {
-    JobMetadata metadata =
-        new JobMetadata(
-            cluster.term(), cluster.environment().scheduler(), cluster.term().nextStamp());
+  private void recordNew(
+      JobMetadata.Submitted submitted,
+      long id,
+      BiConsumer<JobMetadata, Term.Changes> state,
+      Consumer<Reply> client) {
+    JobMetadata metadata = new JobMetadata(cluster.term(), cluster.environment().scheduler(), id);
     Term.Changes changes = new Term.Changes();
     metadata.submitted.set(submitted, changes);
+    state.accept(metadata, changes);
     List<JobRun> forgotten = displacedBy(submitted.spec().name());
     List<Runnable> tidying = new ArrayList<>();
     for (JobRun job : forgotten) {
@@ -195,7 +227,8 @@ final class Submissions {
                 reserved.remove(job.name());
               }
               tidying.forEach(Runnable::run);
-              start(metadata, client);
+// Only a restored job has run before.
+ start(metadata, "it was restored from a backup", client);
             });
   }
 
@@ -204,11 +237,11 @@ final class Submissions {
     Term.Changes changes = new Term.Changes();
     metadata.submitted.set(again, changes);
     metadata.ending.clear(changes);
-    cluster.term().write(changes, () -> start(metadata, client));
+    cluster.term().write(changes, () -> start(metadata, "it was resumed", client));
   }
 
-  private void start(JobMetadata metadata, Consumer<Reply> client) {
-    JobRun job = jobs.add(metadata, "it was resumed");
+  private void start(JobMetadata metadata, String cause, Consumer<Reply> client) {
+    JobRun job = jobs.add(metadata, cause);
     reserved.remove(job.name());
     client.accept(new Reply.Accepted());
     job.tick();

@@ -1,5 +1,6 @@
 package tessera.core.metadata;
 
+import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,7 +47,21 @@ public final class JobMetadata {
   public record Inputs(long epoch, List<InputTable.Loaded> loaded) {}
 
   /** The versions of published tables that are kept for the job; 0 for one that did not exist. */
-  public record Pins(Map<String, Long> versions) {}
+  public record Pins(Map<String, Long> versions) {
+    private static final String FOLLOWED = " latest";
+
+    /** A job may open one table both at one version and as whichever is latest. */
+    public static String keyOf(String table, boolean follows) {
+      return follows ? table + FOLLOWED : table;
+    }
+
+    /** The tables that the job reads at one version. */
+    public Map<String, Long> fixed() {
+      Map<String, Long> fixed = new TreeMap<>(versions);
+      fixed.keySet().removeIf(key -> key.endsWith(FOLLOWED));
+      return fixed;
+    }
+  }
 
   /** How the job stopped. */
   public record Ending(JobState state, Optional<Failure> failure) {}

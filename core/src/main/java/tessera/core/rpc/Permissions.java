@@ -44,6 +44,8 @@ public final class Permissions {
           Request.ReadTableFiles _ ->
           Role.READ;
       case Request.DropTable _ -> Role.SUBMIT;
+      // A backup holds a job's jar and arguments, and is written with the nodes' own permissions.
+      case Request.OfBackups _ -> Role.SUBMIT;
       case Request.LocateShard _, Request.ReadReplica _ -> Role.NODE;
     };
   }

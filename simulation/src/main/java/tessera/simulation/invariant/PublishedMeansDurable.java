@@ -1,5 +1,6 @@
 package tessera.simulation.invariant;
 
+import tessera.protocol.TableInfo;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -90,9 +91,22 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
         });
   }
 
+  /** What is recorded about a version. */
+  private record Contents(TableInfo info, Map<String, byte[]> files) {}
+
+  private TableInfo infoOf(long version) {
+    byte[] contents = cluster.ensemble().metadata().getOrDefault("table-contents-" + version, new byte[0]);
+    return Wire.decode(Contents.class, contents).info;
+  }
+
   private void check(long version, Manifest manifest) {
     // Each member of the job's epoch wrote one shard.
     int published = Math.min(SavedMeansDurable.COPIES, manifest.chains().size());
+    TableInfo info = infoOf(version);
+    if (info.job().startsWith("restore-")) {
+      // Its shards are another cluster's, and say nothing of how many workers there are here.
+      published = info.copies();
+    }
     int due = published;
     if (versions.put(version, manifest) != null) {
       world.reach("a published table was repaired");

@@ -1,5 +1,11 @@
 package tessera.simulation.workload;
 
+import tessera.simulation.invariant.BackupsAreExact;
+import java.util.stream.LongStream;
+import java.util.function.Function;
+import java.util.LinkedHashMap;
+import java.util.TreeMap;
+import java.util.Map;
 import static tessera.simulation.world.EventQueue.MILLISECOND;
 import static tessera.simulation.world.EventQueue.SECOND;
 
@@ -24,7 +30,7 @@ import tessera.simulation.world.World;
  * The bundled counters, with outside clients that read and update a few of them at once. When the
  * faults are over and every update has been answered, all are read once more.
  */
-public final class CountersWorkload implements Workload {
+public final class CountersWorkload implements Restorable {
   private static final int NEVER = Integer.MIN_VALUE;
 
   private final BreakableService counters = new BreakableService(Counters::new);
@@ -35,6 +41,7 @@ public final class CountersWorkload implements Workload {
   private final NeverServedStale history;
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final int[] updates;
+  private final Map<TableRequest, BackupsAreExact.Update> sent = new LinkedHashMap<>();
   private final long thinkingNanos;
   private int callsLeft;
   private int busyClients;
@@ -94,14 +101,18 @@ public final class CountersWorkload implements Workload {
         random.oneIn(2)
             ? new TableRequest.NamedId(key + "-" + amount)
             : new TableRequest.StampedId(world.eventQueue().now() / MILLISECOND, random.bits());
+    TableRequest request = new TableRequest.Update(key, amount, id);
+    var update = new BackupsAreExact.Update(key, amount, world.eventQueue().now());
+    sent.put(request, update);
     return new Operation(
-        new TableRequest.Update(key, amount, id),
+        request,
         reply -> {
           if (!(reply instanceof TableReply.Saved)) {
             throw new IllegalStateException("an update was answered with " + reply);
           }
           world.reach("outside updates acknowledged");
           history.acknowledged(key, amount);
+ update.acknowledged(world.eventQueue().now());
         });
   }
 
@@ -180,5 +191,50 @@ public final class CountersWorkload implements Workload {
   @Override
   public void checkResult() {
     throw new IllegalStateException("a job that serves for ever was done");
+  }
+
+  @Override
+  public boolean exists() {
+    return submission.accepted() && submission.state() != JobState.CANCELLED;
+  }
+
+  /** Reads the copy, and sends it every update again: each must then have counted once. */
+  @Override
+  public Check beginBackup(BackupsAreExact invariant) {
+    long begunNanos = world.eventQueue().now();
+    return (_, name, cluster) -> {
+      Map<Long, Long> values = readAll(name, cluster);
+      invariant.checkCut(List.copyOf(sent.values()), begunNanos, values);
+      // A stamp from after the backup is rightly refused, so only named ids are sure to count.
+      List<TableRequest> again = List.copyOf(sent.keySet());
+      List<TableReply> replies = callCopy(name, cluster, again);
+      for (int i = 0; i < again.size(); i++) {
+        TableRequest.Update update = (TableRequest.Update) again.get(i);
+        if (update.id() instanceof TableRequest.NamedId || replies.get(i) instanceof TableReply.Saved) {
+          values.merge(update.key(), update.value(), (one, other) -> one | other);
+        }
+      }
+      invariant.check("the copy after every update was sent again", readAll(name, cluster), values);
+    };
+  }
+
+  private Map<Long, Long> readAll(String job, Function<Request, Reply> cluster) {
+    List<TableRequest> reads =
+        LongStream.range(0, updates.length).<TableRequest>mapToObj(TableRequest.Get::new).toList();
+    Map<Long, Long> values = new TreeMap<>();
+    for (TableReply reply : callCopy(job, cluster, reads)) {
+      values.put((long) values.size(), reply instanceof TableReply.Value(long value) ? value : 0L);
+    }
+    return values;
+  }
+
+  private static List<TableReply> callCopy(
+      String job, Function<Request, Reply> cluster, List<TableRequest> requests) {
+    if (requests.isEmpty()) {
+      return List.of();
+    }
+    List<byte[]> encoded = requests.stream().map(TableRequest.CODEC::encode).toList();
+    Reply reply = cluster.apply(new Request.Call(job, ServedTable.serviceName("counts"), encoded));
+    return ((Reply.Served) reply).replies().stream().map(TableReply.CODEC::decode).toList();
   }
 }

@@ -1,5 +1,7 @@
 package tessera.simulation.workload;
 
+import tessera.simulation.invariant.BackupsAreExact;
+import tessera.core.backup.Backup;
 import static tessera.simulation.world.EventQueue.MILLISECOND;
 import static tessera.simulation.world.EventQueue.SECOND;
 
@@ -33,7 +35,7 @@ import tessera.simulation.world.World;
  * Publishes a {@link NightlyTable} several times, while clients look keys up in it. When the faults
  * are over, the last version must be repaired and read whole, and is then dropped.
  */
-public final class PublishingWorkload implements Workload {
+public final class PublishingWorkload implements Restorable {
   private final Cluster cluster;
   private final World world;
   private final SeededRandom random;
@@ -238,5 +240,34 @@ public final class PublishingWorkload implements Workload {
     operator.ask(request, replies::add);
     world.eventQueue().runUntil(() -> !replies.isEmpty(), JobsFinish.PATIENCE);
     return replies.stream().findFirst();
+  }
+
+  @Override
+  public boolean exists() {
+    return !versions.isEmpty();
+  }
+
+  @Override
+  public boolean hasLostItsTable() {
+    return isUnrecoverable(versions.getLast()) || isUnrecoverable(latest.known());
+  }
+
+  @Override
+  public Check beginBackup(BackupsAreExact invariant) {
+    long known = latest.known();
+    return (backup, copyName, cluster) -> {
+      TableInfo original = ((Backup.Table) backup.subject()).info();
+      invariant.check("the version in a backup", original.version(), Math.max(known, original.version()));
+      TableInfo copy =
+          ((Reply.Tables) cluster.apply(new Request.DescribeTable(copyName))).tables().getFirst();
+      List<Long> keys = LongStream.range(0, job.keys()).boxed().toList();
+      List<Optional<String>> lines = new ArrayList<>();
+      for (KeyList list : KeyList.split(copy, keys.stream().map(job::keyOf).toList())) {
+        byte[] values = ((Reply.Rows) cluster.apply(list.request(true))).bytes();
+        list.rows(values).forEach(row -> lines.add(row.map(Row::toString)));
+      }
+      invariant.check(
+          "a restored table", lines, keys.stream().map(key -> job.lineOf(nightOf(original), key)).toList());
+    };
   }
 }

@@ -52,7 +52,7 @@ public final class Assignment {
   }
 
   /** Consecutive partitions for each worker, in equal numbers. */
-  static Owners first(List<Member> members, int requestedPartitions) {
+  public static Owners first(List<Member> members, int requestedPartitions) {
     int threads = members.stream().mapToInt(Member::threads).max().orElse(1);
     int each = Math.max(partitionsPerWorker(members.size()), 2 * threads);
     int[] owners = new int[requestedPartitions > 0 ? requestedPartitions : each * members.size()];

@@ -1,5 +1,6 @@
 package tessera.core.coordinator.catalog;
 
+import tessera.core.backup.Backup;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -67,6 +68,9 @@ public final class Catalog {
   private final Map<Long, TableVersion> versions = new TreeMap<>();
   private final Set<Long> staged = new TreeSet<>();
 
+  /** The versions that backups are copying, once for each backup. */
+  private final List<Long> backedUp = new ArrayList<>();
+
   /** What the metadata store has, and what it will have once the writes under way are done. */
   private Names recorded = new Names(Map.of(), 0);
 
@@ -124,24 +128,55 @@ public final class Catalog {
             manifest.bytes(),
             shards.stream().mapToInt(WriteStep.Written::maxValueBytes).max().orElseThrow(),
             shards.stream().map(WriteStep.Written::shard).toList(),
-            manifest.checkpointFiles().stream()
-                .mapToInt(checkpointFile -> checkpointFile.holders().size())
-                .min()
-                .orElseThrow());
+            fewestHolders(manifest));
+    add(info, stagedVersion.files, manifest, changes, afterWrite);
+    return info;
+  }
+
+  /**
+   * As {@link #publish}, for a table from a backup whose files are durable in a staged dataset.
+   *
+   * @param origin stands for the job that published it
+   */
+  public void restore(
+      String name,
+      String origin,
+      Backup.Table table,
+      Manifest manifest,
+      Term.Changes changes,
+      List<Runnable> afterWrite) {
+    TableInfo old = table.info();
+    TableInfo info =
+        new TableInfo(name, intended.lastVersion + 1, origin, old.columns(), old.bytes(), old.maxValueBytes(), old.shards(), fewestHolders(manifest));
+    add(info, table.files(), manifest, changes, afterWrite);
+  }
+
+  private static int fewestHolders(Manifest manifest) {
+    return manifest.checkpointFiles().stream()
+        .mapToInt(checkpointFile -> checkpointFile.holders().size())
+        .min()
+        .orElseThrow();
+  }
+
+  private void add(
+      TableInfo info,
+      Map<String, byte[]> files,
+      Manifest manifest,
+      Term.Changes changes,
+      List<Runnable> afterWrite) {
     TableVersion version =
         new TableVersion(
-            new TableVersion.Contents(info, stagedVersion.files),
+            new TableVersion.Contents(info, files),
             manifest,
             term,
             failureDetector,
             exclusions);
     version.record(changes);
     versions.put(info.version(), version);
-    staged.remove(stagedVersion.dataset);
+    staged.remove(manifest.id());
     Map<String, Long> latest = new TreeMap<>(intended.latest);
-    latest.put(stagedVersion.name, info.version());
+    latest.put(info.name(), info.version());
     afterWrite.add(rename(new Names(latest, info.version()), changes));
-    return info;
   }
 
   /**
@@ -169,6 +204,23 @@ public final class Catalog {
   /** The version that a reader who starts now gets. */
   public Optional<TableInfo> latest(String name) {
     return latestVersion(name).map(TableVersion::info);
+  }
+
+  /** Whether a table has the name, or is about to. */
+  public boolean isTaken(String name) {
+    return recorded.latest.containsKey(name) || intended.latest.containsKey(name);
+  }
+
+  /** A version that is latest, with its files where they now are. */
+  public Backup backupOf(long id) {
+    TableVersion version = version(id).orElseThrow();
+    return new Backup(new Backup.Table(version.info(), version.files()), Optional.of(version.manifest()));
+  }
+
+  /** Keeps a version, even once it is replaced or dropped, until the returned action is run. */
+  public Runnable pin(long id) {
+    backedUp.add(id);
+    return () -> backedUp.remove(Long.valueOf(id));
   }
 
   Optional<TableVersion> latestVersion(String name) {
@@ -205,7 +257,7 @@ public final class Catalog {
         version.markLatest();
       } else if (!version.isRemoved()
           && (version.idleTicks() > IDLE_TICKS || version.retiredTicks() > MOST_RETIRED_TICKS)
-          && !pinned.test(id)) {
+          && !pinned.test(id) && !backedUp.contains(id)) {
         Term.Changes changes = new Term.Changes();
         version.remove(changes);
         term.write(changes, () -> versions.remove(id));

@@ -111,6 +111,11 @@ final class TableVersion {
     return contents.info.withCopies(rereplication.fewestSoundCopies(manifests.getFirst()));
   }
 
+  /** The recorded one. */
+  Manifest manifest() {
+    return manifests.getFirst();
+  }
+
   Map<String, byte[]> files() {
     return contents.files;
   }

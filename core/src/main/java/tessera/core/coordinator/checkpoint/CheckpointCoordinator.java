@@ -1,5 +1,6 @@
 package tessera.core.coordinator.checkpoint;
 
+import java.util.LinkedHashMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -69,6 +70,9 @@ public final class CheckpointCoordinator {
   /** What the present epoch is reading, which a relocation must not take away. */
   private Optional<Manifest> restoring = Optional.empty();
 
+  /** What backups are copying, by a token for each. */
+  private final Map<Object, Manifest> pinned = new LinkedHashMap<>();
+
   private Optional<Begun> saving = Optional.empty();
   private Manifest base = Manifest.EMPTY;
 
@@ -91,6 +95,16 @@ public final class CheckpointCoordinator {
   /** The checkpoint that a recovery resumes from. */
   public Optional<Manifest> recorded() {
     return recorded;
+  }
+
+  /** Keeps the files of the recorded checkpoint until the returned action is run. */
+  public Runnable pinRecorded() {
+    Object token = new Object();
+    recorded.ifPresent(manifest -> pinned.put(token, manifest));
+    return () -> {
+      pinned.remove(token);
+      needed = null;
+    };
   }
 
   public boolean isRecording() {
@@ -232,7 +246,7 @@ public final class CheckpointCoordinator {
 
   private Map<String, List<CheckpointFileName>> checkpointFilesByHolder() {
     Map<String, List<CheckpointFileName>> byHolder = new HashMap<>();
-    Stream.of(recorded.stream(), recording.stream(), restoring.stream())
+    Stream.of(recorded.stream(), recording.stream(), restoring.stream(), pinned.values().stream())
         .flatMap(manifests -> manifests)
         .flatMap(manifest -> manifest.checkpointFiles().stream())
         .distinct()

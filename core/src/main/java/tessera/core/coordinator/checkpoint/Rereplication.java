@@ -487,7 +487,7 @@ public final class Rereplication {
               addresses,
               dataset.partBytes());
       ReplicaTask task =
-          new ReplicaTask(stamps.getAsLong(), Wire.encode(Replicator.Work.class, work));
+          new ReplicaTask(stamps.getAsLong(), Wire.encode(Replicator.Task.class, work));
       worker.tasks.put(task.id(), new Task(task, checkpointFile, copyAs.isPresent()));
     }
 

@@ -39,7 +39,7 @@ final class EpochPublishedTables {
     if (latest) {
       followed.add(name);
     }
-    String key = keyOf(name, latest);
+    String key = JobMetadata.Pins.keyOf(name, latest);
     boolean settled = !latest && metadata.inputs.get().isPresent();
     if (!settled && !isPinnedToLatest(name, latest)) {
       Map<String, Long> next = new TreeMap<>(pins());
@@ -57,12 +57,7 @@ final class EpochPublishedTables {
   }
 
   private boolean isPinnedToLatest(String name, boolean follows) {
-    return pins().getOrDefault(keyOf(name, follows), 0L) == latestVersion(name);
-  }
-
-  /** A job may open one table in both ways. */
-  private static String keyOf(String name, boolean follows) {
-    return follows ? name + " latest" : name;
+    return pins().getOrDefault(JobMetadata.Pins.keyOf(name, follows), 0L) == latestVersion(name);
   }
 
   private long latestVersion(String name) {

@@ -107,6 +107,16 @@ public final class JobRun {
             });
   }
 
+  public CheckpointCoordinator checkpoints() {
+    return recovery.checkpoints();
+  }
+
+  /** Whether it takes outside updates, or has failed and would if it were resumed. */
+  public boolean canServe() {
+    return metadata.job().serves()
+        && metadata.ending.get().filter(ending -> ending.state() != JobState.FAILED).isEmpty();
+  }
+
   public JobMetadata metadata() {
     return metadata;
   }

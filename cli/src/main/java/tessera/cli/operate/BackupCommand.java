@@ -1,0 +1,88 @@
+package tessera.cli.operate;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tessera.api.BadInputException;
+import tessera.cli.command.Action;
+import tessera.client.Client;
+import tessera.core.backup.Backup;
+import tessera.core.backup.BackupDirectory;
+import tessera.protocol.Request.BackUp.Kind;
+
+/** {@code tessera backup}. */
+@Command(
+    name = "backup",
+    description = {
+      "Copies a serving job, while it serves, or a published table to a new directory.",
+      "The backup holds every update that was acknowledged before this command began."
+    },
+    customSynopsis = {
+      "tessera backup NAME --to URI --cluster DIR [--kind job|table] [--timeout SECONDS]",
+      "       tessera backup --verify URI"
+    },
+    footer = {
+      "%nExample:",
+      "  tessera backup frontier --to hdfs://nn/backups/frontier/monday --cluster prod"
+    })
+public final class BackupCommand implements Action {
+  @Parameters(paramLabel = "NAME", arity = "0..1", description = "The job or the table.")
+  String name = "";
+
+  @Option(
+      names = "--to",
+      paramLabel = "URI",
+      description = "A new or empty directory that the workers share, hdfs:// or s3://.")
+  String to = "";
+
+  @Option(names = "--cluster", paramLabel = "DIR", description = "The cluster's directory.")
+  @Nullable Path cluster;
+
+  @Option(
+      names = "--kind",
+      paramLabel = "job|table",
+      description = "Needed only if a job and a table have the same name.")
+  String kind = "";
+
+  @Option(
+      names = "--verify",
+      paramLabel = "URI",
+      description = "Instead reads a backup and compares it with its checksums. Needs no cluster.")
+  String verify = "";
+
+  @Mixin TransferOptions transfer = new TransferOptions();
+
+  @Override
+  public void perform() throws IOException {
+    if (!verify.isEmpty() && name.isEmpty() && to.isEmpty()) {
+      Backup backup = TransferOptions.directoryAt(verify).verify().backup();
+      System.err.printf(
+          "The backup of %s is intact: %s.%n",
+          backup.describe(), TransferOptions.megabytes(backup.bytes()));
+      return;
+    }
+    if (name.isEmpty() || to.isEmpty() || cluster == null || !verify.isEmpty()) {
+      throw new BadInputException("give NAME --to URI --cluster DIR, or only --verify URI");
+    }
+    Kind wanted =
+        switch (kind) {
+          case "" -> Kind.ANY;
+          case "job" -> Kind.JOB;
+          case "table" -> Kind.TABLE;
+          default -> throw new BadInputException("--kind takes job or table, not " + kind);
+        };
+    BackupDirectory directory = TransferOptions.directoryAt(to);
+    try (Client client = Client.connect(cluster)) {
+      Backup backup =
+          transfer.clientFor(directory, client).backUp(new SecureRandom().nextLong(), name, wanted);
+      System.err.printf(
+          "Backed up %s to %s: %s.%n",
+          backup.describe(), directory.location(), TransferOptions.megabytes(backup.bytes()));
+    }
+  }
+}

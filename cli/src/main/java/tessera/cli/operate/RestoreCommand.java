@@ -1,0 +1,139 @@
+package tessera.cli.operate;
+
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tessera.api.BadInputException;
+import tessera.cli.command.Action;
+import tessera.cli.command.ClusterOption;
+import tessera.cli.command.Numbers;
+import tessera.client.Client;
+import tessera.core.backup.Backup;
+import tessera.core.backup.BackupClient;
+import tessera.core.backup.BackupDirectory;
+import tessera.core.job.Arguments;
+import tessera.protocol.JobSpec;
+import tessera.frontier.Endpoint;
+import tessera.frontier.Frontier;
+import tessera.frontier.grpc.FrontierPort;
+import tessera.server.WorkerMemory;
+
+/** {@code tessera restore}. */
+@Command(
+    name = "restore",
+    description = {
+      "Starts a job, or publishes a table, from a backup. The cluster may be of any size.",
+      "Returns once the cluster has its own copies and no longer needs the backup."
+    },
+    sortOptions = false,
+    footer = {
+      "%nExamples:",
+      "  tessera restore ranks --from s3://backups/ranks/monday --cluster prod",
+      "  tessera restore frontier --from hdfs://nn/backups/frontier/monday --cluster new --port 7072"
+    })
+public final class RestoreCommand implements Action {
+  @Parameters(
+      index = "0",
+      paramLabel = "NAME",
+      description = "The name to give the job or table. It need not be the old one.")
+  String name;
+
+  @Parameters(
+      index = "1..*",
+      paramLabel = "FRONTIER OPTIONS",
+      description = "For a frontier: --port and the others of \"run frontier\", in place of all its old ones.")
+  List<String> arguments = new ArrayList<>();
+
+  @Option(names = "--from", required = true, paramLabel = "URI", description = "The backup.")
+  String from;
+
+  @Mixin ClusterOption cluster = new ClusterOption();
+
+  @Option(
+      names = "--overwrite",
+      description = "For a table: publishes it as a new version if the name is in use.")
+  boolean overwrite;
+
+  @Option(
+      names = "--min-workers",
+      paramLabel = "N",
+      converter = Numbers.Positive.class,
+      description = "For a job: waits until this many workers have joined.")
+  int minWorkers;
+
+  @Option(
+      names = "--checkpoints",
+      paramLabel = "URI",
+      description = "For a job: where its checkpoints go. By default, the workers' own disks.")
+  String checkpoints = "";
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      description = "For a job: its budget on each worker. By default, what it had.")
+  String memory = "";
+
+  @Mixin TransferOptions transfer = new TransferOptions();
+
+  /** Whatever {@code restore} does not know may be an option of a frontier. */
+  public static CommandLine parser() {
+    return new CommandLine(new RestoreCommand()).setUnmatchedOptionsArePositionalParams(true);
+  }
+
+  @Override
+  public void perform() throws IOException {
+    BackupDirectory directory = TransferOptions.directoryAt(from);
+    BackupDirectory.Stored stored = directory.open();
+    long id = new SecureRandom().nextLong();
+    try (Client client = cluster.connect()) {
+      BackupClient backups = transfer.clientFor(directory, client);
+      if (stored.backup().subject() instanceof Backup.Job job) {
+        JobSpec spec = job.spec();
+        boolean frontier = spec.jar().length == 0 && spec.code().equals(Frontier.CODE);
+        BackupClient.JobSettings settings = jobSettings(frontier);
+        Optional<Endpoint> endpoint =
+            frontier && FrontierPort.hasControllerHere(cluster.open())
+                ? Optional.of(
+                    Endpoint.from(
+                        arguments.isEmpty() ? new Arguments(spec.arguments(), spec.directory()) : new Arguments(arguments, settings.directory())))
+                : Optional.empty();
+        if (endpoint.isPresent()) {
+          FrontierPort.checkUsable(endpoint.get());
+        }
+        backups.restoreJob(id, name, stored, settings);
+        if (endpoint.isPresent()) {
+          FrontierPort.awaitOpen(endpoint.get());
+        }
+      } else if (minWorkers > 0 || !(checkpoints + memory).isEmpty() || !arguments.isEmpty()) {
+        throw new BadInputException(from + " holds a table, which takes none of a job's options");
+      } else {
+        backups.restoreTable(id, name, stored, overwrite);
+      }
+    }
+    System.err.printf("Restored %s as %s.%n", stored.backup().describe(), name);
+  }
+
+  private BackupClient.JobSettings jobSettings(boolean frontier) {
+    if (overwrite) {
+      throw new BadInputException("--overwrite is for tables; to replace a job, cancel it first");
+    }
+    // Other options could declare other tables, which the saved data would not fit.
+    if (!frontier && !arguments.isEmpty()) {
+      throw new BadInputException(
+          "unknown option " + arguments.getFirst() + ": only a frontier's own options can be changed");
+    }
+    return new BackupClient.JobSettings(
+        Math.max(1, minWorkers),
+        checkpoints.isEmpty() ? "" : TransferOptions.resolve(checkpoints),
+        memory.isEmpty() ? Optional.empty() : Optional.of(WorkerMemory.parseSize("--memory", memory)),
+        arguments.isEmpty() ? Optional.empty() : Optional.of(arguments),
+        TransferOptions.resolve("."));
+  }
+}

@@ -1,0 +1,50 @@
+package tessera.core.backup;
+
+import java.util.Map;
+import java.util.Optional;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.metadata.JobMetadata;
+import tessera.protocol.JobSpec;
+import tessera.protocol.TableInfo;
+
+/**
+ * All of a backup but its data files.
+ *
+ * @param data where each segment lies in the data files, with its checksum; empty for a job that
+ *     has saved nothing yet
+ */
+public record Backup(Subject subject, Optional<Manifest> data) {
+  /** What was backed up. */
+  public sealed interface Subject {}
+
+  /**
+   * A job that serves.
+   *
+   * @param spec with the number of partitions that the job has, if it has started
+   * @param fixedTables the published tables that it reads at one version; 0 if there was none
+   */
+  public record Job(
+      JobSpec spec, Optional<JobMetadata.Inputs> inputs, Map<String, Long> fixedTables)
+      implements Subject {}
+
+  /** A version of a published table, with the files that its job's program wrote. */
+  public record Table(TableInfo info, Map<String, byte[]> files) implements Subject {}
+
+  /** The size of the data files. */
+  public long bytes() {
+    return data.stream()
+        .flatMap(manifest -> manifest.checkpointFiles().stream())
+        .mapToLong(Manifest.CheckpointFile::bytes)
+        .sum();
+  }
+
+  /** For messages: "the job counters at round 12". */
+  public String describe() {
+    return switch (subject) {
+      case Job job ->
+          "the job %s at round %d".formatted(job.spec.name(), data.map(Manifest::round).orElse(0L));
+      case Table table ->
+          "version %d of the table %s".formatted(table.info.version(), table.info.name());
+    };
+  }
+}

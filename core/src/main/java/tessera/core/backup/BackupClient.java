@@ -1,0 +1,159 @@
+package tessera.core.backup;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import tessera.api.BadInputException;
+import tessera.core.checkpoint.CheckpointDirectory;
+import tessera.protocol.Failure;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Wire;
+
+/**
+ * The client's side of a backup or a restore. Methods block. Each takes a random id, by which
+ * repeated requests are recognised.
+ *
+ * <p>The client, not the leader, writes the manifest. So a deposed leader cannot complete or replace
+ * a backup, and the client has seen every data file in the store before it reports success.
+ */
+public final class BackupClient {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  /** The cluster and the passing of time, as a client sees them. */
+  public interface Session {
+    /** Asks the leader until it answers. Throws if it refuses. */
+    Reply ask(Request request);
+
+    void sleep(Duration delay);
+
+    default void progress(Reply.Transferring progress) {}
+  }
+
+  /**
+   * How a restored job differs from the one that was backed up.
+   *
+   * @param checkpoints where its checkpoints go; empty for the workers' disks
+   * @param memoryBytes replaces its memory budget
+   * @param arguments replace its options, which must declare the same tables and no input files
+   * @param directory what relative paths among new arguments start from
+   */
+  public record JobSettings(
+      int minWorkers,
+      String checkpoints,
+      Optional<Long> memoryBytes,
+      Optional<List<String>> arguments,
+ String directory) {}
+
+  private final BackupDirectory directory;
+  private final Session session;
+  private final long timeoutPolls;
+
+  /** The timeout is how long a problem may last, with no progress, before the command fails. */
+  public BackupClient(BackupDirectory directory, Session session, Duration timeout) {
+    this.directory = directory;
+    this.session = session;
+    timeoutPolls = timeout.dividedBy(POLL_INTERVAL);
+  }
+
+  /** Returns once the backup is complete and durable. */
+  public Backup backUp(long id, String name, Request.BackUp.Kind kind) throws IOException {
+    directory.claim(id);
+    Backup backup;
+    try {
+      Reply reply = await(id, new Request.BackUp(id, name, kind, directory.dataLocation(id)));
+      backup = Wire.decode(Backup.class, ((Reply.BackedUp) reply).backup());
+    } catch (RuntimeException e) {
+      try {
+        directory.files().delete(directory.dataLocation(id));
+      } catch (IOException alsoFailed) {
+        e.addSuppressed(alsoFailed);
+      }
+      throw e;
+    }
+    for (long attempt = 0; ; attempt++) {
+      try {
+        directory.commit(new BackupDirectory.Stored(id, backup));
+        return backup;
+      } catch (IOException e) {
+        if (attempt >= timeoutPolls) {
+          throw e;
+        }
+        session.sleep(POLL_INTERVAL);
+      }
+    }
+  }
+
+  /** Returns once the table is published under the name. */
+  public void restoreTable(long id, String name, BackupDirectory.Stored stored, boolean overwrite) {
+    if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,99}")) {
+      throw new BadInputException(
+          "a table's name takes letters, digits, dots, dashes and underscores, not \""
+              + name
+              + "\"");
+    }
+    restore(id, name, stored.id(), stored.backup(), overwrite);
+  }
+
+  /** Returns once the job is recorded with its checkpoint. It then outlives this client. */
+  public void restoreJob(long id, String name, BackupDirectory.Stored stored, JobSettings settings)
+      throws IOException {
+    Backup.Job job = (Backup.Job) stored.backup().subject();
+    JobSpec old = job.spec();
+    JobSpec spec =
+        new JobSpec(
+            name,
+            id,
+            old.code(),
+            old.jar(),
+            settings.arguments.orElse(old.arguments()),
+            settings.arguments.isPresent() ? settings.directory : old.directory(),
+            settings.minWorkers,
+            old.checkpointEvery(),
+            settings.checkpoints,
+            old.partitions(),
+            settings.memoryBytes.orElse(old.memoryBytes()));
+    Optional<CheckpointDirectory> shared = CheckpointDirectory.shared(directory.files(), spec);
+    if (shared.isPresent()) {
+      directory.files().makeDirectory(shared.get().location());
+    }
+    Backup.Job changed =
+        new Backup.Job(
+            spec, job.inputs().filter(_ -> settings.arguments.isEmpty()), job.fixedTables());
+    restore(id, name, stored.id(), new Backup(changed, stored.backup().data()), false);
+  }
+
+  private void restore(long id, String name, long dataId, Backup backup, boolean overwrite) {
+    byte[] encoded = Wire.encode(Backup.class, backup);
+    await(id, new Request.Restore(id, name, directory.dataLocation(dataId), encoded, overwrite));
+  }
+
+  /** A new leader knows nothing of a transfer, so the request that starts it is sent again. */
+  private Reply await(long id, Request start) {
+    long copiedBytes = 0;
+    long stalledPolls = 0;
+    Reply reply = session.ask(start);
+    while (true) {
+      if (reply instanceof Reply.UnknownTransfer) {
+        reply = session.ask(start);
+      } else if (reply instanceof Reply.Transferring progress) {
+        session.progress(progress);
+        boolean stalled = !progress.problem().isEmpty() && progress.copiedBytes() <= copiedBytes;
+        stalledPolls = stalled ? stalledPolls + 1 : 0;
+        copiedBytes = progress.copiedBytes();
+        if (stalledPolls > timeoutPolls) {
+          throw new Failure.Expected(
+              "gave up after %d s without progress: %s"
+                  .formatted(
+                      POLL_INTERVAL.multipliedBy(timeoutPolls).toSeconds(), progress.problem()));
+        }
+        session.sleep(POLL_INTERVAL);
+        reply = session.ask(new Request.PollTransfer(id));
+      } else {
+        return reply;
+      }
+    }
+  }
+}

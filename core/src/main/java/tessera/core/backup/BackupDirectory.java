@@ -1,0 +1,178 @@
+package tessera.core.backup;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
+import tessera.api.BadInputException;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.metadata.Term;
+import tessera.core.spi.FileStore;
+import tessera.protocol.Wire;
+import tessera.protocol.WireException;
+
+/**
+ * A backup in a file store. Methods block, and throw {@link BadInputException} if it is unusable.
+ *
+ * <pre>
+ * data-ID/FILE   segments end to end; ID is random, so two commands never share a directory
+ * _MANIFEST      written last: a signature, the format number, ID, the {@link Backup}, a CRC-32C
+ * </pre>
+ */
+public record BackupDirectory(FileStore files, String location) {
+  private static final String MANIFEST = "_MANIFEST";
+  private static final byte[] SIGNATURE = "Tessera backup\n".getBytes(US_ASCII);
+  private static final int HEADER_BYTES = SIGNATURE.length + Integer.BYTES;
+  private static final int MAX_MANIFEST_BYTES = 256 << 20;
+
+  /** A backup, and the id that names its data directory. */
+  public record Stored(long id, Backup backup) {}
+
+  public String dataLocation(long id) {
+    return location + "/data-" + Long.toHexString(id);
+  }
+
+  /**
+   * Makes the data directory. A command makes its own before it looks for others, so of two that
+   * start together at most one goes on.
+   */
+  void claim(long id) throws IOException {
+    if (files.describe(location).filter(entry -> !entry.directory()).isPresent()
+        || !files.list(location).isEmpty()) {
+      throw occupied();
+    }
+    files.makeDirectory(dataLocation(id));
+    // An object store shows a directory only once it has a file.
+    write(dataLocation(id) + "/_STARTED", new byte[0]);
+    if (files.list(location).size() > 1) {
+      files.delete(dataLocation(id));
+      throw occupied();
+    }
+  }
+
+  private BadInputException occupied() {
+    return new BadInputException(
+        location + " is not empty, and a backup replaces nothing; choose a new directory");
+  }
+
+  /** Completes the backup. It may be repeated. */
+  void commit(Stored stored) throws IOException {
+    checkSizes(stored);
+    Set<String> needed =
+        dataFiles(stored).stream().map(file -> file.name().fileName()).collect(Collectors.toSet());
+    for (FileStore.Entry entry : files.list(dataLocation(stored.id))) {
+      if (!needed.contains(entry.name())) {
+        files.delete(entry.location());
+      }
+    }
+    byte[] body = Wire.encode(Stored.class, stored);
+    ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + body.length + Integer.BYTES);
+    bytes.put(SIGNATURE).putInt(Term.FORMAT).put(body);
+    bytes.putInt(checksum(bytes.array(), bytes.position()));
+    write(location + "/" + MANIFEST, bytes.array());
+  }
+
+  /** Reads the manifest, and checks that every data file is there and has the right size. */
+  public Stored open() throws IOException {
+    byte[] bytes = readManifest();
+    int end = bytes.length - Integer.BYTES;
+    if (end < HEADER_BYTES
+        || !Arrays.equals(bytes, 0, SIGNATURE.length, SIGNATURE, 0, SIGNATURE.length)
+        || ByteBuffer.wrap(bytes).getInt(end) != checksum(bytes, end)) {
+      throw damaged(MANIFEST + " fails its checksum");
+    }
+    int format = ByteBuffer.wrap(bytes).getInt(SIGNATURE.length);
+    if (format != Term.FORMAT) {
+      throw new BadInputException(
+          "the backup in %s is in format %d, and this release reads %d; restore it with the release that made it"
+              .formatted(location, format, Term.FORMAT));
+    }
+    try {
+      Stored stored = Wire.decode(Stored.class, Arrays.copyOfRange(bytes, HEADER_BYTES, end));
+      checkSizes(stored);
+      return stored;
+    } catch (WireException e) {
+      throw damaged(MANIFEST + " cannot be decoded: " + e.getMessage());
+    }
+  }
+
+  /** As {@link #open}, and also reads all the data and compares it with its checksums. */
+  public Stored verify() throws IOException {
+    Stored stored = open();
+    var segments = stored.backup.data().orElse(Manifest.EMPTY).segmentsByCheckpointFile();
+    byte[] buffer = new byte[1 << 20];
+    for (Manifest.CheckpointFile file : dataFiles(stored)) {
+      String path = dataLocation(stored.id) + "/" + file.name().fileName();
+      try (FileStore.Reader reader = files.open(path)) {
+        for (Manifest.Segment segment : segments.getOrDefault(file.name(), List.of())) {
+          if (!segment.isIntactIn(reader, buffer)) {
+            throw damaged(path + " fails its checksum");
+          }
+        }
+      }
+    }
+    return stored;
+  }
+
+  private byte[] readManifest() throws IOException {
+    Optional<FileStore.Entry> entry = files.describe(location + "/" + MANIFEST);
+    if (entry.isEmpty()) {
+      boolean begun = files.list(location).stream().anyMatch(at -> at.name().startsWith("data-"));
+      throw new BadInputException(
+          begun
+              ? "the backup in %s is incomplete: it has no %s, which is written last"
+                  .formatted(location, MANIFEST)
+              : "there is no backup in " + location);
+    }
+    if (entry.get().directory() || entry.get().bytes() > MAX_MANIFEST_BYTES) {
+      throw damaged(MANIFEST + " is not a manifest");
+    }
+    byte[] bytes = new byte[(int) entry.get().bytes()];
+    try (FileStore.Reader reader = files.open(entry.get().location())) {
+      return Arrays.copyOf(bytes, reader.read(0, bytes, 0, bytes.length));
+    }
+  }
+
+  private void checkSizes(Stored stored) throws IOException {
+    Map<String, Long> sizes = new HashMap<>();
+    files.list(dataLocation(stored.id)).forEach(entry -> sizes.put(entry.name(), entry.bytes()));
+    for (Manifest.CheckpointFile file : dataFiles(stored)) {
+      String path = dataLocation(stored.id) + "/" + file.name().fileName();
+      Long size = sizes.get(file.name().fileName());
+      if (size == null) {
+        throw damaged(path + " is missing");
+      } else if (size != file.bytes()) {
+        throw damaged("%s has %d bytes instead of %d".formatted(path, size, file.bytes()));
+      }
+    }
+  }
+
+  private static List<Manifest.CheckpointFile> dataFiles(Stored stored) {
+    return stored.backup.data().map(Manifest::checkpointFiles).orElse(List.of());
+  }
+
+  private BadInputException damaged(String how) {
+    return new BadInputException("the backup in " + location + " is damaged: " + how);
+  }
+
+  private void write(String path, byte[] content) throws IOException {
+    try (FileStore.Writer file = files.create(path)) {
+      file.write(content);
+      file.commit();
+    }
+  }
+
+  private static int checksum(byte[] bytes, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, 0, length);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,407 @@
+package tessera.core.coordinator;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.backup.Backup;
+import tessera.core.checkpoint.CheckpointDirectory;
+import tessera.core.checkpoint.Manifest;
+import tessera.core.checkpoint.Replicator.Place;
+import tessera.core.coordinator.assignment.Assignment;
+import tessera.core.coordinator.checkpoint.CopyScheduler;
+import tessera.core.coordinator.job.JobRun;
+import tessera.core.coordinator.job.LeaderContext;
+import tessera.core.driver.program.History;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Term;
+import tessera.core.task.Ticks;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.TableInfo;
+import tessera.protocol.Wire;
+import tessera.protocol.WireException;
+
+/**
+ * The leader's side of backups and restores, which are both called transfers. Lives on the loop.
+ *
+ * <pre>
+ * backup:   confirming leadership --> copying the recorded state out --> the client has the manifest
+ *                                       ^--a file is unreadable: take the latest state--'
+ * restore:  copying into a staged dataset --all copies durable--> recording --> done
+ *                  `--the name is taken, or the backup is damaged--> refused
+ * </pre>
+ *
+ * <p>Nothing is recorded but the one write that adds a restored job or table. A new leader therefore
+ * knows no transfers, and their clients start them again. One whose client stops polling is dropped.
+ *
+ * <p>An update is acknowledged only once a checkpoint that holds it is recorded. So the recorded
+ * checkpoint holds all that were acknowledged before a backup began, provided that this controller
+ * still led after it began. A write to the metadata store proves that.
+ */
+final class Backups {
+  private static final Logger LOG = LoggerFactory.getLogger(Backups.class);
+  private static final int MAX_OPEN_TRANSFERS = 16;
+  private static final int IDLE_TICKS = 60 * Ticks.PER_SECOND;
+
+  private final LeaderContext cluster;
+  private final Jobs jobs;
+  private final Submissions submissions;
+  private final Map<Long, Transfer> transfers = new LinkedHashMap<>();
+
+  Backups(LeaderContext cluster, Jobs jobs, Submissions submissions) {
+    this.cluster = cluster;
+    this.jobs = jobs;
+    this.submissions = submissions;
+  }
+
+  void answer(Request.OfBackups request, Consumer<Reply> client) {
+    boolean starts =
+        !transfers.containsKey(request.id()) && !(request instanceof Request.PollTransfer);
+    if (starts && open().count() >= MAX_OPEN_TRANSFERS) {
+      client.accept(new Reply.Busy());
+      return;
+    }
+    if (starts && request instanceof Request.BackUp backUp) {
+      Export export = new Export(backUp);
+      transfers.put(request.id(), export);
+      cluster.term().confirm(export::takeLatestState);
+    } else if (starts && request instanceof Request.Restore restore) {
+      try {
+        transfers.put(request.id(), new Import(restore));
+      } catch (WireException e) {
+        client.accept(Reply.badInput("the backup's manifest is malformed: " + e.getMessage()));
+        return;
+      }
+    }
+    Transfer transfer = transfers.get(request.id());
+    if (transfer == null) {
+      client.accept(new Reply.UnknownTransfer());
+      return;
+    }
+    transfer.polledTick = cluster.failureDetector().now();
+    // Only a poll can finish a transfer, so a late copy of its first request changes nothing.
+    if (request instanceof Request.PollTransfer && transfer.isCopying()) {
+      transfer.advance();
+    }
+    client.accept(transfer.outcome.orElseGet(transfer::progress));
+  }
+
+  void tick() {
+    for (Map.Entry<Long, Transfer> each : List.copyOf(transfers.entrySet())) {
+      Transfer transfer = each.getValue();
+      if (!transfer.writing && cluster.failureDetector().now() - transfer.polledTick > IDLE_TICKS) {
+        transfer.release();
+        transfers.remove(each.getKey());
+      } else if (transfer.isCopying()) {
+        transfer.copies.tick();
+      }
+    }
+  }
+
+  Stream<Message.ReplicaTask> tasksFor(Member worker) {
+    return open().flatMap(transfer -> transfer.copies.tasksFor(worker));
+  }
+
+  void received(Member worker, Message.ReplicaReport report) {
+    open().forEach(transfer -> transfer.copies.received(worker, report));
+  }
+
+  /** Whether a restore has chosen its workers and is not yet listed, so that drains must wait. */
+  boolean isRecordingRestore() {
+    return open().anyMatch(transfer -> transfer instanceof Import && transfer.writing);
+  }
+
+  private Stream<Transfer> open() {
+    return transfers.values().stream().filter(transfer -> transfer.outcome.isEmpty());
+  }
+
+  private static Place placeOf(long dataset, JobSpec spec) {
+    return new Place(dataset, CheckpointDirectory.sharedLocation(spec).orElse(""));
+  }
+
+  private abstract class Transfer {
+    final CopyScheduler copies =
+        new CopyScheduler(
+            cluster.failureDetector(),
+            cluster.exclusions(),
+            cluster.term()::nextStamp,
+            Math.max(64, cluster.shuffleSettings().inFlightBytes()));
+    Optional<Reply> outcome = Optional.empty();
+    long polledTick;
+
+    /** Whether it waits for the metadata store, or for the admission of a job. */
+    boolean writing;
+
+    /** Finishes the transfer if it can be finished. */
+    abstract void advance();
+
+    /** Lets workers remove the files that were kept for it. May be repeated. */
+    abstract void release();
+
+    boolean isCopying() {
+      return outcome.isEmpty() && !writing;
+    }
+
+    String problem() {
+      return copies.problem();
+    }
+
+    Reply progress() {
+      return new Reply.Transferring(
+          copies.copiedBytes(), copies.totalBytes(), writing ? "" : problem());
+    }
+
+    void finish(Reply reply) {
+      writing = false;
+      outcome = Optional.of(reply);
+      release();
+    }
+  }
+
+  private final class Export extends Transfer {
+    private final Request.BackUp request;
+    private Optional<Backup> state = Optional.empty();
+    private Runnable unpin = () -> {};
+
+    Export(Request.BackUp request) {
+      this.request = request;
+      writing = true;
+    }
+
+    void takeLatestState() {
+      writing = false;
+      release();
+      String name = request.name();
+      Optional<JobRun> job =
+          jobs.named(name)
+              .filter(each -> request.kind() != Request.BackUp.Kind.TABLE && each.canServe());
+      Optional<TableInfo> table =
+          cluster.catalog().latest(name).filter(_ -> request.kind() != Request.BackUp.Kind.JOB);
+      if (job.isPresent() && table.isPresent()) {
+        finish(Reply.badInput(name + " is both a job and a table; add --kind job or --kind table"));
+      } else if (job.isPresent()) {
+        takeJob(job.get());
+      } else if (table.isPresent()) {
+        long version = table.get().version();
+        Backup backup = cluster.catalog().backupOf(version);
+        unpin = cluster.catalog().pin(version);
+        start(backup, new Place(backup.data().orElseThrow().id(), ""));
+      } else {
+        String what =
+            switch (request.kind()) {
+              case ANY -> "serving job or published table";
+              case JOB -> "serving job";
+              case TABLE -> "published table";
+            };
+        finish(
+            Reply.badInput(
+                "there is no %s named %s; \"status\" and \"table list\" list them"
+                    .formatted(what, name)));
+      }
+    }
+
+    private void takeJob(JobRun job) {
+      JobMetadata metadata = job.metadata();
+      Optional<Manifest> checkpoint = job.checkpoints().recorded();
+      if (checkpoint.filter(each -> History.decode(each.history()).hasParts()).isPresent()) {
+        finish(Reply.badInput(job.name() + " has begun its output, which a backup cannot hold"));
+        return;
+      }
+      JobSpec spec = metadata.spec();
+      int partitions =
+          metadata.owners.get().map(owners -> owners.owners().length).orElse(spec.partitions());
+      Map<String, Long> fixedTables = metadata.pins.get().map(JobMetadata.Pins::fixed).orElse(Map.of());
+      unpin = job.checkpoints().pinRecorded();
+      Backup.Job subject =
+          new Backup.Job(spec.withPartitions(partitions), metadata.inputs.get(), fixedTables);
+      start(new Backup(subject, checkpoint), placeOf(metadata.id, spec));
+    }
+
+    /** A table's shard is one file, so only a job's files are merged. */
+    private void start(Backup backup, Place source) {
+      state = Optional.of(backup);
+      copies.copy(
+          backup.data().orElse(Manifest.EMPTY),
+          source,
+          new Place(0, request.location()),
+          backup.subject() instanceof Backup.Job);
+    }
+
+    @Override
+    void advance() {
+      Backup source = state.orElseThrow();
+      Optional<Manifest> copied = copies.result(0);
+      if (copied.isPresent()) {
+        LOG.info("copied {} to {}", source.describe(), request.location());
+        Backup backup = new Backup(source.subject(), copied.filter(_ -> source.data().isPresent()));
+        finish(new Reply.BackedUp(Wire.encode(Backup.class, backup)));
+      } else if (copies.unreadableSource().isPresent()) {
+        // Its holders have gone or been replaced. The latest state has been repaired since.
+        takeLatestState();
+      }
+    }
+
+    @Override
+    void release() {
+      unpin.run();
+      unpin = () -> {};
+    }
+  }
+
+  private final class Import extends Transfer {
+    private final Request.Restore request;
+    private final Backup backup;
+
+    /** It becomes the job's id, or the table's dataset. */
+    private final long dataset;
+
+    Import(Request.Restore request) {
+      this.request = request;
+      backup = Wire.decode(Backup.class, request.backup());
+      dataset = cluster.catalog().stage();
+      Place destination =
+          backup.subject() instanceof Backup.Job job
+              ? placeOf(dataset, job.spec())
+              : new Place(dataset, "");
+      copies.copy(
+          backup.data().orElse(Manifest.EMPTY),
+          new Place(0, request.location()),
+          destination,
+          false);
+    }
+
+    @Override
+    void advance() {
+      Optional<Reply> early =
+          switch (backup.subject()) {
+            case Backup.Job job -> checkJob(job);
+            case Backup.Table _ -> checkTable();
+          };
+      // A dead worker's copies must not be counted, even between two ticks.
+      copies.tick();
+      if (early.isPresent()) {
+        finish(early.get());
+      } else if (copies.unreadableSource().isPresent()) {
+        finish(
+            Reply.badInput(
+                "the backup is damaged, or the workers cannot see it: " + copies.unreadableSource().get()));
+      } else if (lackOfWorkers().isEmpty()) {
+        switch (backup.subject()) {
+          case Backup.Job job ->
+              copies.result(cluster.term().nextStamp()).ifPresent(saved -> recordJob(job, saved));
+          case Backup.Table table ->
+              copies.result(dataset).ifPresent(saved -> recordTable(table, saved));
+        }
+      }
+    }
+
+    /** The reply, if the restore is done already or cannot be done. */
+    private Optional<Reply> checkJob(Backup.Job job) {
+      return submissions
+          .checkName(job.spec())
+          .or(
+              () ->
+                  job.fixedTables().entrySet().stream()
+                      .filter(each -> each.getValue() > 0 && latestVersion(each.getKey()) == 0)
+                      .map(Map.Entry::getKey)
+                      .sorted()
+                      .findFirst()
+                      .map(
+                          table ->
+                              Reply.badInput(
+                                  "the job reads the published table %s; restore that first"
+                                      .formatted(table))));
+    }
+
+    private Optional<Reply> checkTable() {
+      String name = request.name();
+      if (cluster.catalog().latest(name).filter(each -> each.job().equals(origin())).isPresent()) {
+        return Optional.of(new Reply.Accepted());
+      }
+      return cluster.catalog().isTaken(name) && !request.overwrite()
+          ? Optional.of(
+              Reply.badInput(
+                  "there is a published table named %s already; add --overwrite, or choose another name"
+                      .formatted(name)))
+          : Optional.empty();
+    }
+
+    /** Stands where a table names its job, so that a later leader recognises this restore. */
+    private String origin() {
+      return "restore-" + Long.toHexString(request.id());
+    }
+
+    private long latestVersion(String table) {
+      return cluster.catalog().latest(table).map(TableInfo::version).orElse(0L);
+    }
+
+    private Optional<String> lackOfWorkers() {
+      int needed = backup.subject() instanceof Backup.Job job ? job.spec().minWorkers() : 1;
+      int present = cluster.exclusions().eligible().size();
+      return present >= Math.max(1, needed)
+          ? Optional.empty()
+          : Optional.of("waiting for workers: it needs " + needed + " and has " + present);
+    }
+
+    @Override
+    String problem() {
+      return lackOfWorkers().orElseGet(copies::problem);
+    }
+
+    private void recordJob(Backup.Job job, Manifest checkpoint) {
+      JobMetadata.Owners owners =
+          Assignment.first(cluster.exclusions().eligible(), job.spec().partitions());
+      writing = true;
+      submissions.restore(
+          job.spec(),
+          dataset,
+          (metadata, changes) -> {
+            if (backup.data().isPresent()) {
+              metadata.owners.set(owners, changes);
+              metadata.checkpoint.set(checkpoint, changes);
+              restoreInputs(job, metadata, changes);
+            }
+          },
+          reply -> {
+            writing = false;
+            if (!(reply instanceof Reply.Busy)) {
+              finish(reply);
+            }
+          });
+    }
+
+    private void restoreInputs(Backup.Job job, JobMetadata metadata, Term.Changes changes) {
+      long epoch = cluster.term().nextStamp();
+      job.inputs()
+          .ifPresent(old -> metadata.inputs.set(new JobMetadata.Inputs(epoch, old.loaded()), changes));
+      Map<String, Long> versions = new TreeMap<>();
+      job.fixedTables()
+          .forEach((table, old) -> versions.put(table, old > 0 ? latestVersion(table) : 0));
+      metadata.pins.set(new JobMetadata.Pins(versions), changes);
+    }
+
+    private void recordTable(Backup.Table table, Manifest manifest) {
+      writing = true;
+      Term.Changes changes = new Term.Changes();
+      List<Runnable> afterWrite = new ArrayList<>();
+      cluster.catalog().restore(request.name(), origin(), table, manifest, changes, afterWrite);
+      afterWrite.add(() -> finish(new Reply.Accepted()));
+      cluster.term().write(changes, () -> afterWrite.forEach(Runnable::run));
+    }
+
+    @Override
+    void release() {
+      cluster.catalog().abandon(dataset);
+    }
+  }
+}
