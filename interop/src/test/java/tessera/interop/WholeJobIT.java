@@ -69,6 +69,21 @@ class WholeJobIT {
     assertThat(events()).containsPattern("\"event\":\"recovery\",\"from_round\":[1-9]");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"HDFS", "S3"})
+  void aServingJobIsRestoredFromABackupInTheStore(Store store) {
+    String backup = store.freshLocation();
+    String original = "counters-" + store;
+    Machine.run(tessera("run", "counters", "--name", original, "--detach", "--cluster", cluster));
+    Machine.run(tessera("table", "update", original, "counts", 1, 42, "--cluster", cluster));
+    Machine.run(tessera("backup", original, "--to", backup, "--cluster", cluster));
+    Machine.run(tessera("cancel", original, "--cluster", cluster));
+    Machine.run(tessera("restore", original, "--from", backup, "--cluster", cluster));
+    assertThat(Machine.run(tessera("table", "get", original, "counts", 1, "--cluster", cluster)))
+        .contains("42");
+    Machine.run(tessera("cancel", original, "--cluster", cluster));
+  }
+
   @Test
   void aSilentDataNodeChangesNoRank() throws Exception {
     String home = Store.HDFS.freshDirectory();

@@ -80,6 +80,19 @@ class SimulationTest {
   }
 
   @Test
+  void backupsRestoreExactlyWhateverFails() {
+    Seeds seeds = Seeds.run(Simulation.FIRST_BACKUP_SEED, Simulation.FIRST_BACKUP_SEED + 149, 5);
+
+    assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
+    assertThat(seeds.reached())
+        .containsKeys(
+            "event: recovery",
+            "a backup was restored and read during faults",
+            "backups restored on another cluster",
+            "a damaged backup was refused");
+  }
+
+  @Test
   void repairPassesOverAWorkerThatCannotReachTheOnlyCopy() {
     assertThat(Simulation.run(Simulation.FIRST_PUBLISHING_SEED + 848).failure()).isEmpty();
   }

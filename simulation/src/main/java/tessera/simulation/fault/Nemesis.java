@@ -117,7 +117,8 @@ public final class Nemesis implements Observer {
 
   private void count(Moment moment, Machine machine) {
     if (moment == awaited && faultsLeft > 0 && --countdown == 0) {
-      Machine victim = random.oneIn(2) ? machine : random.among(cluster.machines());
+      // An operator's machine runs tasks too, but is no part of the cluster.
+      Machine victim = random.oneIn(2) && cluster.machines().contains(machine) ? machine : random.among(cluster.machines());
       world.eventQueue().after(random.span(MICROSECOND, 10 * MILLISECOND), () -> inject(victim));
     }
   }

@@ -1,5 +1,6 @@
 package tessera.simulation.workload;
 
+import tessera.core.checkpoint.Manifest;
 import static tessera.simulation.world.EventQueue.MILLISECOND;
 import static tessera.simulation.world.EventQueue.SECOND;
 
@@ -220,7 +221,14 @@ public final class BackupOperator {
 
     /** Changes one byte of one file, or cuts it short, or removes it. */
     void checkRefusalOfDamage(String location) throws IOException {
-      String file = random.among(here.shared().filesUnder(location));
+      // A worker that was given up may have added a file that is no part of the backup.
+      BackupDirectory directory = new BackupDirectory(process.files(), location);
+      BackupDirectory.Stored stored = directory.verify();
+      List<String> files = new ArrayList<>(List.of(location + "/_MANIFEST"));
+      for (var each : stored.backup().data().orElse(Manifest.EMPTY).checkpointFiles()) {
+        files.add(directory.dataLocation(stored.id()) + "/" + each.name().fileName());
+      }
+      String file = random.among(files);
       byte[] bytes = here.shared().read(file).orElseThrow();
       int at = random.below(bytes.length);
       bytes[at] ^= 1;

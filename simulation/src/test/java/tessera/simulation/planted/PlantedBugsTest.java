@@ -129,6 +129,20 @@ class PlantedBugsTest {
               "LatestIsNeverStale",
               Simulation.FIRST_PUBLISHING_SEED),
           new PlantedBug(
+              "a backup that overlooks the checkpoint of a job that is not running",
+              "core/coordinator/Backups",
+              "job.checkpoints().recorded()",
+              "job.checkpoints().recorded().filter(_ -> job.state().name().equals(\"RUNNING\"))",
+              "BackupsAreExact",
+              Simulation.FIRST_BACKUP_SEED),
+          new PlantedBug(
+              "a restore recorded after its first copy",
+              "core/coordinator/checkpoint/CopyScheduler",
+              "file -> file.durable.size() < copies",
+              "file -> file.durable.size() < Math.min(copies, 1)",
+              "SavedMeansDurable",
+              Simulation.FIRST_BACKUP_SEED),
+          new PlantedBug(
               "no repair of published tables",
               "core/coordinator/catalog/Catalog",
               "version.rereplication().tick();",

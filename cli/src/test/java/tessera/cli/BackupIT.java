@@ -1,0 +1,93 @@
+package tessera.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.api.Row;
+import tessera.client.Client;
+import tessera.client.TableClient;
+
+/** Backups of a user's serving job and of a published table, restored on a smaller cluster. */
+class BackupIT {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path work;
+
+  @Test
+  void whatWasAcknowledgedIsRestoredOnceOnAnotherCluster() throws Exception {
+    Path job = work.resolve("backups/visits");
+    Path table = work.resolve("backups/ranks");
+    int before = 2000;
+    int sent = before;
+    List<String> top;
+    try (var old = TestCluster.withUserJar(Files.createDirectory(work.resolve("old")), 3, 1)) {
+      old.start("run", "--jar", "user.jar", "org.example.Visits", "--detach").succeeds();
+      old.start("run", "pagerank", "--input", "generated:web?links=20K&seed=7", "--publish", "ranks")
+          .succeeds();
+      top = topRanks(old);
+      TableClient visits = old.client().table("visits", "visits");
+      send(visits, 0, before);
+
+      Command backup = old.start("backup", "visits", "--to", job);
+      TestCluster.kill(old.worker("worker-1").pid());
+      var finished = CompletableFuture.runAsync(backup::succeeds);
+      while (!finished.isDone()) {
+        send(visits, sent, ++sent);
+      }
+      finished.join();
+      old.start("backup", "ranks", "--to", table).succeeds();
+      assertThat(old.start("backup", "ranks", "--to", job).exitsWith(2).err()).contains("not empty");
+    }
+
+    try (var fresh = new TestCluster(Files.createDirectory(work.resolve("new")), 1, 1)) {
+      fresh.start("restore", "visits", "--from", job).succeeds();
+      TableClient visits = fresh.client().table("visits", "visits");
+      assertThat(total(visits)).isBetween((long) before, (long) sent);
+      send(visits, 0, sent);
+      assertThat(total(visits)).isEqualTo(sent);
+
+      fresh.start("restore", "ranks", "--from", table).succeeds();
+      assertThat(topRanks(fresh)).isEqualTo(top);
+      assertThat(fresh.start("restore", "ranks", "--from", table).exitsWith(2).err())
+          .contains("--overwrite");
+
+      try (Stream<Path> files = Files.walk(table)) {
+        Path data =
+            files.filter(Files::isRegularFile).filter(at -> !at.endsWith("_MANIFEST")).findAny().orElseThrow();
+        byte[] bytes = Files.readAllBytes(data);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(data, bytes);
+        assertThat(Command.start(work, "backup", "--verify", table).exitsWith(2).err())
+            .contains(data + " fails its checksum");
+      }
+    }
+  }
+
+  /** Update i adds 1 to one of ten keys, under an id of its own. */
+  private static void send(TableClient table, int from, int to) {
+    List<CompletableFuture<Void>> updates = new ArrayList<>();
+    for (int i = from; i < to; i++) {
+      updates.add(table.update(i % 10, 1, "update-" + i));
+    }
+    updates.forEach(Client::await);
+  }
+
+  private static long total(TableClient table) {
+    long total = 0;
+    for (int key = 0; key < 10; key++) {
+      total += Client.await(table.get(key)).orElse(0);
+    }
+    return total;
+  }
+
+  private static List<String> topRanks(TestCluster cluster) {
+    return cluster.client().published("ranks").top(2000).stream().map(Row::toString).toList();
+  }
+}
