@@ -1,7 +1,5 @@
 package tessera.cli;
 
-import tessera.cli.operate.RestoreCommand;
-import tessera.cli.operate.BackupCommand;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -12,9 +10,11 @@ import tessera.cli.cluster.ClusterCommand;
 import tessera.cli.cluster.ControllerCommand;
 import tessera.cli.cluster.WorkerCommand;
 import tessera.cli.generate.GenerateCommand;
+import tessera.cli.operate.BackupCommand;
 import tessera.cli.operate.CancelCommand;
 import tessera.cli.operate.DrainCommand;
 import tessera.cli.operate.LogsCommand;
+import tessera.cli.operate.RestoreCommand;
 import tessera.cli.operate.StatusCommand;
 import tessera.cli.operate.TableCommand;
 import tessera.cli.plan.PlanCommand;

@@ -29,7 +29,8 @@ class BackupIT {
     List<String> top;
     try (var old = TestCluster.withUserJar(Files.createDirectory(work.resolve("old")), 3, 1)) {
       old.start("run", "--jar", "user.jar", "org.example.Visits", "--detach").succeeds();
-      old.start("run", "pagerank", "--input", "generated:web?links=20K&seed=7", "--publish", "ranks")
+      old.start(
+              "run", "pagerank", "--input", "generated:web?links=20K&seed=7", "--publish", "ranks")
           .succeeds();
       top = topRanks(old);
       TableClient visits = old.client().table("visits", "visits");
@@ -43,7 +44,8 @@ class BackupIT {
       }
       finished.join();
       old.start("backup", "ranks", "--to", table).succeeds();
-      assertThat(old.start("backup", "ranks", "--to", job).exitsWith(2).err()).contains("not empty");
+      assertThat(old.start("backup", "ranks", "--to", job).exitsWith(2).err())
+          .contains("not empty");
     }
 
     try (var fresh = new TestCluster(Files.createDirectory(work.resolve("new")), 1, 1)) {
@@ -60,7 +62,11 @@ class BackupIT {
 
       try (Stream<Path> files = Files.walk(table)) {
         Path data =
-            files.filter(Files::isRegularFile).filter(at -> !at.endsWith("_MANIFEST")).findAny().orElseThrow();
+            files
+                .filter(Files::isRegularFile)
+                .filter(at -> !at.endsWith("_MANIFEST"))
+                .findAny()
+                .orElseThrow();
         byte[] bytes = Files.readAllBytes(data);
         bytes[bytes.length / 2] ^= 1;
         Files.write(data, bytes);

@@ -76,7 +76,18 @@ public record JobSpec(
   }
 
   public JobSpec withPartitions(int count) {
-    return new JobSpec(name, submission, code, jar, arguments, directory, minWorkers, checkpointEvery, checkpoints, count, memoryBytes);
+    return new JobSpec(
+        name,
+        submission,
+        code,
+        jar,
+        arguments,
+        directory,
+        minWorkers,
+        checkpointEvery,
+        checkpoints,
+        count,
+        memoryBytes);
   }
 
   public JobSpec withoutJar() {

@@ -125,8 +125,8 @@ public sealed interface Request {
   record ReadReplica(byte[] read) implements OfTables {}
 
   /**
-   * About a backup or a restore. Answered by {@link Reply.Transferring} until it has finished. The id
-   * is chosen at random by the client.
+   * About a backup or a restore. Answered by {@link Reply.Transferring} until it has finished. The
+   * id is chosen at random by the client.
    */
   sealed interface OfBackups extends Request {
     long id();
@@ -151,6 +151,8 @@ public sealed interface Request {
   record Restore(long id, String name, String location, byte[] backup, boolean overwrite)
       implements OfBackups {}
 
-  /** Asks how far a backup or restore has come. May be answered by {@link Reply.UnknownTransfer}. */
+  /**
+   * Asks how far a backup or restore has come. May be answered by {@link Reply.UnknownTransfer}.
+   */
   record PollTransfer(long id) implements OfBackups {}
 }

@@ -1,11 +1,9 @@
 package tessera.simulation;
 
-import tessera.simulation.workload.Restorable;
-import tessera.simulation.workload.BackupOperator;
-import java.util.LinkedHashMap;
 import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,11 +22,13 @@ import tessera.simulation.invariant.NobodyIsEvicted;
 import tessera.simulation.invariant.NobodyIsGivenUp;
 import tessera.simulation.invariant.OnlySlowMachinesAreBlamed;
 import tessera.simulation.invariant.SlowWorkerIsLeftOut;
+import tessera.simulation.workload.BackupOperator;
 import tessera.simulation.workload.ComparedWorkload;
 import tessera.simulation.workload.CountersWorkload;
 import tessera.simulation.workload.InstrumentedWorkload;
 import tessera.simulation.workload.LedgerWorkload;
 import tessera.simulation.workload.PublishingWorkload;
+import tessera.simulation.workload.Restorable;
 import tessera.simulation.workload.Workload;
 import tessera.simulation.world.EventQueue;
 import tessera.simulation.world.Latencies;
@@ -188,7 +188,8 @@ public final class Simulation {
     nemesis.limitTo(1);
     eventQueue.runUntil(nemesis::isOver, FAULT_PERIOD);
     world.log("the faults are over");
-    operators.forEach((workload, operator) -> operator.finish(() -> failureChecker.isBeyondRepair(workload)));
+    operators.forEach(
+        (workload, operator) -> operator.finish(() -> failureChecker.isBeyondRepair(workload)));
     failureChecker.awaitEnd();
     checkResults();
     failureChecker.awaitCleanDisks();
@@ -224,7 +225,9 @@ public final class Simulation {
   private Workload anyWorkload(String name) {
     if (backingUp) {
       Restorable workload =
-          random.oneIn(3) ? new PublishingWorkload(cluster, name) : new CountersWorkload(cluster, name);
+          random.oneIn(3)
+              ? new PublishingWorkload(cluster, name)
+              : new CountersWorkload(cluster, name);
       operators.put(workload, new BackupOperator(cluster, workload));
       return workload;
     }

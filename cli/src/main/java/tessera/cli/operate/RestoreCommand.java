@@ -19,10 +19,10 @@ import tessera.core.backup.Backup;
 import tessera.core.backup.BackupClient;
 import tessera.core.backup.BackupDirectory;
 import tessera.core.job.Arguments;
-import tessera.protocol.JobSpec;
 import tessera.frontier.Endpoint;
 import tessera.frontier.Frontier;
 import tessera.frontier.grpc.FrontierPort;
+import tessera.protocol.JobSpec;
 import tessera.server.WorkerMemory;
 
 /** {@code tessera restore}. */
@@ -48,7 +48,8 @@ public final class RestoreCommand implements Action {
   @Parameters(
       index = "1..*",
       paramLabel = "FRONTIER OPTIONS",
-      description = "For a frontier: --port and the others of \"run frontier\", in place of all its old ones.")
+      description =
+          "For a frontier: --port and the others of \"run frontier\", in place of all its old ones.")
   List<String> arguments = new ArrayList<>();
 
   @Option(names = "--from", required = true, paramLabel = "URI", description = "The backup.")
@@ -102,7 +103,9 @@ public final class RestoreCommand implements Action {
             frontier && FrontierPort.hasControllerHere(cluster.open())
                 ? Optional.of(
                     Endpoint.from(
-                        arguments.isEmpty() ? new Arguments(spec.arguments(), spec.directory()) : new Arguments(arguments, settings.directory())))
+                        arguments.isEmpty()
+                            ? new Arguments(spec.arguments(), spec.directory())
+                            : new Arguments(arguments, settings.directory())))
                 : Optional.empty();
         if (endpoint.isPresent()) {
           FrontierPort.checkUsable(endpoint.get());
@@ -127,12 +130,16 @@ public final class RestoreCommand implements Action {
     // Other options could declare other tables, which the saved data would not fit.
     if (!frontier && !arguments.isEmpty()) {
       throw new BadInputException(
-          "unknown option " + arguments.getFirst() + ": only a frontier's own options can be changed");
+          "unknown option "
+              + arguments.getFirst()
+              + ": only a frontier's own options can be changed");
     }
     return new BackupClient.JobSettings(
         Math.max(1, minWorkers),
         checkpoints.isEmpty() ? "" : TransferOptions.resolve(checkpoints),
-        memory.isEmpty() ? Optional.empty() : Optional.of(WorkerMemory.parseSize("--memory", memory)),
+        memory.isEmpty()
+            ? Optional.empty()
+            : Optional.of(WorkerMemory.parseSize("--memory", memory)),
         arguments.isEmpty() ? Optional.empty() : Optional.of(arguments),
         TransferOptions.resolve("."));
   }

@@ -10,9 +10,9 @@ import tessera.client.Client;
 import tessera.core.backup.BackupClient;
 import tessera.core.backup.BackupDirectory;
 import tessera.core.job.Arguments;
+import tessera.formats.Storage;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
-import tessera.formats.Storage;
 
 /** What {@code backup} and {@code restore} share. */
 final class TransferOptions {

@@ -16,8 +16,8 @@ import tessera.protocol.Wire;
  * The client's side of a backup or a restore. Methods block. Each takes a random id, by which
  * repeated requests are recognised.
  *
- * <p>The client, not the leader, writes the manifest. So a deposed leader cannot complete or replace
- * a backup, and the client has seen every data file in the store before it reports success.
+ * <p>The client, not the leader, writes the manifest. So a deposed leader cannot complete or
+ * replace a backup, and the client has seen every data file in the store before it reports success.
  */
 public final class BackupClient {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -45,7 +45,7 @@ public final class BackupClient {
       String checkpoints,
       Optional<Long> memoryBytes,
       Optional<List<String>> arguments,
- String directory) {}
+      String directory) {}
 
   private final BackupDirectory directory;
   private final Session session;

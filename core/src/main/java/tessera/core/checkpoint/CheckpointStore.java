@@ -59,7 +59,9 @@ public final class CheckpointStore {
   }
 
   CheckpointDirectory directoryAt(Replicator.Place place) {
-    return place.isShared() ? new CheckpointDirectory(files, place.shared()) : onDisk(place.dataset());
+    return place.isShared()
+        ? new CheckpointDirectory(files, place.shared())
+        : onDisk(place.dataset());
   }
 
   FetchClient fetchClient() {

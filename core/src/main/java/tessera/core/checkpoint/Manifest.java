@@ -1,6 +1,5 @@
 package tessera.core.checkpoint;
 
-import tessera.core.spi.FileStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
+import tessera.core.spi.FileStore;
 import tessera.protocol.CheckpointFileName;
 import tessera.protocol.EpochMessage;
 

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.zip.CRC32C;
 import tessera.core.spi.FileStore;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
@@ -23,8 +22,9 @@ import tessera.protocol.spi.Scheduler;
 
 /**
  * A worker's part in {@link tessera.core.coordinator.checkpoint.Rereplication}: it copies
- * checkpoint files to its own disk, and checks those that it has. It also copies files into and out of backups. It does one task of
- * each kind at a time, and each holds a bounded part of one segment in memory. Lives on the loop.
+ * checkpoint files to its own disk, and checks those that it has. It also copies files into and out
+ * of backups. It does one task of each kind at a time, and each holds a bounded part of one segment
+ * in memory. Runs on the event loop.
  */
 public final class Replicator {
   /** What the leader asks for. */
@@ -63,7 +63,8 @@ public final class Replicator {
       List<Manifest.Segment> segments,
       Optional<CheckpointFileName> copyAs,
       Map<String, String> addresses,
-      int partBytes) implements Task {}
+      int partBytes)
+      implements Task {}
 
   private final CheckpointStore store;
   private final String self;
@@ -122,7 +123,8 @@ public final class Replicator {
               Place disks = new Place(work.dataset, "");
               List<Source> source = List.of(new Source(work.checkpointFile, work.segments));
               yield copy(
-                  new Transfer(disks, source, disks, work.copyAs.get(), work.addresses, work.partBytes));
+                  new Transfer(
+                      disks, source, disks, work.copyAs.get(), work.addresses, work.partBytes));
             }
           };
       return new ReplicaReport(
@@ -148,7 +150,8 @@ public final class Replicator {
           if (!append(reader, source.checkpointFile, segment, work.partBytes, file)) {
             return Optional.of(
                 work.from.isShared()
-                    ? from.locationOf(segment.checkpointFile()) + " is missing or fails its checksum"
+                    ? from.locationOf(segment.checkpointFile())
+                        + " is missing or fails its checksum"
                     : "no good copy is within reach");
           }
         }
@@ -166,7 +169,8 @@ public final class Replicator {
       int partBytes,
       OutputStream file)
       throws IOException {
-    Optional<List<Manifest.Segment>> parts = new SegmentParts(reader, source, partBytes).of(segment);
+    Optional<List<Manifest.Segment>> parts =
+        new SegmentParts(reader, source, partBytes).of(segment);
     for (Manifest.Segment part : parts.orElse(List.of())) {
       SegmentSearch search = new SegmentSearch(reader, source, part, _ -> {});
       Optional<InputStream> bytes = search.find();

@@ -32,7 +32,8 @@ import tessera.protocol.Wire;
 import tessera.protocol.WireException;
 
 /**
- * The leader's side of backups and restores, which are both called transfers. Lives on the loop.
+ * The leader's side of backups and restores, which are both called transfers. Runs on the event
+ * loop.
  *
  * <pre>
  * backup:   confirming leadership --> copying the recorded state out --> the client has the manifest
@@ -41,8 +42,9 @@ import tessera.protocol.WireException;
  *                  `--the name is taken, or the backup is damaged--> refused
  * </pre>
  *
- * <p>Nothing is recorded but the one write that adds a restored job or table. A new leader therefore
- * knows no transfers, and their clients start them again. One whose client stops polling is dropped.
+ * <p>Nothing is recorded but the one write that adds a restored job or table. A new leader
+ * therefore knows no transfers, and their clients start them again. One whose client stops polling
+ * is dropped.
  *
  * <p>An update is acknowledged only once a checkpoint that holds it is recorded. So the recorded
  * checkpoint holds all that were acknowledged before a backup began, provided that this controller
@@ -220,7 +222,8 @@ final class Backups {
       JobSpec spec = metadata.spec();
       int partitions =
           metadata.owners.get().map(owners -> owners.owners().length).orElse(spec.partitions());
-      Map<String, Long> fixedTables = metadata.pins.get().map(JobMetadata.Pins::fixed).orElse(Map.of());
+      Map<String, Long> fixedTables =
+          metadata.pins.get().map(JobMetadata.Pins::fixed).orElse(Map.of());
       unpin = job.checkpoints().pinRecorded();
       Backup.Job subject =
           new Backup.Job(spec.withPartitions(partitions), metadata.inputs.get(), fixedTables);
@@ -294,7 +297,8 @@ final class Backups {
       } else if (copies.unreadableSource().isPresent()) {
         finish(
             Reply.badInput(
-                "the backup is damaged, or the workers cannot see it: " + copies.unreadableSource().get()));
+                "the backup is damaged, or the workers cannot see it: "
+                    + copies.unreadableSource().get()));
       } else if (lackOfWorkers().isEmpty()) {
         switch (backup.subject()) {
           case Backup.Job job ->
@@ -383,7 +387,8 @@ final class Backups {
     private void restoreInputs(Backup.Job job, JobMetadata metadata, Term.Changes changes) {
       long epoch = cluster.term().nextStamp();
       job.inputs()
-          .ifPresent(old -> metadata.inputs.set(new JobMetadata.Inputs(epoch, old.loaded()), changes));
+          .ifPresent(
+              old -> metadata.inputs.set(new JobMetadata.Inputs(epoch, old.loaded()), changes));
       Map<String, Long> versions = new TreeMap<>();
       job.fixedTables()
           .forEach((table, old) -> versions.put(table, old > 0 ? latestVersion(table) : 0));

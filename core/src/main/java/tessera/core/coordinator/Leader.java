@@ -59,7 +59,8 @@ final class Leader {
     drains = new Drains(cluster, () -> requestedStamp = cluster.term().nextStamp());
     backups = new Backups(cluster, jobs, submissions);
     requests =
-        new Requests(cluster, jobs, submissions, drains, backups, rollbackCheck, controllers, forwarder);
+        new Requests(
+            cluster, jobs, submissions, drains, backups, rollbackCheck, controllers, forwarder);
     relaySelection =
         new HeartbeatRelaySelection(
             cluster.failureDetector(),
@@ -140,7 +141,9 @@ final class Leader {
         Stream.of(
                 jobs.all().stream()
                     .flatMap(job -> job.rereplication().tasksFor(heartbeat.worker()).stream()),
-                cluster.catalog().tasksFor(heartbeat.worker()), backups.tasksFor(heartbeat.worker())).flatMap(tasks -> tasks)
+                cluster.catalog().tasksFor(heartbeat.worker()),
+                backups.tasksFor(heartbeat.worker()))
+            .flatMap(tasks -> tasks)
             .toList(),
         new Processes.Requests(
             requestedStamp,

@@ -150,7 +150,7 @@ final class Requests {
         .map(JobRun::name)
         .findFirst()
         .or(() -> cluster.catalog().tableThatNeeds(worker).map(name -> "the table " + name))
-.or(() -> Optional.of("a restore").filter(_ -> backups.isRecordingRestore()));
+        .or(() -> Optional.of("a restore").filter(_ -> backups.isRecordingRestore()));
   }
 
   private Optional<String> exclusionOf(Member worker) {

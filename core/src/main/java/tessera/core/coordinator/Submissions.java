@@ -1,7 +1,5 @@
 package tessera.core.coordinator;
 
-import java.util.function.LongSupplier;
-import java.util.function.BiConsumer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,7 +8,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.LeaderContext;
@@ -83,7 +83,9 @@ final class Submissions {
   /** The answer to a submission, if the job that now has its name decides it. */
   Optional<Reply> checkName(JobSpec spec) {
     Optional<JobRun> sameName = jobs.named(spec.name());
-    if (sameName.filter(job -> job.metadata().spec().submission() == spec.submission()).isPresent()) {
+    if (sameName
+        .filter(job -> job.metadata().spec().submission() == spec.submission())
+        .isPresent()) {
       // The client did not hear the first answer.
       return Optional.of(new Reply.Accepted());
     }
@@ -227,8 +229,8 @@ final class Submissions {
                 reserved.remove(job.name());
               }
               tidying.forEach(Runnable::run);
-// Only a restored job has run before.
- start(metadata, "it was restored from a backup", client);
+              // Only a restored job has run before.
+              start(metadata, "it was restored from a backup", client);
             });
   }
 

@@ -30,6 +30,11 @@ class PermissionsTest {
     assertThat(leastRole(new Request.Specify("job"))).isEqualTo(Role.SUBMIT);
     assertThat(leastRole(new Request.Cancel("job"))).isEqualTo(Role.SUBMIT);
     assertThat(leastRole(new Request.Resume("job"))).isEqualTo(Role.SUBMIT);
+    assertThat(leastRole(new Request.BackUp(1, "job", Request.BackUp.Kind.ANY, "/to")))
+        .isEqualTo(Role.SUBMIT);
+    assertThat(leastRole(new Request.Restore(1, "job", "/from", new byte[0], false)))
+        .isEqualTo(Role.SUBMIT);
+    assertThat(leastRole(new Request.PollTransfer(1))).isEqualTo(Role.SUBMIT);
     assertThat(leastRole(new Request.Drain("worker"))).isEqualTo(Role.NODE);
     assertThat(leastRole(new Request.Revoke(1, false))).isEqualTo(Role.NODE);
   }

@@ -118,7 +118,10 @@ public final class Nemesis implements Observer {
   private void count(Moment moment, Machine machine) {
     if (moment == awaited && faultsLeft > 0 && --countdown == 0) {
       // An operator's machine runs tasks too, but is no part of the cluster.
-      Machine victim = random.oneIn(2) && cluster.machines().contains(machine) ? machine : random.among(cluster.machines());
+      Machine victim =
+          random.oneIn(2) && cluster.machines().contains(machine)
+              ? machine
+              : random.among(cluster.machines());
       world.eventQueue().after(random.span(MICROSECOND, 10 * MILLISECOND), () -> inject(victim));
     }
   }

@@ -43,8 +43,12 @@ public final class BackupsAreExact extends Invariant {
             check(
                 "restored counter " + key,
                 value,
-                included.stream().filter(each -> each.key == key).mapToLong(each -> each.amount).sum()));
-    long cutNanos = included.stream().mapToLong(each -> each.sentNanos).reduce(begunNanos, Math::max);
+                included.stream()
+                    .filter(each -> each.key == key)
+                    .mapToLong(each -> each.amount)
+                    .sum()));
+    long cutNanos =
+        included.stream().mapToLong(each -> each.sentNanos).reduce(begunNanos, Math::max);
     updates.stream()
         .filter(update -> update.acknowledgedNanos < cutNanos && !included.contains(update))
         .forEach(

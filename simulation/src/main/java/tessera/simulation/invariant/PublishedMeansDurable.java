@@ -1,12 +1,12 @@
 package tessera.simulation.invariant;
 
-import tessera.protocol.TableInfo;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import tessera.core.checkpoint.Manifest;
+import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.fault.Damage;
@@ -95,7 +95,8 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
   private record Contents(TableInfo info, Map<String, byte[]> files) {}
 
   private TableInfo infoOf(long version) {
-    byte[] contents = cluster.ensemble().metadata().getOrDefault("table-contents-" + version, new byte[0]);
+    byte[] contents =
+        cluster.ensemble().metadata().getOrDefault("table-contents-" + version, new byte[0]);
     return Wire.decode(Contents.class, contents).info;
   }
 

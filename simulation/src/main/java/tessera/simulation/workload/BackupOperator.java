@@ -1,6 +1,5 @@
 package tessera.simulation.workload;
 
-import tessera.core.checkpoint.Manifest;
 import static tessera.simulation.world.EventQueue.MILLISECOND;
 import static tessera.simulation.world.EventQueue.SECOND;
 
@@ -17,12 +16,13 @@ import tessera.api.BadInputException;
 import tessera.core.backup.Backup;
 import tessera.core.backup.BackupClient;
 import tessera.core.backup.BackupDirectory;
+import tessera.core.checkpoint.Manifest;
 import tessera.core.task.Scope;
+import tessera.jobs.counters.Counters;
 import tessera.protocol.Failure;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.TableInfo;
-import tessera.jobs.counters.Counters;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.ClusterShape;
 import tessera.simulation.cluster.SimulatedClient;
@@ -114,7 +114,11 @@ public final class BackupOperator {
               backUp();
             }
           } catch (Failure.Expected | BadInputException e) {
-            if (workload.exists() && !checkpointIsLost.getAsBoolean() && !workload.hasLostItsTable()) {
+            // A job that lost its checkpoint may just have been cancelled.
+            terminal.sleep(Duration.ofSeconds(10));
+            if (workload.exists()
+                && !checkpointIsLost.getAsBoolean()
+                && !workload.hasLostItsTable()) {
               throw e;
             }
           }
@@ -213,7 +217,8 @@ public final class BackupOperator {
         if (backup.subject() instanceof Backup.Job) {
           ask(new Request.Cancel(name));
         } else {
-          TableInfo table = ((Reply.Tables) ask(new Request.DescribeTable(name))).tables().getFirst();
+          TableInfo table =
+              ((Reply.Tables) ask(new Request.DescribeTable(name))).tables().getFirst();
           ask(new Request.DropTable(name, table.version()));
         }
       }

@@ -1,17 +1,16 @@
 package tessera.simulation.workload;
 
-import tessera.simulation.invariant.BackupsAreExact;
-import java.util.stream.LongStream;
-import java.util.function.Function;
-import java.util.LinkedHashMap;
-import java.util.TreeMap;
-import java.util.Map;
 import static tessera.simulation.world.EventQueue.MILLISECOND;
 import static tessera.simulation.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import tessera.api.ServedTable;
 import tessera.api.TableReply;
 import tessera.api.TableRequest;
@@ -22,6 +21,7 @@ import tessera.protocol.Request;
 import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.SimulatedClient;
 import tessera.simulation.cluster.Submission;
+import tessera.simulation.invariant.BackupsAreExact;
 import tessera.simulation.invariant.NeverServedStale;
 import tessera.simulation.world.SeededRandom;
 import tessera.simulation.world.World;
@@ -112,7 +112,7 @@ public final class CountersWorkload implements Restorable {
           }
           world.reach("outside updates acknowledged");
           history.acknowledged(key, amount);
- update.acknowledged(world.eventQueue().now());
+          update.acknowledged(world.eventQueue().now());
         });
   }
 
@@ -210,7 +210,8 @@ public final class CountersWorkload implements Restorable {
       List<TableReply> replies = callCopy(name, cluster, again);
       for (int i = 0; i < again.size(); i++) {
         TableRequest.Update update = (TableRequest.Update) again.get(i);
-        if (update.id() instanceof TableRequest.NamedId || replies.get(i) instanceof TableReply.Saved) {
+        if (update.id() instanceof TableRequest.NamedId
+            || replies.get(i) instanceof TableReply.Saved) {
           values.merge(update.key(), update.value(), (one, other) -> one | other);
         }
       }

@@ -1,7 +1,5 @@
 package tessera.simulation.workload;
 
-import tessera.simulation.invariant.BackupsAreExact;
-import tessera.core.backup.Backup;
 import static tessera.simulation.world.EventQueue.MILLISECOND;
 import static tessera.simulation.world.EventQueue.SECOND;
 
@@ -12,6 +10,7 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Row;
+import tessera.core.backup.Backup;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Reply;
@@ -23,6 +22,7 @@ import tessera.simulation.cluster.Cluster;
 import tessera.simulation.cluster.SimulatedClient;
 import tessera.simulation.cluster.Submission;
 import tessera.simulation.fault.Damage;
+import tessera.simulation.invariant.BackupsAreExact;
 import tessera.simulation.invariant.JobsFinish;
 import tessera.simulation.invariant.LatestIsNeverStale;
 import tessera.simulation.invariant.Lines;
@@ -257,7 +257,8 @@ public final class PublishingWorkload implements Restorable {
     long known = latest.known();
     return (backup, copyName, cluster) -> {
       TableInfo original = ((Backup.Table) backup.subject()).info();
-      invariant.check("the version in a backup", original.version(), Math.max(known, original.version()));
+      invariant.check(
+          "the version in a backup", original.version(), Math.max(known, original.version()));
       TableInfo copy =
           ((Reply.Tables) cluster.apply(new Request.DescribeTable(copyName))).tables().getFirst();
       List<Long> keys = LongStream.range(0, job.keys()).boxed().toList();
@@ -267,7 +268,9 @@ public final class PublishingWorkload implements Restorable {
         list.rows(values).forEach(row -> lines.add(row.map(Row::toString)));
       }
       invariant.check(
-          "a restored table", lines, keys.stream().map(key -> job.lineOf(nightOf(original), key)).toList());
+          "a restored table",
+          lines,
+          keys.stream().map(key -> job.lineOf(nightOf(original), key)).toList());
     };
   }
 }

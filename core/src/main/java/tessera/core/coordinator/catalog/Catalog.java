@@ -1,6 +1,5 @@
 package tessera.core.coordinator.catalog;
 
-import tessera.core.backup.Backup;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import tessera.api.Row;
+import tessera.core.backup.Backup;
 import tessera.core.checkpoint.Manifest;
 import tessera.core.coordinator.membership.Exclusions;
 import tessera.core.coordinator.membership.FailureDetector;
@@ -147,7 +147,15 @@ public final class Catalog {
       List<Runnable> afterWrite) {
     TableInfo old = table.info();
     TableInfo info =
-        new TableInfo(name, intended.lastVersion + 1, origin, old.columns(), old.bytes(), old.maxValueBytes(), old.shards(), fewestHolders(manifest));
+        new TableInfo(
+            name,
+            intended.lastVersion + 1,
+            origin,
+            old.columns(),
+            old.bytes(),
+            old.maxValueBytes(),
+            old.shards(),
+            fewestHolders(manifest));
     add(info, table.files(), manifest, changes, afterWrite);
   }
 
@@ -166,11 +174,7 @@ public final class Catalog {
       List<Runnable> afterWrite) {
     TableVersion version =
         new TableVersion(
-            new TableVersion.Contents(info, files),
-            manifest,
-            term,
-            failureDetector,
-            exclusions);
+            new TableVersion.Contents(info, files), manifest, term, failureDetector, exclusions);
     version.record(changes);
     versions.put(info.version(), version);
     staged.remove(manifest.id());
@@ -214,7 +218,8 @@ public final class Catalog {
   /** A version that is latest, with its files where they now are. */
   public Backup backupOf(long id) {
     TableVersion version = version(id).orElseThrow();
-    return new Backup(new Backup.Table(version.info(), version.files()), Optional.of(version.manifest()));
+    return new Backup(
+        new Backup.Table(version.info(), version.files()), Optional.of(version.manifest()));
   }
 
   /** Keeps a version, even once it is replaced or dropped, until the returned action is run. */
@@ -257,7 +262,8 @@ public final class Catalog {
         version.markLatest();
       } else if (!version.isRemoved()
           && (version.idleTicks() > IDLE_TICKS || version.retiredTicks() > MOST_RETIRED_TICKS)
-          && !pinned.test(id) && !backedUp.contains(id)) {
+          && !pinned.test(id)
+          && !backedUp.contains(id)) {
         Term.Changes changes = new Term.Changes();
         version.remove(changes);
         term.write(changes, () -> versions.remove(id));

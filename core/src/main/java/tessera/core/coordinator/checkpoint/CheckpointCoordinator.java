@@ -1,11 +1,11 @@
 package tessera.core.coordinator.checkpoint;
 
-import java.util.LinkedHashMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

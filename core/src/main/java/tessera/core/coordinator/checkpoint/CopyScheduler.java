@@ -31,8 +31,8 @@ import tessera.protocol.Wire;
 
 /**
  * Has workers copy the segments of a manifest into a backup or out of one. Tasks and results travel
- * as those of {@link Rereplication} do. A task that fails is given to another worker, for as long as
- * the owner keeps calling {@link #tick}. Lives on the loop.
+ * as those of {@link Rereplication} do. A task that fails is given to another worker, for as long
+ * as the owner keeps calling {@link #tick}. Runs on the event loop.
  *
  * <p>A new file in shared storage is written by one worker, under a new name for each attempt, so a
  * worker that was given up cannot truncate a finished file. A new file on workers' disks is written
