@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import tessera.api.Codec;
 import tessera.api.ObjectTable;
 import tessera.api.Partitioner;
+import tessera.core.backup.BackupDirectory;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.MetadataEntry;
 import tessera.core.metadata.Term;
@@ -73,6 +74,7 @@ class StoredFormatsTest {
         "a checkpoint file's name: "
             + ((CheckpointFileName) new Specimens().make(CheckpointFileName.class)).fileName());
     lines.add("a key's partition: " + Partitioner.hash().partitionOf(7, 1 << 16));
+    describeOnWire(BackupDirectory.Stored.class);
 
     Path golden = Path.of("src/test/formats", Term.FORMAT + ".txt");
     Path found = Files.write(Path.of("target/stored-formats.txt"), lines);
