@@ -73,6 +73,25 @@ made one full collection of 6.6 s after another: the job failed after 42 and 44 
 heap resident, is now killed after the time of one such collection, and the same job failed after 25 s. With a heap several
 times larger, filling it takes more than 30 s by itself.
 
+## What an overloaded machine showed
+
+An independent check ran hostile jobs at a load average of 250. Two that filled their driver's heap did not fail within 30 s, and one driver was started
+again. A later reading found two more holes.
+
+| Fault | Cause | Change |
+|---|---|---|
+| A driver was started again after it had filled its heap | The rule above needs the heap's size, and the node did not know a driver's. So 20 s of silence counted as a crash, and crashes are retried | The launcher reports every child's heap. A process that is silent with its heap resident is out of memory, however little processor time it got |
+| Filling took 47 s | 4 GiB of page faults, and a collector thread for each core, which also competed with the controller | 1 GiB by default, as in Spark, and two collector threads. `TESSERA_DRIVER_HEAP` raises it |
+| `Runtime.halt` took three attempts, each with new JVMs on every worker | It counted as a crash | A crash leaves a report, a signal or status 1. Any other status is the job's own choice, and fails it at once |
+| Processes that a job had started outlived `kill -9` of the node | Only the node looked for them | A shell script beside each node waits for a pipe to close, and then kills them. The kernel wakes it if it was paused with its node |
+| Jobs without a budget passed the worker's memory by far | Memory was measured every 200 ms | Several jobs near the limit are measured every 10 ms |
+
+Three jobs that filled their heaps on four threads each, on a worker of 2 GiB, peaked at 1.55, 1.53 and 1.41 times that before, and at 1.38 in all three runs after.
+The rest is the allowance of 256 MiB for each JVM. It stays, because the main job and a frontier on one 4 GiB machine need it.
+
+Running batch jobs at a lower priority would protect a frontier further. It was not built: an unprivileged process cannot raise its priority again for
+the next job, and on an overloaded machine a hostile job would take longer still to fail.
+
 ## What it costs
 
 `bench/isolation`, on 16 cores of a quiet 32-core machine: 500M `web` edges (seed 41), 4 workers of 4 threads, TLS, a checkpoint

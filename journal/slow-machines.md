@@ -97,12 +97,29 @@ On 16 VMs, with T near 39 s, a slow processor from the start took 37.5 s. Hashed
 - A new leader starts without verdicts.
 - A silent death is still noticed after about 3 s. Shortening that was not tried.
 
-## An open failure
+## A worker that is stopped in short slices
 
-At 36f3f53, `faults/check PACKAGE DIR --seed 10601 --only steadily_slow_worker` fails, also on its own. The worker runs for 3 ms of every 21,
-is never named, and the job takes 21.5 s against 7.0. We first guessed that sampling every 17 ms misses the stops, but every 5 ms failed too.
+`steadily_slow_worker` in `faults/` stops a worker for 18 ms of every 21. It was never named, and the job took 21.5 s against 7.0. We first guessed that sampling
+every 17 ms misses the stops, but every 5 ms failed too. Logging the samples showed the cause. The worker's one task thread was runnable for 85% of the time, and that
+was set against the processor time of the whole process, 43%, which on spare cores includes its other threads.
 
-Logging the samples showed the cause. The slow worker's one task thread is runnable for 85% of the time, as it should be. But `ProcessorDemand` sets that against
-the processor time of the whole process, 43%, which on a machine with spare cores includes its other threads. So the cost is 2.0, under the threshold of 2.8, and
-a healthy worker's 0.55 is rounded up to 1. Counting only the task threads' time on such machines should cure it, and make `MULTI_CORE_DISCOUNT` needless. But
-a long garbage collection would then look like a slow processor, so it has to be checked under load, and has not been tried.
+| Supply is | Verdict |
+|---|---|
+| The whole process's time | Right on one core, where the compiler and the collector take turns with the tasks. Too high on several |
+| The task threads' time | Right on several cores, but on one a busy compiler looks like another program |
+| The task threads' time, plus whatever of the other threads' did not fit on spare cores (kept) | One rule for both, so the lower threshold for workers with several threads is gone |
+
+Collection pauses are taken out of the demand. The stopped worker now gets 24% of what it asks for, against a median of 77%.
+
+## Healthy machines under heavy load
+
+With 400M edges on each of 100 VMs, nine verdicts fell on machines with no injected fault in three jobs, and one worker was left out. Most were the VMs that were slowest anyway.
+
+| What was seen | Likely cause | Change |
+|---|---|---|
+| Threads got 12 to 31% of their demand, in loading and output | The kernel and the DataNode were moving the job's own data | Network bytes, and disk bytes up to as many, count as work at 6 ns each. A machine that really has a quarter of its core cannot move much either. This replaces the allowance for busy disks |
+| Round trips of 230 to 256 ms | All three probes left together, so one pause or burst delayed them all | They leave 100 ms apart. On a machine that moves 10 MiB/s an outlier counts a quarter, where it counted half |
+| A worker was left out 8.7 s into a load, at once | A load's first seconds had no waiting time | The worker must stay slow for a further quarter of the time that would be repeated |
+| The next job began without three workers | A worker that is left out sends no samples, so nothing could clear it before its 90 s were over | A job heeds only verdicts confirmed since it began. A machine that is still slow needs two samples to be left out again |
+
+The causes are inferred from the events, as those runs kept no samples.
