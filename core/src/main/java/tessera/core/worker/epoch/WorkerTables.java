@@ -46,6 +46,7 @@ final class WorkerTables {
   private volatile @Nullable Step loading;
   private volatile @Nullable TableState tableState;
   private Optional<RowCollector> published = Optional.empty();
+  private boolean inputsWereKept;
 
   WorkerTables(
       Environment environment,
@@ -65,8 +66,10 @@ final class WorkerTables {
 
   /** Waits for the previous epoch to let go, and keeps what this one can use. */
   void takeOver() throws IOException {
-    cached =
-        CachedInputs.carriedInto(context.plan(), context.scope().await(inherited), environment);
+    Optional<CachedInputs> earlier = context.scope().await(inherited);
+    cached = CachedInputs.carriedInto(context.plan(), earlier, environment);
+    inputsWereKept =
+        earlier.filter(kept -> kept.loadEpoch() == context.plan().loadEpoch()).isPresent();
     inputs().forEach(input -> input.connect(nodes));
   }
 
@@ -149,8 +152,9 @@ final class WorkerTables {
   private TableState newTableState() {
     loading = null;
     CachedInputs held = Objects.requireNonNull(cached);
-    if (!held.inputs().isEmpty()) {
-      // Loading is over.
+    if (!held.inputs().isEmpty() && !inputsWereKept) {
+      // Loading is over. A survivor has loaded little, and would only have to take the memory
+      // again.
       environment.scheduler().releaseMemory();
     }
     published = held.job().published().map(_ -> new RowCollector(context, environment.output()));
