@@ -25,10 +25,25 @@
       <artifactId>picocli</artifactId>
       <version>4.7.7</version>
     </dependency>
-    <!-- Last, so that no search of the class path opens the jars of gRPC on its way. -->
+    <!-- Late, so that no search of the class path opens the jars of gRPC on its way. -->
     <dependency>
       <groupId>dev.tessera</groupId>
       <artifactId>tessera-frontier</artifactId>
+    </dependency>
+    <!-- For JSON output, the HTTP API and /metrics. Executors and drivers load none of these. -->
+    <dependency>
+      <groupId>com.google.code.gson</groupId>
+      <artifactId>gson</artifactId>
+      <version>2.13.2</version>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.prometheus</groupId>
+      <artifactId>prometheus-metrics-exposition-textformats</artifactId>
+      <version>1.10.0</version>
     </dependency>
     <!-- Shipped for "tessera new", but on no node's class path. -->
     <dependency>

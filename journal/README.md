@@ -59,6 +59,7 @@ are those of the day it was written, often from a busy machine.
 - [network-and-loop](network-and-loop.md): one event loop, one copy of a frame, one pinned certificate.
 - [credentials](credentials.md): the authority that replaced that certificate, with roles and revocation.
 - [client-limits](client-limits.md): bounding what a client can make a server hold, without shutting others out.
+- [http-api](http-api.md): HTTP on the main port, forwarding with the caller's identity, and when `--attach` takes two jobs for one.
 - [client](client.md): finding the leader, and saying truthfully whether a failed update may have counted.
 - [dashboard](dashboard.md): the dashboard, metrics and hot keys, and what they cost.
 - [plan](plan.md): foreseeing a job's memory from a sample of its input.

@@ -111,7 +111,7 @@ class FrontierIT {
     return channels.getLast();
   }
 
-  private static Stats stats(ManagedChannel channel) {
+  static Stats stats(ManagedChannel channel) {
     return eventually()
         .ignoreException(StatusRuntimeException.class)
         .until(
@@ -133,7 +133,7 @@ class FrontierIT {
     return urls;
   }
 
-  private static void put(ManagedChannel channel, List<URLItem> items) throws Exception {
+  static void put(ManagedChannel channel, List<URLItem> items) throws Exception {
     var call = URLFrontierGrpc.newBlockingV2Stub(channel).putURLs();
     for (URLItem item : items) {
       call.write(item);
@@ -144,12 +144,12 @@ class FrontierIT {
     }
   }
 
-  private static URLItem discovered(String url) {
+  static URLItem discovered(String url) {
     var item = DiscoveredURLItem.newBuilder().setInfo(URLInfo.newBuilder().setUrl(url));
     return URLItem.newBuilder().setDiscovered(item).build();
   }
 
-  private static URLItem finished(String url) {
+  static URLItem finished(String url) {
     var item = KnownURLItem.newBuilder().setInfo(URLInfo.newBuilder().setUrl(url));
     return URLItem.newBuilder().setKnown(item).build();
   }

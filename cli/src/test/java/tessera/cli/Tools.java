@@ -20,6 +20,12 @@ final class Tools {
     return classes;
   }
 
+  /** Whether a program is on the PATH. */
+  static boolean isInstalled(String program) {
+    return Stream.of(System.getenv("PATH").split(":"))
+        .anyMatch(folder -> Files.isExecutable(Path.of(folder, program)));
+  }
+
   static void run(String name, Object... arguments) {
     String[] words = Stream.of(arguments).map(Object::toString).toArray(String[]::new);
     assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, words))

@@ -11,12 +11,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Codec;
 import tessera.api.ServedTable;
 import tessera.api.TableReply;
 import tessera.api.TableRequest;
 import tessera.net.ClientProcess;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.Identity;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -40,8 +42,15 @@ public final class Client implements AutoCloseable {
   private final Executor callbacks;
   private final Runnable release;
   private final Duration timeout;
+  private final @Nullable Identity onBehalfOf;
 
-  private Client(LeaderConnection leader, Executor callbacks, Runnable release, Duration timeout) {
+  private Client(
+      LeaderConnection leader,
+      Executor callbacks,
+      Runnable release,
+      Duration timeout,
+      @Nullable Identity onBehalfOf) {
+    this.onBehalfOf = onBehalfOf;
     this.leader = leader;
     this.callbacks = callbacks;
     this.release = release;
@@ -79,12 +88,20 @@ public final class Client implements AutoCloseable {
             new LinkedBlockingQueue<>(),
             new DefaultThreadFactory("tessera-client", true));
     LeaderConnection leader = new LeaderConnection(cluster.controllers(), scheduler, network);
-    return new Client(leader, callbacks, release, DEFAULT_TIMEOUT);
+    return new Client(leader, callbacks, release, DEFAULT_TIMEOUT, null);
   }
 
   /** The same connection with another limit on each request. Closing either closes both. */
   public Client withTimeout(Duration limit) {
-    return new Client(leader, callbacks, release, limit);
+    return new Client(leader, callbacks, release, limit, onBehalfOf);
+  }
+
+  /**
+   * The same connection, with the role and limits of another certificate. Controllers use this to
+   * forward the requests of the HTTP API; only a node's credentials may.
+   */
+  public Client onBehalfOf(Identity client) {
+    return new Client(leader, callbacks, release, timeout, client);
   }
 
   /** A service of a running job. The name and codecs are those that the job declared. */
@@ -100,7 +117,7 @@ public final class Client implements AutoCloseable {
         service,
         requestCodec,
         replyCodec,
-        request -> leader.ask(request, timeout),
+        request -> leader.ask(request, timeout, onBehalfOf),
         CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, Runnable::run),
         completer);
   }
@@ -185,11 +202,13 @@ public final class Client implements AutoCloseable {
 
   /** Any request, without waiting for its reply. */
   public CompletableFuture<Reply> send(Request request) {
-    return leader.ask(request, timeout).whenCompleteAsync((result, failure) -> {}, callbacks);
+    return leader
+        .ask(request, timeout, onBehalfOf)
+        .whenCompleteAsync((result, failure) -> {}, callbacks);
   }
 
   private Reply ask(Request request) {
-    return await(leader.ask(request, timeout));
+    return await(leader.ask(request, timeout, onBehalfOf));
   }
 
   /** Waits for one of this client's futures, and throws its {@link RequestException} unwrapped. */

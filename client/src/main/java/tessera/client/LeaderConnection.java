@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import tessera.client.RequestException.Reason;
+import tessera.protocol.Identity;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.spi.Network;
@@ -65,6 +66,11 @@ final class LeaderConnection implements ControllerConnection.Listener {
    * The result completes on the event loop, or fails there with a {@link RequestException}.
    */
   CompletableFuture<Reply> ask(Request request, Duration timeout) {
+    return ask(request, timeout, null);
+  }
+
+  /** The same, for a node that forwards the request of a client with this certificate. */
+  CompletableFuture<Reply> ask(Request request, Duration timeout, @Nullable Identity onBehalfOf) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     synchronized (this) {
       if (closing != null) {
@@ -72,7 +78,9 @@ final class LeaderConnection implements ControllerConnection.Listener {
       } else {
         scheduler.post(
             () ->
-                begin(new PendingRequest(++lastId, request, reply, timeout, scheduler.nowNanos())));
+                begin(
+                    new PendingRequest(
+                        ++lastId, request, onBehalfOf, reply, timeout, scheduler.nowNanos())));
       }
     }
     return reply;

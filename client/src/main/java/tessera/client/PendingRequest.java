@@ -5,9 +5,11 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import tessera.client.RequestException.Reason;
 import tessera.protocol.Failure;
 import tessera.protocol.Frames;
+import tessera.protocol.Identity;
 import tessera.protocol.Message;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -20,6 +22,7 @@ final class PendingRequest {
   final long id;
 
   private final Request request;
+  private final @Nullable Identity onBehalfOf;
   private final CompletableFuture<Reply> reply;
   private final Duration timeout;
   private final long askedNanos;
@@ -28,9 +31,15 @@ final class PendingRequest {
   private int silentCopies;
 
   PendingRequest(
-      long id, Request request, CompletableFuture<Reply> reply, Duration timeout, long now) {
+      long id,
+      Request request,
+      @Nullable Identity onBehalfOf,
+      CompletableFuture<Reply> reply,
+      Duration timeout,
+      long now) {
     this.id = id;
     this.request = request;
+    this.onBehalfOf = onBehalfOf;
     this.reply = reply;
     this.timeout = timeout;
     askedNanos = now;
@@ -38,7 +47,8 @@ final class PendingRequest {
   }
 
   ByteBuffer frame() {
-    return Frames.head(new Message.ClientRequest(id, request));
+    Message.ClientRequest own = new Message.ClientRequest(id, request);
+    return Frames.head(onBehalfOf == null ? own : new Message.ForwardedRequest(onBehalfOf, own));
   }
 
   /** A leader that is merely slow gets ever fewer repeats. */

@@ -12,7 +12,7 @@ import tessera.protocol.Identity;
 
 /**
  * Trusts certificates that the cluster's authority signed. A server must be a node, and so must a
- * client unless this is for a controller's own port. Certificates name no host.
+ * client unless this is for a controller's own port. Host names are not checked.
  */
 public final class ClusterTrust extends X509ExtendedTrustManager {
   private final Credentials credentials;

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
@@ -32,7 +33,8 @@ import tessera.protocol.spi.Network;
  * from anywhere.
  *
  * <p>A node's frames go straight to the receiver. A client's wait in the {@link ClientInbox}, and
- * what they and the unread answers take is reported to a {@link ConnectionLimiter}.
+ * what they and the unread answers take is reported to a {@link ConnectionLimiter}. A peer that
+ * selects HTTP in its handshake is handed to the {@link HttpAcceptor} instead.
  */
 final class FramedConnection extends ChannelInboundHandlerAdapter
     implements Network.Connection, ConnectionLimiter.Connection, FrameAssembler.Listener {
@@ -214,9 +216,14 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
     if (open || closed) {
       return;
     }
-    var session = context.pipeline().get(SslHandler.class).engine().getSession();
+    SslHandler tls = context.pipeline().get(SslHandler.class);
+    var session = tls.engine().getSession();
     Identity identity = all.credentials.verify((X509Certificate) session.getPeerCertificates()[0]);
     all.handshakes.remove(this);
+    if (ApplicationProtocolNames.HTTP_1_1.equals(tls.applicationProtocol())) {
+      handOverToHttp(context, identity);
+      return;
+    }
     peer = identity;
     open = true;
     // Before the list is read, so that a revocation which comes meanwhile is not missed.
@@ -242,6 +249,18 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
     drain();
   }
 
+  private void handOverToHttp(ChannelHandlerContext context, Identity identity) {
+    HttpAcceptor http = all.http;
+    if (http == null) {
+      end();
+      return;
+    }
+    http.accept(context.channel(), identity, all.clients);
+    closed = true;
+    outgoing.close();
+    context.pipeline().remove(this);
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object message)
       throws IOException, CertificateException {
@@ -249,7 +268,9 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
     try {
       // Netty does not promise to report the end of the handshake before the first bytes.
       admit(context);
-      if (!closed) {
+      if (context.isRemoved()) {
+        context.fireChannelRead(input.retain());
+      } else if (!closed) {
         assembler.accept(input);
       }
     } finally {

@@ -56,6 +56,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
             connections.clients::enforce, period, period, TimeUnit.MILLISECONDS);
   }
 
+  /** Until this is called, connections that select HTTP are closed. */
+  public void acceptHttp(HttpAcceptor http) {
+    connections.http = http;
+  }
+
   @Override
   public Identity identity() {
     return tls.credentials().identity();

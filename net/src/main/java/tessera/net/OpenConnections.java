@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.net.cluster.Credentials;
@@ -44,6 +45,8 @@ final class OpenConnections {
 
   final ConnectionLimiter clients =
       new ConnectionLimiter(MAX_CONNECTIONS, MAX_CLIENT_BYTES, System::nanoTime);
+
+  volatile @Nullable HttpAcceptor http;
 
   private final Scheduler scheduler;
   private final Set<FramedConnection> authenticated = ConcurrentHashMap.newKeySet();

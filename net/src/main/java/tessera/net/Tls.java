@@ -1,6 +1,8 @@
 package tessera.net;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslClosedEngineException;
@@ -46,11 +48,18 @@ public final class Tls {
 
   /** Each listener has its own, so that a session with one cannot be resumed with another. */
   SslContext newServer(boolean admitsClients) throws IOException {
-    return build(
-        SslContextBuilder.forServer(new ClusterKey(credentials)).clientAuth(ClientAuth.REQUIRE),
-        admitsClients
-            ? ClusterTrust.ofNodesAndClients(credentials)
-            : ClusterTrust.ofNodes(credentials));
+    SslContextBuilder server =
+        SslContextBuilder.forServer(new ClusterKey(credentials)).clientAuth(ClientAuth.REQUIRE);
+    if (!admitsClients) {
+      return build(server, ClusterTrust.ofNodes(credentials));
+    }
+    server.applicationProtocolConfig(
+        new ApplicationProtocolConfig(
+            ApplicationProtocolConfig.Protocol.ALPN,
+            ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+            ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+            ApplicationProtocolNames.HTTP_1_1));
+    return build(server, ClusterTrust.ofNodesAndClients(credentials));
   }
 
   /** The first call unpacks and loads the native library. */

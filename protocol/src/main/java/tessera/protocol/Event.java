@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Something that happened to a job.
@@ -57,8 +58,12 @@ public record Event(long serial, String kind, List<Field> fields) {
     return fields.stream().filter(field -> field.name.equals(name)).map(Field::value).findFirst();
   }
 
-  /** One line of JSON, without its newline. */
-  public String toJson() {
-    return Json.of(this).toString();
+  /** For logs: the kind, and then {@code name=value} for each field. */
+  @Override
+  public String toString() {
+    return kind
+        + fields.stream()
+            .map(field -> " " + field.name + "=" + field.value)
+            .collect(Collectors.joining());
   }
 }

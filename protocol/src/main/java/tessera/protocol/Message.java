@@ -105,6 +105,12 @@ public sealed interface Message {
    */
   record ClientRequest(long id, Request request) implements Message {}
 
+  /**
+   * From a controller to the leader: a request that came over the HTTP API. It is answered like a
+   * {@link ClientRequest}, under the role and the limits of the client's own certificate.
+   */
+  record ForwardedRequest(Identity client, ClientRequest request) implements Message {}
+
   /** To a client. */
   record ClientReply(long id, Reply reply) implements Message {}
 

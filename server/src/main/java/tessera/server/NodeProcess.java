@@ -8,6 +8,7 @@ import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.Launcher;
 import tessera.formats.Storage;
+import tessera.net.HttpAcceptor;
 import tessera.net.LoopScheduler;
 import tessera.net.NettyNetwork;
 import tessera.net.Tls;
@@ -53,6 +54,11 @@ public abstract sealed class NodeProcess permits ControllerProcess, WorkerProces
     } finally {
       Reference.reachabilityFence(state);
     }
+  }
+
+  /** Serves HTTP on the node's own port. Only a port that admits clients offers it. */
+  public final void acceptHttp(HttpAcceptor http) {
+    network.acceptHttp(http);
   }
 
   final void admitClients() {

@@ -7,6 +7,7 @@ import picocli.CommandLine.Option;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
 import tessera.cli.dashboard.Dashboard;
+import tessera.cli.http.HttpApi;
 import tessera.client.Client;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.server.ControllerProcess;
@@ -57,7 +58,7 @@ public final class ControllerCommand implements Action {
         new ControllerProcess.Options(cluster, node.state, id, listen, dashboard.url());
     ControllerProcess process = ControllerProcess.start(options);
     Client client = Client.within(cluster, process.scheduler(), process.network());
-
+    process.acceptHttp(new HttpApi(client, cluster.credentials()));
     dashboard.open(client);
     process.awaitEnd();
   }

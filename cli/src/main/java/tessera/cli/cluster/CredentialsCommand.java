@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.cli.command.Action;
+import tessera.cli.command.Json;
 import tessera.cli.operate.StatusJson;
 import tessera.cli.operate.StatusText;
 import tessera.client.Client;
@@ -17,7 +18,6 @@ import tessera.client.RequestException;
 import tessera.net.cluster.Authority.Grant;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.protocol.Identity;
-import tessera.protocol.Json;
 
 /** {@code tessera cluster credentials}. */
 @Command(
@@ -47,7 +47,7 @@ final class CredentialsCommand implements Action {
                           .put("name", grant.name())
                           .put("state", state(grant.identity(), revoked)))
               .toList();
-      System.out.println(new Json().put("credentials", listed));
+      new Json().put("credentials", listed).print();
     } else {
       System.out.println(
           StatusText.table(

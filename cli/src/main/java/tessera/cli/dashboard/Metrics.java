@@ -1,5 +1,16 @@
 package tessera.cli.dashboard;
 
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,24 +27,26 @@ import tessera.protocol.Status;
 
 /** A cluster's status in Prometheus' text format. Every controller gives the whole cluster's. */
 final class Metrics {
-  private final Map<String, StringBuilder> families = new LinkedHashMap<>();
+  private record Family(String help, Map<Labels, Double> samples) {}
+
+  private final Map<String, Family> families = new LinkedHashMap<>();
 
   private Metrics() {}
 
-  static String of(Status status) {
+  static String of(Status status) throws IOException {
     Metrics metrics = new Metrics();
-    metrics.add("workers", "Workers that are answering.", "", status.workers().size());
+    metrics.add("workers", "Workers that are answering.", Labels.EMPTY, status.workers().size());
     for (Status.Controller controller : status.controllers()) {
       metrics.add(
           "controller_leader",
           "Whether a controller leads.",
-          label("controller", controller.id()),
+          Labels.of("controller", controller.id()),
           controller.leader() ? 1 : 0);
     }
     metrics.add(
         "credentials_expiry_timestamp_seconds",
         "When the first of the nodes' credentials expires.",
-        "",
+        Labels.EMPTY,
         status.identities().values().stream()
             .mapToLong(Identity::expiryEpochSecond)
             .min()
@@ -43,11 +56,15 @@ final class Metrics {
       metrics.job(job);
       metrics.shares(job, status.workers());
     }
-    return String.join("", metrics.families.values());
+    List<MetricSnapshot> snapshots = new ArrayList<>();
+    metrics.families.forEach((name, family) -> snapshots.add(snapshot("tessera_" + name, family)));
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(snapshots));
+    return text.toString(StandardCharsets.UTF_8);
   }
 
   private void worker(Status.Worker worker) {
-    String labels = label("worker", worker.member().name());
+    Labels labels = Labels.of("worker", worker.member().name());
     add("worker_partitions", "Partitions owned, of all jobs.", labels, worker.partitions());
     add(
         "worker_excluded",
@@ -58,7 +75,7 @@ final class Metrics {
       add(
           "worker_slow",
           "1 for a resource of a worker's machine that is slow, or lately was.",
-          labels + "," + label("resource", worker.slow()),
+          labels.add("resource", worker.slow()),
           1);
     }
     add(
@@ -75,12 +92,12 @@ final class Metrics {
 
   /** The label is not "job", which Prometheus gives to what it scrapes. */
   private void job(Status.Job job) {
-    String labels = label("name", job.name());
+    Labels labels = Labels.of("name", job.name());
     for (JobState state : JobState.values()) {
       add(
           "job_state",
           "1 for the state that a job is in.",
-          labels + "," + label("state", state.name().toLowerCase(Locale.ROOT)),
+          labels.add("state", state.name().toLowerCase(Locale.ROOT)),
           state == job.state() ? 1 : 0);
     }
     add("job_round", "The last round to reach its barrier.", labels, job.round());
@@ -97,31 +114,37 @@ final class Metrics {
       add(
           "job_events_total",
           "Events, by kind.",
-          labels + "," + label("kind", kind),
+          labels.add("kind", kind),
           eventCount.map(Status.EventCount::count).orElse(0L));
       eventCount.ifPresent(each -> last(each.last(), labels));
     }
   }
 
-  private void last(Event event, String labels) {
+  private void last(Event event, Labels labels) {
     for (String field :
         List.of("seconds", "compute_seconds", "exchange_seconds", "bytes", "bytes_sent")) {
       String help = "The field %s of a job's last %s event.".formatted(field, event.kind());
       event
           .get(field)
-          .ifPresent(value -> add("job_last_" + event.kind() + "_" + field, help, labels, value));
+          .ifPresent(
+              value ->
+                  add(
+                      "job_last_" + event.kind() + "_" + field,
+                      help,
+                      labels,
+                      Double.parseDouble(value)));
     }
   }
 
   private void shares(Status.Job job, List<Status.Worker> workers) {
-    String ofJob = label("name", job.name());
+    Labels ofJob = Labels.of("name", job.name());
     List<JobProgress> shares = new ArrayList<>();
     for (Status.Worker worker : workers) {
       Overview.share(worker, job.id())
           .ifPresent(
               share -> {
                 shares.add(share);
-                String labels = ofJob + "," + label("worker", worker.member().name());
+                Labels labels = ofJob.add("worker", worker.member().name());
                 add(
                     "worker_compute_seconds",
                     "A worker's own work in a recent step.",
@@ -135,26 +158,32 @@ final class Metrics {
                 add(
                     "table_bytes",
                     "What a table holds on all workers.",
-                    ofJob + "," + label("table", table),
+                    ofJob.add("table", table),
                     bytes));
   }
 
-  private void add(String name, String help, String labels, Object value) {
-    String type = name.endsWith("_total") ? "counter" : "gauge";
+  private void add(String name, String help, Labels labels, double value) {
     families
-        .computeIfAbsent(
-            name,
-            _ ->
-                new StringBuilder(
-                    "# HELP tessera_%s %s\n# TYPE tessera_%s %s\n"
-                        .formatted(name, help, name, type)))
-        .append("tessera_" + name + (labels.isEmpty() ? " " : "{" + labels + "} ") + value + "\n");
+        .computeIfAbsent(name, _ -> new Family(help, new LinkedHashMap<>()))
+        .samples
+        .put(labels, value);
   }
 
-  private static String label(String name, String value) {
-    return name
-        + "=\""
-        + value.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n")
-        + "\"";
+  /** By Prometheus' convention, a name that ends in "_total" is a counter's. */
+  private static MetricSnapshot snapshot(String name, Family family) {
+    if (name.endsWith("_total")) {
+      var counter =
+          CounterSnapshot.builder().name(name.replaceFirst("_total$", "")).help(family.help);
+      family.samples.forEach(
+          (labels, value) ->
+              counter.dataPoint(
+                  CounterDataPointSnapshot.builder().labels(labels).value(value).build()));
+      return counter.build();
+    }
+    var gauge = GaugeSnapshot.builder().name(name).help(family.help);
+    family.samples.forEach(
+        (labels, value) ->
+            gauge.dataPoint(GaugeDataPointSnapshot.builder().labels(labels).value(value).build()));
+    return gauge.build();
   }
 }

@@ -7,10 +7,10 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import tessera.cli.command.Json;
 import tessera.cli.operate.StatusJson;
 import tessera.cli.operate.StatusText;
 import tessera.protocol.HotKey;
-import tessera.protocol.Json;
 import tessera.protocol.Message.JobProgress;
 import tessera.protocol.Message.Timing;
 import tessera.protocol.Status;
@@ -42,7 +42,7 @@ final class Overview {
                 .sorted(Comparator.comparingLong(Status.Job::id).reversed())
                 .map(Overview::job)
                 .toList())
-        .put("published", published.stream().map(Overview::published).toList())
+        .put("published", published.stream().map(StatusJson::table).toList())
         .put("workers", status.workers().stream().map(worker -> worker(worker, id)).toList())
         .put(
             "tables", tableBytes(shares.stream()).entrySet().stream().map(Overview::table).toList())
@@ -112,16 +112,6 @@ final class Overview {
 
   private static Json table(Map.Entry<String, Long> table) {
     return new Json().put("name", table.getKey()).put("bytes", table.getValue());
-  }
-
-  private static Json published(TableInfo table) {
-    return new Json()
-        .put("name", table.name())
-        .put("version", table.version())
-        .put("job", table.job())
-        .put("rows", table.rows())
-        .put("bytes", table.bytes())
-        .put("copies", table.copies());
   }
 
   private static Json hotKey(HotKey key) {

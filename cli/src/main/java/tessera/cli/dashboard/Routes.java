@@ -11,11 +11,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import tessera.api.BadInputException;
+import tessera.cli.command.Json;
 import tessera.client.RequestException;
 import tessera.core.task.FairQuota;
 import tessera.protocol.Event;
 import tessera.protocol.Failure;
-import tessera.protocol.Json;
 import tessera.protocol.Reply;
 
 /** What is at each of the dashboard's paths. Nothing here changes anything. */

@@ -20,7 +20,6 @@ import tessera.cli.operate.TableCommand.Connection;
 import tessera.client.Client;
 import tessera.client.TableSnapshot;
 import tessera.core.job.Arguments;
-import tessera.protocol.Json;
 import tessera.protocol.TableInfo;
 
 /** The subcommands of {@code tessera table} for published tables. */
@@ -73,25 +72,13 @@ final class PublishedTableCommands {
       try (Client client = connection.open()) {
         List<TableInfo> tables = client.publishedTables();
         if (json) {
-          System.out.println(
-              new Json().put("tables", tables.stream().map(ListTables::jsonOf).toList()));
+          StatusJson.tables(tables).print();
         } else if (tables.isEmpty()) {
           System.err.println("No table has been published.");
         } else {
           tables.forEach(table -> System.out.println(textOf(table)));
         }
       }
-    }
-
-    private static Json jsonOf(TableInfo table) {
-      return new Json()
-          .put("name", table.name())
-          .put("version", table.version())
-          .put("job", table.job())
-          .put("rows", table.rows())
-          .put("bytes", table.bytes())
-          .put("columns", columnsOf(table))
-          .put("copies", table.copies());
     }
 
     private static String textOf(TableInfo table) {
@@ -108,13 +95,9 @@ final class PublishedTableCommands {
           table.version(),
           table.job(),
           table.rows(),
-          String.join(", ", columnsOf(table)),
+          String.join(", ", StatusJson.columns(table)),
           Numbers.bytes(table.bytes()),
           copies);
-    }
-
-    private static List<String> columnsOf(TableInfo table) {
-      return table.columns().stream().map(type -> type.name().toLowerCase(Locale.ROOT)).toList();
     }
   }
 

@@ -49,7 +49,7 @@ public final class StatusCommand implements Action {
       Status status = client.status();
       List<String> warnings = ExpiryWarnings.of(status, directory, client, Instant.now());
       if (json) {
-        System.out.println(StatusJson.of(status).put("warnings", warnings));
+        StatusJson.of(status).put("warnings", warnings).print();
       } else {
         System.out.println(StatusText.of(status));
         warnings.forEach(warning -> System.out.println("\nWarning: " + warning));

@@ -3,9 +3,10 @@ package tessera.cli.operate;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import tessera.cli.command.Json;
 import tessera.protocol.Identity;
-import tessera.protocol.Json;
 import tessera.protocol.Status;
+import tessera.protocol.TableInfo;
 
 /** A cluster's status for scripts. Fields may be added, but none may change. */
 public final class StatusJson {
@@ -72,6 +73,25 @@ public final class StatusJson {
         .put("serial", identity.serialText())
         .put("role", identity.role().label())
         .put("expires", identity.expiry().toString());
+  }
+
+  public static Json tables(List<TableInfo> tables) {
+    return new Json().put("tables", tables.stream().map(StatusJson::table).toList());
+  }
+
+  public static Json table(TableInfo table) {
+    return new Json()
+        .put("name", table.name())
+        .put("version", table.version())
+        .put("job", table.job())
+        .put("rows", table.rows())
+        .put("bytes", table.bytes())
+        .put("columns", columns(table))
+        .put("copies", table.copies());
+  }
+
+  public static List<String> columns(TableInfo table) {
+    return table.columns().stream().map(type -> type.name().toLowerCase(Locale.ROOT)).toList();
   }
 
   private static List<Long> pids(long node, List<Long> children) {

@@ -72,7 +72,11 @@ public final class PlanCommand implements Action {
     Sizing sizing = new Sizing(forecast);
     int planned = workers > 0 ? workers : sizing.advisedWorkers(heapBytes);
     PlanText advice = new PlanText(sizing, planned, heapBytes);
-    System.out.println(json ? advice.asJson() : advice.asText());
+    if (json) {
+      advice.asJson().print();
+    } else {
+      System.out.println(advice.asText());
+    }
   }
 
   private Declarations declare() throws IOException {

@@ -3,12 +3,12 @@ package tessera.cli.plan;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.StringJoiner;
+import tessera.cli.command.Json;
 import tessera.cli.command.Numbers;
-import tessera.protocol.Json;
 
 /** What {@code plan} prints about so many workers, each with a heap of this size. */
 record PlanText(Sizing sizing, int workers, long heapBytes) {
-  String asJson() {
+  Json asJson() {
     Forecast forecast = sizing.forecast();
     Json tables = new Json();
     forecast.tableBytes(workers).forEach(tables::put);
@@ -23,8 +23,7 @@ record PlanText(Sizing sizing, int workers, long heapBytes) {
         .put("needed_heap_bytes", sizing.heapBytes(workers))
         .put("heap_bytes", heapBytes)
         .put("fewest_workers", sizing.fewestWorkers(heapBytes))
-        .put("advised_workers", sizing.advisedWorkers(heapBytes))
-        .toString();
+        .put("advised_workers", sizing.advisedWorkers(heapBytes));
   }
 
   String asText() {

@@ -4,12 +4,12 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tessera.api.BadInputException;
+import tessera.cli.command.Json;
 import tessera.protocol.Event;
 
 /** The {@code --events} option, and the file that it names. */
@@ -39,7 +39,9 @@ final class EventsFile {
 
   void append(Event event) {
     try {
-      out.write((event.toJson() + "\n").getBytes(StandardCharsets.UTF_8));
+      if (path != null) {
+        out.write(Json.of(event).toLine());
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(new IOException(path + ": " + e.getMessage(), e));
     }

@@ -37,7 +37,7 @@ public final class ResumeCommand implements Action {
     try (Client client = Client.connect(directory)) {
       client.resume(job);
       if (detach) {
-        requireResumable(client);
+        requireResumable(client, job);
       } else {
         JobFollower.followNamed(directory, client, client.specification(job), events);
       }
@@ -45,7 +45,7 @@ public final class ResumeCommand implements Action {
   }
 
   /** The leader leaves a job that has ended for good as it is, and counts on us to say so. */
-  private void requireResumable(Client client) {
+  static void requireResumable(Client client, String job) {
     if (client.jobs().stream()
         .noneMatch(each -> each.name().equals(job) && each.state().stopped())) {
       return;

@@ -62,6 +62,12 @@ public final class RunCommand implements Action {
   @Option(names = "--detach", description = "Prints the name and returns once the job is accepted.")
   boolean detach;
 
+  @Option(
+      names = "--attach",
+      description =
+          "With --name: follows that job if it exists with the same arguments, resuming it if it has failed. Otherwise submits it.")
+  boolean attach;
+
   @Mixin JobOptions job = new JobOptions();
   @Mixin EventsFile events = new EventsFile();
 
@@ -102,6 +108,9 @@ public final class RunCommand implements Action {
 
   @Override
   public void perform() throws IOException {
+    if (attach && name.isEmpty()) {
+      throw new BadInputException("--attach needs --name NAME, to know which job to look for");
+    }
     if (directory == null) {
       runLocally();
     } else {
@@ -112,6 +121,10 @@ public final class RunCommand implements Action {
   private void runLocally() throws IOException {
     if (detach) {
       throw new BadInputException("--detach needs --cluster DIR; \"cluster up DIR\" starts one");
+    }
+    if (attach) {
+      throw new BadInputException(
+          "--attach needs --cluster DIR, where the job outlives the command");
     }
     if (job.choice.arguments().stream().anyMatch(word -> word.matches("(?s)--publish(=.*)?"))) {
       throw new BadInputException(
@@ -141,13 +154,20 @@ public final class RunCommand implements Action {
     Submission submission = job.check();
     ClusterDirectory cluster = ClusterDirectory.open(path);
     boolean frontierHere = submission.isFrontier() && FrontierPort.hasControllerHere(cluster);
-    if (frontierHere) {
-      FrontierPort.checkUsable(submission.endpoint());
-    }
     events.open();
     try (Client client = Client.connect(cluster)) {
-      JobSpec accepted = submit(client, submission);
+      // A frontier that is being attached to has the port already.
+      if (frontierHere && !(attach && isRunning(client))) {
+        FrontierPort.checkUsable(submission.endpoint());
+      }
+      JobSpec accepted =
+          attach
+              ? Attach.orSubmit(client, submission.as(name, Math.max(1, job.minWorkers)))
+              : submit(client, submission);
       if (detach) {
+        if (attach) {
+          ResumeCommand.requireResumable(client, name);
+        }
         if (frontierHere) {
           FrontierPort.awaitOpen(submission.endpoint());
         }
@@ -156,6 +176,11 @@ public final class RunCommand implements Action {
         JobFollower.followNamed(cluster, client, accepted, events);
       }
     }
+  }
+
+  private boolean isRunning(Client client) {
+    return client.jobs().stream()
+        .anyMatch(each -> each.name().equals(name) && !each.state().stopped());
   }
 
   /** A name of our own choosing may be taken meanwhile: then try the next. */

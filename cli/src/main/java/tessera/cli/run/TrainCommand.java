@@ -29,8 +29,17 @@ public final class TrainCommand implements Action {
     RunCommand run = new RunCommand();
     RunCommand.parser(run)
         .parseArgs(
-            "pagerank", "--input", links, "--output", home + "/ranks", "--checkpoint-every=5");
+            "pagerank",
+            "--input",
+            links,
+            "--output",
+            home + "/ranks",
+            "--checkpoint-every=5",
+            "--events",
+            home + "/events");
+    EventsFile events = run.events;
+    events.open();
     new LocalRun(cluster, run.job.check().as("training", WORKERS), Progress.onStandardError())
-        .run(_ -> {}, cluster::retire);
+        .run(events::append, cluster::retire);
   }
 }

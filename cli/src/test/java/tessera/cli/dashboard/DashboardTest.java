@@ -94,10 +94,10 @@ class DashboardTest {
         .allMatch(
             line -> line.matches("# (HELP|TYPE) tessera_\\w+ .+|tessera_\\w+(\\{.+})? [-\\d.E]+"))
         .contains(
-            "tessera_workers 1000",
+            "tessera_workers 1000.0",
             "tessera_job_barrier_wait_seconds{name=\"nightly\"} 4.2",
             "tessera_job_last_round_seconds{name=\"nightly\"} 1.1",
-            "tessera_table_bytes{name=\"nightly\",table=\"a \\\"table\\\"\"} 72000000000");
+            "tessera_table_bytes{name=\"nightly\",table=\"a \\\"table\\\"\"} 7.2E10");
   }
 
   @Test

@@ -27,6 +27,7 @@ import tessera.core.spi.Environment;
 import tessera.core.spi.Launcher;
 import tessera.core.spi.MetadataStore;
 import tessera.core.task.Ticks;
+import tessera.protocol.Failure;
 import tessera.protocol.Identity;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
@@ -187,6 +188,10 @@ public final class ControllerNode {
       open.admit(from, asker, request, client, admitted -> log.answer(own, admitted));
     } else if (leader == null) {
       client.accept(new Reply.NotLeader(controllers.problem()));
+    } else if (!asker.isNode() && leader.hasRevoked(asker)) {
+      // The controller that forwarded this has not heard of the revocation yet.
+      client.accept(
+          new Reply.Refused(new Failure(Failure.Kind.ERROR, "these credentials were revoked", "")));
     } else {
       Leader leading = leader;
       open.admit(from, asker, request, client, admitted -> leading.asked(request, admitted));
@@ -200,6 +205,8 @@ public final class ControllerNode {
         case Message.Heartbeat heartbeat -> heard(from, heartbeat);
         case Message.Heartbeats bundle -> heard(from, bundle);
         case Message.ClientRequest ask -> from.peer().ifPresent(asker -> asked(from, asker, ask));
+        case Message.ForwardedRequest forwarded ->
+            asked(from, forwarded.client(), forwarded.request());
         case Message.ClientReply answer -> forwarder.answered(answer);
         case Message.ControllerHeartbeat controllerHeartbeat -> {
           controllers.heard(controllerHeartbeat.controller());

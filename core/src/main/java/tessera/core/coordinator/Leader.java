@@ -18,6 +18,7 @@ import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.rpc.Forwarder;
 import tessera.core.task.Ticks;
+import tessera.protocol.Identity;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Member;
@@ -187,6 +188,10 @@ final class Leader {
 
   void lost(String address) {
     jobs.all().forEach(job -> job.lost(address));
+  }
+
+  boolean hasRevoked(Identity client) {
+    return requests.hasRevoked(client);
   }
 
   void asked(Request request, Consumer<Reply> client) {

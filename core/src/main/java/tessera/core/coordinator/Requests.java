@@ -9,6 +9,7 @@ import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.LeaderContext;
 import tessera.core.rpc.Forwarder;
 import tessera.protocol.Failure;
+import tessera.protocol.Identity;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
@@ -85,6 +86,10 @@ final class Requests {
       case Request.Revoke revoke -> revocations.revoke(revoke, status(), client);
       case Request.ListRevoked _ -> client.accept(new Reply.Revoked(revocations.serials()));
     }
+  }
+
+  boolean hasRevoked(Identity client) {
+    return revocations.serials().contains(client.serial());
   }
 
   void close() {

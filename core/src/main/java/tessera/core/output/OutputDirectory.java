@@ -16,7 +16,6 @@ import java.util.stream.Collectors;
 import tessera.api.BadInputException;
 import tessera.core.spi.FileStore;
 import tessera.protocol.Failure;
-import tessera.protocol.Json;
 
 /**
  * The output commit protocol: one job's claim on its output directory, and the moving of its staged
@@ -107,7 +106,8 @@ public final class OutputDirectory {
   public Publication prepare(Map<String, String> winners, boolean overwrite, long epoch)
       throws IOException {
     String job = owner(files.list(staging)).orElseThrow(this::revoked);
-    Json marker = new Json().put("job", job).put("claim", Long.toHexString(claim));
+    // A job's name has no character that JSON must escape.
+    String marker = "{\"job\":\"" + job + "\",\"claim\":\"" + Long.toHexString(claim) + "\"}";
     Map<String, String> all = new TreeMap<>(winners);
     all.put(SUCCESS, stage(SUCCESS, (marker + "\n").getBytes(UTF_8), epoch));
     // Listed after the marker was staged: whoever removes the owner entry later will see it.

@@ -133,6 +133,7 @@ public final class WorkerNode {
             Message.DetourOffer _,
             Message.Heartbeats _,
             Message.ClientRequest _,
+            Message.ForwardedRequest _,
             Message.ClientReply _ ->
             LOG.debug("a worker has no use for a {}", message.getClass().getSimpleName());
       }

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.api.TableRequest;
 import tessera.protocol.Frames;
+import tessera.protocol.Identity;
 import tessera.protocol.Message;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -68,6 +69,14 @@ class PermissionsTest {
     ByteBuffer withPayload = ByteBuffer.allocate(hello.remaining() + 1).put(hello).clear();
     assertThatThrownBy(() -> Frames.decode(withPayload, Role.SUBMIT))
         .isInstanceOf(WireException.class);
+  }
+
+  @Test
+  void clientCannotClaimAnotherIdentity() {
+    var request = new Message.ClientRequest(1, new Request.Drain("worker-0"));
+    ByteBuffer forged = Frames.head(new Message.ForwardedRequest(Identity.ANY_NODE, request));
+    assertThatThrownBy(() -> Frames.decode(forged, Role.SUBMIT))
+        .hasMessageContaining("only a node");
   }
 
   @Test

@@ -9,6 +9,8 @@ import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
@@ -19,6 +21,9 @@ import tessera.net.cluster.CertificateSigner;
 
 /** Bouncy Castle lays out the certificate, and the JDK's own provider signs it. */
 public final class BouncyCastleSigner implements CertificateSigner {
+  /** Nodes ignore host names, but HTTP clients insist on one. This is the same for all nodes. */
+  private static final String NODE_HOST_NAME = "tessera";
+
   @Override
   public byte[] sign(Content content, X500Principal issuer, PrivateKey issuerKey)
       throws IOException {
@@ -42,6 +47,10 @@ public final class BouncyCastleSigner implements CertificateSigner {
       builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(false));
       builder.addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature));
       builder.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
+    }
+    if (content.usage() == Usage.CLIENT_AND_SERVER) {
+      GeneralName name = new GeneralName(GeneralName.dNSName, NODE_HOST_NAME);
+      builder.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(name));
     }
     try {
       return builder.build(new JcaContentSignerBuilder(ALGORITHM).build(issuerKey)).getEncoded();

@@ -130,7 +130,7 @@ public final class Submission {
 
   private void add(Event event) {
     events.add(event);
-    world.log(spec.name() + ": " + event.toJson());
+    world.log(spec.name() + ": " + event);
     world.reach("event: " + event.kind());
     listeners.forEach(listener -> listener.accept(event));
   }

@@ -21,8 +21,6 @@ public final class JobsFinish extends Invariant {
   public void stuck(Submission job) {
     broken(
         "%s is still %s, long after the last fault; its last event was %s",
-        job.spec().name(),
-        job.state(),
-        job.events().isEmpty() ? "none" : job.events().getLast().toJson());
+        job.spec().name(), job.state(), job.events().isEmpty() ? "none" : job.events().getLast());
   }
 }

@@ -15,7 +15,7 @@ public final class NobodyIsGivenUp extends Invariant {
   public void check(Event event) {
     boolean fault = event.kind().equals("fault") || event.kind().equals("recovery");
     if (fault && event.get("cause").orElseThrow().contains("worker-")) {
-      broken("%s", event.toJson());
+      broken("%s", event);
     }
   }
 }

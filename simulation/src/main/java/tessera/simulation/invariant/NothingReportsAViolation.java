@@ -11,7 +11,7 @@ public final class NothingReportsAViolation extends Invariant {
 
   public void checkEvent(Event event) {
     if (event.kind().equals("violation")) {
-      broken("%s", event.toJson());
+      broken("%s", event);
     }
   }
 }

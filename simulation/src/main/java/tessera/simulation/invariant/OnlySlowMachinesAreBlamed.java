@@ -23,7 +23,7 @@ public final class OnlySlowMachinesAreBlamed extends Invariant {
         && cluster.workers().stream()
             .filter(worker -> cluster.nameOf(worker).equals(event.get("worker").orElseThrow()))
             .noneMatch(worker -> damage.slowResourceOf(worker).equals(event.get("resource")))) {
-      broken("%s", event.toJson());
+      broken("%s", event);
     }
   }
 }

@@ -1,0 +1,65 @@
+package tessera.cli.http;
+
+import java.util.Locale;
+import tessera.cli.command.Json;
+import tessera.client.RequestException;
+
+/** A request that failed, with the status and the code that its client gets. */
+final class ApiException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  /** Only {@link #OUTCOME_UNKNOWN} and {@link #INTERNAL} may have changed anything. */
+  enum Code {
+    BAD_REQUEST(400),
+    UNAUTHORIZED(401),
+    FORBIDDEN(403),
+    NOT_FOUND(404),
+    METHOD_NOT_ALLOWED(405),
+    REFUSED(409),
+    VERSION_GONE(410),
+    TOO_LARGE(413),
+    BUSY(429),
+    INTERNAL(500),
+    UNAVAILABLE(503),
+    OUTCOME_UNKNOWN(504);
+
+    final int status;
+
+    Code(int status) {
+      this.status = status;
+    }
+  }
+
+  final Code code;
+
+  ApiException(Code code, String message) {
+    super(message, null, false, false);
+    this.code = code;
+  }
+
+  static ApiException badRequest(String message) {
+    return new ApiException(Code.BAD_REQUEST, message);
+  }
+
+  static ApiException of(RequestException failure) {
+    String message = String.valueOf(failure.getMessage());
+    return new ApiException(
+        switch (failure.reason()) {
+          // The leader's refusals have no code for a name that it does not know.
+          case BAD_REQUEST ->
+              message.matches("(?s)there is no (job|published table) named .*")
+                  ? Code.NOT_FOUND
+                  : Code.BAD_REQUEST;
+          case REFUSED -> failure.isVersionGone() ? Code.VERSION_GONE : Code.REFUSED;
+          case UNREACHABLE -> Code.UNAVAILABLE;
+          case OUTCOME_UNKNOWN -> Code.OUTCOME_UNKNOWN;
+        },
+        message);
+  }
+
+  Json toJson() {
+    return new Json()
+        .put("error", code.name().toLowerCase(Locale.ROOT))
+        .put("message", getMessage());
+  }
+}

@@ -1,0 +1,135 @@
+package tessera.cli.http;
+
+import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ThreadLocalRandom;
+import tessera.cli.command.Json;
+import tessera.cli.operate.StatusJson;
+import tessera.cli.run.Attach;
+import tessera.core.job.Arguments;
+import tessera.protocol.Event;
+import tessera.protocol.Failure;
+import tessera.protocol.Frames;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Reply;
+import tessera.server.WorkerMemory;
+
+/**
+ * Submitting, following and stopping jobs. Serials are text, because JavaScript would round them.
+ */
+final class JobEndpoints {
+  private JobEndpoints() {}
+
+  static Json status(ApiRequest request) {
+    return StatusJson.of(request.leader().status());
+  }
+
+  static Json list(ApiRequest request) {
+    return new Json().put("jobs", request.leader().jobs().stream().map(StatusJson::job).toList());
+  }
+
+  static Json describe(ApiRequest request) {
+    return request.leader().jobs().stream()
+        .filter(job -> job.name().equals(request.name()))
+        .findFirst()
+        .map(StatusJson::job)
+        .orElseThrow(
+            () ->
+                new ApiException(
+                    ApiException.Code.NOT_FOUND, "there is no job named " + request.name()));
+  }
+
+  static Json submit(ApiRequest request) {
+    JsonBody body =
+        JsonBody.parse(
+            request.body(),
+            "code",
+            "arguments",
+            "jar",
+            "directory",
+            "submission",
+            "attach",
+            "min_workers",
+            "checkpoint_every",
+            "checkpoints",
+            "partitions",
+            "memory");
+    JobSpec spec = specification(request.name(), body);
+    if (body.flag("attach")) {
+      return identify(Attach.orSubmit(request.leader(), spec));
+    }
+    request.leader().submit(spec);
+    return identify(spec);
+  }
+
+  private static JobSpec specification(String name, JsonBody body) {
+    String directory = body.optionalText("directory").orElse("/");
+    if (!directory.startsWith("/")) {
+      throw ApiException.badRequest("directory must be an absolute path");
+    }
+    byte[] jar = Base64.getDecoder().decode(body.optionalText("jar").orElse(""));
+    Frames.checkSize("the jar", jar.length);
+    return new JobSpec(
+        name,
+        body.optionalNumber("submission").orElseGet(() -> ThreadLocalRandom.current().nextLong()),
+        body.text("code"),
+        jar,
+        body.texts("arguments"),
+        directory,
+        body.count("min_workers", 1, 1),
+        body.count("checkpoint_every", 0, JobSpec.AUTOMATIC),
+        body.optionalText("checkpoints")
+            .filter(uri -> !uri.isEmpty())
+            .map(uri -> Arguments.resolve(directory, uri))
+            .orElse(""),
+        body.count("partitions", 1, 0),
+        body.optionalText("memory")
+            .map(size -> WorkerMemory.parseSize("memory", size))
+            .orElse(JobSpec.DEFAULT_MEMORY));
+  }
+
+  static Json submission(ApiRequest request) {
+    JobSpec spec = request.leader().specification(request.name());
+    return identify(spec)
+        .put("code", spec.code())
+        .put("arguments", spec.arguments())
+        .put("directory", spec.directory());
+  }
+
+  private static Json identify(JobSpec spec) {
+    return new Json().put("name", spec.name()).put("submission", String.valueOf(spec.submission()));
+  }
+
+  static Json events(ApiRequest request) {
+    long after = request.number("after", 0);
+    Reply.Progress progress = request.leader().watch(request.name(), after);
+    List<Event> events = progress.events();
+    return new Json()
+        .put("events", events.stream().map(Json::of).toList())
+        .put("after", String.valueOf(events.isEmpty() ? after : events.getLast().serial()))
+        .put("state", label(progress.state()))
+        .put("failure", progress.failure().map(JobEndpoints::failure).orElse(null));
+  }
+
+  private static Json failure(Failure failure) {
+    return new Json()
+        .put("kind", label(failure.kind()))
+        .put("message", failure.message())
+        .put("stack", failure.stack());
+  }
+
+  private static String label(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  static Json cancel(ApiRequest request) {
+    request.leader().cancel(request.name());
+    return new Json();
+  }
+
+  static Json resume(ApiRequest request) {
+    request.leader().resume(request.name());
+    return new Json();
+  }
+}

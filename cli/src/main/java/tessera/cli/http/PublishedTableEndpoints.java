@@ -1,0 +1,141 @@
+package tessera.cli.http;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tessera.api.Row;
+import tessera.cli.command.Json;
+import tessera.cli.operate.StatusJson;
+import tessera.client.Client;
+import tessera.client.PublishedTable;
+import tessera.client.TableSnapshot;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.TableInfo;
+import tessera.protocol.WireException;
+import tessera.protocol.rows.EncodedRow;
+
+/** Reads of published tables. Every response comes from one version. */
+final class PublishedTableEndpoints {
+  private static final int MAX_ROWS = 10_000;
+  private static final long MAX_ROW_BYTES = 8 << 20;
+
+  private PublishedTableEndpoints() {}
+
+  static Json list(ApiRequest request) {
+    return StatusJson.tables(request.leader().publishedTables());
+  }
+
+  static Json describe(ApiRequest request) {
+    TableInfo table = table(request).snapshot().info();
+    return StatusJson.table(table)
+        .put("segments", table.shards().stream().map(TableInfo.Shard::segments).toList());
+  }
+
+  static Json drop(ApiRequest request) {
+    long version =
+        request.parameter("version").isPresent()
+            ? request.number("version", 0)
+            : table(request).snapshot().info().version();
+    Client.await(request.leader().send(new Request.DropTable(request.name(), version)));
+    return new Json();
+  }
+
+  static Json get(ApiRequest request) {
+    return table(request)
+        .readLatest(
+            version -> {
+              Optional<Row> row = Client.await(version.get(request.path().get(1)));
+              return header(version)
+                  .put("row", row.map(PublishedTableEndpoints::values).orElse(null));
+            });
+  }
+
+  static Json lookUp(ApiRequest request) {
+    List<String> keys = JsonBody.parse(request.body(), "keys").texts("keys");
+    return table(request)
+        .readLatest(
+            version -> {
+              checkSize(keys.size(), version.info().maxValueBytes());
+              List<Optional<Row>> rows = Client.await(version.getAll(keys));
+              return header(version)
+                  .put(
+                      "rows",
+                      rows.stream()
+                          .map(row -> row.map(PublishedTableEndpoints::values).orElse(null))
+                          .toList());
+            });
+  }
+
+  static Json top(ApiRequest request) {
+    long count = request.number("count", 10);
+    return table(request)
+        .readLatest(
+            version -> {
+              TableInfo table = version.info();
+              // Keys are counted at their average size, since the greatest is not recorded.
+              long averageBytes =
+                  table.rows() == 0 ? 0 : table.bytes() / Math.max(MAX_ROWS, table.rows());
+              checkSize(count, Math.max(table.maxValueBytes(), averageBytes));
+              return header(version)
+                  .put(
+                      "rows",
+                      version.top((int) count).stream()
+                          .map(PublishedTableEndpoints::values)
+                          .toList());
+            });
+  }
+
+  /**
+   * One segment of one shard. The caller passes on what {@link #describe} said of the version,
+   * because a version that has been replaced can still be read, but no longer described.
+   */
+  static Json scan(ApiRequest request) {
+    List<Row.Type> columns =
+        Stream.of(request.required("columns").toUpperCase(Locale.ROOT).split(",", -1))
+            .map(Row.Type::valueOf)
+            .toList();
+    Request read =
+        new Request.ReadSegment(
+            ApiRequest.parseLong("version", request.required("version")),
+            Integer.parseInt(request.required("shard")),
+            Integer.parseInt(request.required("segment")),
+            Integer.MAX_VALUE);
+    if (!(Client.await(request.leader().send(read)) instanceof Reply.Rows(byte[] encoded))) {
+      throw new ApiException(
+          ApiException.Code.VERSION_GONE, "this version has been replaced or dropped; start again");
+    }
+    List<List<Object>> rows = new ArrayList<>();
+    try {
+      EncodedRow.forEach(columns, encoded, row -> rows.add(values(row)));
+    } catch (WireException | IndexOutOfBoundsException _) {
+      throw ApiException.badRequest("those are not the columns of this version");
+    }
+    return new Json().put("rows", rows);
+  }
+
+  private static void checkSize(long rows, long bytesEach) {
+    long most = Math.min(MAX_ROWS, MAX_ROW_BYTES / Math.max(1, bytesEach));
+    if (rows < 0 || rows > most) {
+      throw ApiException.badRequest(
+          "one request can read 0 to " + most + " rows of this table, not " + rows);
+    }
+  }
+
+  private static PublishedTable table(ApiRequest request) {
+    return request.leader().published(request.name());
+  }
+
+  private static Json header(TableSnapshot version) {
+    return new Json()
+        .put("version", version.info().version())
+        .put("columns", StatusJson.columns(version.info()));
+  }
+
+  private static List<Object> values(Row row) {
+    return IntStream.range(0, row.size()).mapToObj(row::get).toList();
+  }
+}

@@ -1,0 +1,113 @@
+package tessera.cli.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static tessera.cli.http.Route.HEAVY;
+import static tessera.cli.http.Route.LIGHT;
+import static tessera.protocol.Role.READ;
+import static tessera.protocol.Role.SUBMIT;
+import static tessera.protocol.Role.UPDATE;
+
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.net.URLDecoder;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+import tessera.api.BadInputException;
+import tessera.cli.http.ApiException.Code;
+import tessera.cli.http.HttpConnection.Response;
+import tessera.client.Client;
+import tessera.client.RequestException;
+import tessera.core.task.FairQuota;
+import tessera.net.cluster.Credentials;
+import tessera.protocol.Identity;
+
+/** Checks one client's requests against its certificate and its quota, and runs them. */
+record Router(Client leader, Identity peer, Credentials credentials, FairQuota openRequests)
+    implements HttpConnection.Handler {
+  static final List<Route> ROUTES =
+      List.of(
+          new Route("GET", "/v1/status", READ, HEAVY, JobEndpoints::status),
+          new Route("GET", "/v1/jobs", READ, LIGHT, JobEndpoints::list),
+          new Route("GET", "/v1/jobs/*", READ, LIGHT, JobEndpoints::describe),
+          new Route("PUT", "/v1/jobs/*", SUBMIT, HEAVY, JobEndpoints::submit),
+          new Route("GET", "/v1/jobs/*/submission", SUBMIT, HEAVY, JobEndpoints::submission),
+          new Route("GET", "/v1/jobs/*/events", READ, LIGHT, JobEndpoints::events),
+          new Route("POST", "/v1/jobs/*/cancel", SUBMIT, LIGHT, JobEndpoints::cancel),
+          new Route("POST", "/v1/jobs/*/resume", SUBMIT, LIGHT, JobEndpoints::resume),
+          new Route("GET", "/v1/jobs/*/tables/*/keys/*", READ, LIGHT, ServedTableEndpoints::get),
+          new Route("GET", "/v1/jobs/*/tables/*/stamp", READ, LIGHT, ServedTableEndpoints::stamp),
+          new Route(
+              "POST", "/v1/jobs/*/tables/*/updates", UPDATE, LIGHT, ServedTableEndpoints::update),
+          new Route("GET", "/v1/tables", READ, LIGHT, PublishedTableEndpoints::list),
+          new Route("GET", "/v1/tables/*", READ, LIGHT, PublishedTableEndpoints::describe),
+          new Route("DELETE", "/v1/tables/*", SUBMIT, LIGHT, PublishedTableEndpoints::drop),
+          new Route("GET", "/v1/tables/*/keys/*", READ, LIGHT, PublishedTableEndpoints::get),
+          new Route("POST", "/v1/tables/*/lookup", READ, HEAVY, PublishedTableEndpoints::lookUp),
+          new Route("GET", "/v1/tables/*/top", READ, HEAVY, PublishedTableEndpoints::top),
+          new Route("GET", "/v1/tables/*/rows", READ, HEAVY, PublishedTableEndpoints::scan));
+
+  /** Each so many bytes of a body add one to the request's cost: parsing it takes memory. */
+  private static final int BYTES_PER_COST = 64 << 10;
+
+  @Override
+  public Response answer(String method, String uri, byte[] body) {
+    try {
+      return new Response(200, route(method, new QueryStringDecoder(uri), body));
+    } catch (ApiException e) {
+      return Response.of(e);
+    } catch (RequestException e) {
+      return Response.of(ApiException.of(e));
+    } catch (BadInputException | IllegalArgumentException e) {
+      return Response.of(ApiException.badRequest(String.valueOf(e.getMessage())));
+    } catch (RuntimeException e) {
+      LoggerFactory.getLogger(Router.class).error("an HTTP request failed", e);
+      return Response.of(new ApiException(Code.INTERNAL, e.toString()));
+    }
+  }
+
+  private byte[] route(String method, QueryStringDecoder uri, byte[] body) {
+    if (credentials.hasLapsed(peer)) {
+      throw new ApiException(Code.UNAUTHORIZED, "these credentials have expired or were revoked");
+    }
+    // Split before decoding, because a key may contain an encoded slash.
+    List<String> path =
+        Stream.of(uri.rawPath().split("/", -1))
+            .map(segment -> URLDecoder.decode(segment.replace("+", "%2B"), UTF_8))
+            .toList();
+    Route route = find(method, path);
+    if (!peer.role().includes(route.role())) {
+      throw new ApiException(
+          Code.FORBIDDEN,
+          "permission denied: this needs the role %s, and these credentials have the role %s"
+              .formatted(route.role().label(), peer.role().label()));
+    }
+    int cost = route.cost() + body.length / BYTES_PER_COST;
+    if (!openRequests.tryAcquire(peer.serial(), cost)) {
+      throw new ApiException(Code.BUSY, "these credentials have too many requests in progress");
+    }
+    try {
+      List<String> parameters = route.match(path).orElseThrow();
+      return route
+          .action()
+          .apply(new ApiRequest(leader, parameters, uri.parameters(), body))
+          .toLine();
+    } finally {
+      openRequests.release(peer.serial(), cost);
+    }
+  }
+
+  private static Route find(String method, List<String> path) {
+    List<Route> matching = ROUTES.stream().filter(route -> route.match(path).isPresent()).toList();
+    if (matching.isEmpty()) {
+      throw new ApiException(Code.NOT_FOUND, "there is no such endpoint; see docs/http-api.md");
+    }
+    return matching.stream()
+        .filter(route -> route.method().equals(method))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new ApiException(
+                    Code.METHOD_NOT_ALLOWED,
+                    "this path takes " + matching.stream().map(Route::method).toList()));
+  }
+}

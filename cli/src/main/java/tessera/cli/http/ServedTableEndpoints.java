@@ -1,0 +1,80 @@
+package tessera.cli.http;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import tessera.api.ServedTable;
+import tessera.api.TableReply;
+import tessera.api.TableRequest;
+import tessera.cli.command.Json;
+import tessera.client.Client;
+
+/** Reads and updates of a {@link ServedTable} of a running job. */
+final class ServedTableEndpoints {
+  private ServedTableEndpoints() {}
+
+  static Json get(ApiRequest request) {
+    TableReply reply =
+        call(request, List.of(new TableRequest.Get(key(request.path().get(2))))).getFirst();
+    return new Json().put("value", reply instanceof TableReply.Value(long value) ? value : null);
+  }
+
+  static Json stamp(ApiRequest request) {
+    return new Json().put("stamp", String.valueOf(newStamp(request)));
+  }
+
+  /** An update without an id of its own gets one from the stamp, the nonce and its position. */
+  static Json update(ApiRequest request) {
+    JsonBody body = JsonBody.parse(request.body(), "updates", "stamp", "nonce");
+    List<JsonBody> entries = body.objects("updates", "key", "value", "id");
+    if (body.optionalText("stamp").isPresent() != body.optionalText("nonce").isPresent()) {
+      throw ApiException.badRequest("give both stamp and nonce, or neither");
+    }
+    boolean allNamed = entries.stream().allMatch(entry -> entry.optionalText("id").isPresent());
+    long stamp = allNamed ? 0 : body.optionalNumber("stamp").orElseGet(() -> newStamp(request));
+    long nonce =
+        body.optionalNumber("nonce").orElseGet(() -> ThreadLocalRandom.current().nextLong());
+    List<TableRequest> updates = new ArrayList<>();
+    for (JsonBody entry : entries) {
+      Optional<String> name = entry.optionalText("id");
+      if (name.filter(String::isEmpty).isPresent()) {
+        throw ApiException.badRequest("an id must not be empty");
+      }
+      TableRequest.Id id =
+          name.isPresent()
+              ? new TableRequest.NamedId(name.get())
+              : new TableRequest.StampedId(stamp, nonce + updates.size());
+      updates.add(new TableRequest.Update(key(entry.text("key")), entry.number("value"), id));
+    }
+    // Repeating an expired stamp cannot settle anything, so this is not an error to be retried.
+    long expired =
+        call(request, updates).stream().filter(TableReply.Expired.class::isInstance).count();
+    return new Json().put("saved", updates.size() - expired).put("expired", expired);
+  }
+
+  private static long newStamp(ApiRequest request) {
+    return ((TableReply.Stamp) call(request, List.of(new TableRequest.GetStamp())).getFirst())
+        .value();
+  }
+
+  private static List<TableReply> call(ApiRequest request, List<TableRequest> requests) {
+    String service = ServedTable.serviceName(request.path().get(1));
+    return Client.await(
+        request
+            .leader()
+            .service(request.name(), service, TableRequest.CODEC, TableReply.CODEC)
+            .callAll(requests));
+  }
+
+  private static long key(String text) {
+    if (text.matches("-?[0-9]{1,20}")) {
+      BigInteger key = new BigInteger(text);
+      if (key.bitLength() < Long.SIZE || (key.signum() > 0 && key.bitLength() == Long.SIZE)) {
+        return key.longValue();
+      }
+    }
+    throw ApiException.badRequest("a key must be a 64-bit integer, signed or not, and not " + text);
+  }
+}

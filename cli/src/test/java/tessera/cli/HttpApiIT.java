@@ -1,0 +1,210 @@
+package tessera.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static tessera.cli.Command.eventually;
+
+import java.io.IOException;
+import java.net.SocketException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.client.Client;
+import tessera.client.RequestException;
+import tessera.net.ClusterKey;
+import tessera.net.ClusterTrust;
+import tessera.net.cluster.Address;
+import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.Identity;
+import tessera.protocol.JobState;
+
+/** What schedulers use: the HTTP API, here over plain TLS sockets, and {@code run --attach}. */
+class HttpApiIT {
+  @TempDir static Path work;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = new TestCluster(work, 1, 1);
+    grant("read", "reader");
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void curlExamplesInTheGuideWork() throws Exception {
+    assumeTrue(Tools.isInstalled("curl"), "needs curl");
+    Files.writeString(work.resolve("links"), "1 17\n2 17\n");
+    String script =
+        String.join("", Markdown.at("docs/http-api.md").blocks("sh"))
+            .replace(
+                "tessera cluster grant prod",
+                "bash " + Command.HOME + "/tessera cluster grant cluster")
+            .replace("controller-a:7400", cluster.leader().address())
+            .replace("/data/links", work + "/links");
+
+    assertThat(Command.startProgram(work, List.of("bash", "-ec", script)).succeeds().out())
+        .contains("\"state\":\"done\"", "\"rows\":[[17,");
+  }
+
+  @Test
+  void badRequestsGetAStatusAndAReason() throws Exception {
+    assertThat(ask("reader", "GET /v1/nothing", "")).contains(" 404 ", "no such endpoint");
+    assertThat(ask("reader", "GET /v1/jobs/none/events", ""))
+        .contains(" 404 ", "no job named none");
+    assertThat(ask("reader", "GET /v1/tables/none", "")).contains(" 404 ", "no published table");
+    assertThat(ask("reader", "POST /v1/status", "")).contains(" 405 ", "GET");
+    assertThat(ask("reader", "GET /v1/jobs/%zz", "")).contains(" 400 ");
+    assertThat(ask("reader", "PUT /v1/jobs/a", "{}")).contains(" 403 ", "needs the role submit");
+    assertThat(ask("cluster", "PUT /v1/jobs/a", "{\"cod\":1}")).contains(" 400 ", "unknown member");
+    assertThat(ask("cluster", "PUT /v1/jobs/a", "[".repeat(100_000))).contains(" 400 ", "not JSON");
+    assertThat(exchange("reader", "\0\0\0\1 nonsense\r\n\r\n")).contains(" 400 ", "malformed HTTP");
+    assertThat(
+            exchange(
+                "reader", "POST /v1/tables/a/lookup HTTP/1.1\r\nContent-Length: 2000000\r\n\r\n"))
+        .contains(" 413 ");
+  }
+
+  @Test
+  void certificateOfAnotherClusterIsRefused() throws Exception {
+    Command.start(work, "cluster", "init", "other", "--controllers", "localhost:1").succeeds();
+
+    assertThatThrownBy(() -> ask("other", "GET /v1/status", ""))
+        .isInstanceOfAny(SSLException.class, SocketException.class);
+  }
+
+  @Test
+  void clientWithTooManyRequestsInProgressIsToldToWaitAndOthersAreServed() throws Exception {
+    grant("update", "greedy");
+    // It never starts, so every update waits.
+    cluster.start("run", "counters", "--name=stuck", "--min-workers=9", "--detach").succeeds();
+    String update = "{\"updates\":[{\"key\":1,\"value\":1,\"id\":\"a\"}]}" + " ".repeat(1_000_000);
+    List<SSLSocket> sockets = new ArrayList<>();
+    try {
+      eventually()
+          .until(
+              () -> {
+                sockets.add(
+                    send("greedy", request("POST /v1/jobs/stuck/tables/counts/updates", update)));
+                return ask("greedy", "GET /v1/status", "").contains(" 429 ");
+              });
+      assertThat(ask("reader", "GET /v1/status", "")).contains(" 200 ");
+    } finally {
+      for (SSLSocket socket : sockets) {
+        socket.close();
+      }
+      cluster.client().cancel("stuck");
+    }
+  }
+
+  /** A controller that forwards a request may not have heard of a revocation yet. */
+  @Test
+  void leaderChecksTheRoleAndRevocationOfAForwardedRequest() throws Exception {
+    grant("read", "leaving");
+    Identity leaving = ClusterDirectory.open(work.resolve("leaving")).credentials().identity();
+    Client forwarding = cluster.client().onBehalfOf(leaving);
+    assertThat(forwarding.status().workers()).hasSize(1);
+    assertThatThrownBy(() -> forwarding.cancel("any")).hasMessageContaining("permission denied");
+
+    cluster.client().revoke(leaving.serial(), false);
+
+    assertThatThrownBy(forwarding::status)
+        .isInstanceOf(RequestException.class)
+        .hasMessageContaining("revoked");
+    assertThat(ask("leaving", "GET /v1/status", "")).contains(" 401 ");
+  }
+
+  @Test
+  void attachFollowsTheSameJobAndSubmitsADifferentOne() throws Exception {
+    List<Object> job =
+        List.of(
+            "run",
+            "ledger",
+            "--rounds=3",
+            "--senders=1",
+            "--updates=9",
+            "--name=daily",
+            "--attach");
+    Command first = cluster.start(job, "--keys=5", "--output=first");
+    Command concurrent = cluster.start(job, "--keys=5", "--output=first");
+    first.succeeds();
+    concurrent.succeeds();
+    long submission = cluster.client().specification("daily").submission();
+
+    cluster.start(job, "--keys=5", "--output=first", "--events=again.jsonl").succeeds();
+    assertThat(cluster.client().specification("daily").submission()).isEqualTo(submission);
+    assertThat(work.resolve("again.jsonl")).content().contains("\"round\":3", "\"done\"");
+
+    cluster.start(job, "--keys=6", "--output=second").succeeds();
+    assertThat(work.resolve("second/_SUCCESS")).exists();
+    Files.delete(work.resolve("second/_SUCCESS"));
+    assertThat(cluster.start(job, "--keys=6", "--output=second").status()).isNotZero();
+  }
+
+  @Test
+  void attachNeitherReplacesARunningJobNorUndoesACancel() {
+    List<Object> job = List.of("run", "counters", "--name=kept", "--attach", "--detach");
+    cluster.start(job).succeeds();
+    assertThat(cluster.start(job, "--partitions=3").exitsWith(2).err()).contains("already");
+
+    cluster.client().cancel("kept");
+    assertThat(cluster.start(job).exitsWith(1).err()).contains("was cancelled");
+    assertThat(cluster.job("kept").orElseThrow().state()).isEqualTo(JobState.CANCELLED);
+  }
+
+  private static void grant(String role, String directory) {
+    Command.start(work, "cluster", "grant", "cluster", "--role", role, "--output", directory)
+        .succeeds();
+  }
+
+  private static String ask(String directory, String line, String body) throws Exception {
+    return exchange(directory, request(line, body));
+  }
+
+  private static String request(String line, String body) {
+    return "%s HTTP/1.1\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(line, body.length(), body);
+  }
+
+  private static String exchange(String directory, String request) throws Exception {
+    try (SSLSocket socket = send(directory, request)) {
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  private static SSLSocket send(String directory, String request) throws Exception {
+    ClusterDirectory server = ClusterDirectory.open(work.resolve("cluster"));
+    SSLContext tls = SSLContext.getInstance("TLSv1.3");
+    tls.init(
+        new KeyManager[] {
+          new ClusterKey(ClusterDirectory.open(work.resolve(directory)).credentials())
+        },
+        new TrustManager[] {ClusterTrust.ofNodes(server.credentials())},
+        null);
+    Address address = server.portsOf(0).rpc();
+    SSLSocket socket =
+        (SSLSocket) tls.getSocketFactory().createSocket(address.host(), address.port());
+    SSLParameters parameters = socket.getSSLParameters();
+    parameters.setApplicationProtocols(new String[] {"http/1.1"});
+    socket.setSSLParameters(parameters);
+    socket.setSoTimeout((int) Command.HANG.toMillis());
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    return socket;
+  }
+}

@@ -1,0 +1,41 @@
+"""A client for Tessera clusters: run jobs, follow them, and read and update tables.
+
+    cluster = tessera.Cluster("prod")
+    cluster.run("pagerank", input="links", publish="ranks").wait()
+    cluster.table("ranks").top(10)
+"""
+
+from .cluster import Cluster
+from .errors import (
+    BadRequest,
+    JobCancelled,
+    JobFailed,
+    NotFound,
+    OutcomeUnknown,
+    PermissionDenied,
+    Refused,
+    TesseraError,
+    Unavailable,
+    VersionGone,
+)
+from .job import Job
+from .tables import PublishedTable, ServedTable
+
+__version__ = "0.1.0"
+
+__all__ = [
+    "BadRequest",
+    "Cluster",
+    "Job",
+    "JobCancelled",
+    "JobFailed",
+    "NotFound",
+    "OutcomeUnknown",
+    "PermissionDenied",
+    "PublishedTable",
+    "Refused",
+    "ServedTable",
+    "TesseraError",
+    "Unavailable",
+    "VersionGone",
+]

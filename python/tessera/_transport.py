@@ -1,0 +1,225 @@
+"""HTTPS requests to whichever controller answers. docs/http-api.md describes the protocol."""
+
+from __future__ import annotations
+
+import http.client
+import json
+import os
+import select
+import ssl
+import threading
+import time
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote, urlencode
+
+from . import errors
+
+_CONNECT_SECONDS = 3
+# A controller answers within 10 seconds, even if only to say that it found no leader.
+_RESPONSE_SECONDS = 15
+_FIRST_PAUSE_SECONDS = 0.02
+_LONGEST_PAUSE_SECONDS = 0.5
+_MAX_IDLE_CONNECTIONS = 16
+
+_REFUSALS = {
+    400: errors.BadRequest,
+    403: errors.PermissionDenied,
+    404: errors.NotFound,
+    405: errors.BadRequest,
+    409: errors.Refused,
+    410: errors.VersionGone,
+    413: errors.BadRequest,
+}
+_UNAUTHORIZED, _BUSY, _INTERNAL_ERROR, _UNAVAILABLE = 401, 429, 500, 503
+
+
+def path_of(*segments: Any, **query: Any) -> str:
+    path = "/v1/" + "/".join(quote(str(segment), safe="") for segment in segments)
+    return path + "?" + urlencode(query) if query else path
+
+
+class Transport:
+    """Repeats a request, at one controller after another, until it is answered or time is up.
+
+    So every request must be safe to repeat. Safe for any number of threads.
+    """
+
+    def __init__(self, directory: Path, timeout: float):
+        self.timeout = timeout
+        self._credentials = directory / "credentials"
+        self._addresses = _read_addresses(directory)
+        self._lock = threading.Lock()
+        self._current = 0
+        self._idle: list[http.client.HTTPSConnection] = []
+        self._pid = os.getpid()
+        try:
+            self._tls()
+        except OSError as error:
+            raise errors.BadRequest(f"cannot use the credentials in {self._credentials}: {error}")
+
+    def read(self, path: str, body: Any = None, timeout: float | None = None) -> Any:
+        """A request that changes nothing, and so has no unknown outcome."""
+        return self._request("GET" if body is None else "POST", path, body, False, timeout)
+
+    def change(self, method: str, path: str, body: Any = None) -> Any:
+        return self._request(method, path, body, True, None)
+
+    def close(self) -> None:
+        with self._lock:
+            idle, self._idle = self._idle, []
+        for connection in idle:
+            connection.close()
+
+    def _request(self, method: str, path: str, body: Any, changes: bool, timeout: float | None):
+        content = None if body is None else json.dumps(body).encode()
+        timeout = self.timeout if timeout is None else timeout
+        deadline = time.monotonic() + timeout
+        pause = _FIRST_PAUSE_SECONDS
+        may_have_counted = False
+        rejections = 0
+        while True:
+            controller = self._current
+            status, answer = self._attempt(controller, method, path, content, deadline)
+            if status == 200:
+                return answer
+            problem = answer["message"]
+            # One rejection may be of a connection that was opened with since replaced credentials.
+            rejections += status == _UNAUTHORIZED
+            refusal = _REFUSALS.get(status)
+            if rejections > len(self._addresses):
+                refusal = errors.PermissionDenied
+            if refusal and may_have_counted and not _settles(method, status):
+                raise errors.OutcomeUnknown(f"{problem}, but an earlier attempt may have counted")
+            if refusal:
+                raise refusal(problem)
+            may_have_counted |= changes and status not in (_UNAUTHORIZED, _BUSY, _UNAVAILABLE)
+            if status == _INTERNAL_ERROR:
+                raise (errors.OutcomeUnknown if changes else errors.TesseraError)(problem)
+            if time.monotonic() + pause >= deadline:
+                failure = errors.OutcomeUnknown if may_have_counted else errors.Unavailable
+                raise failure(f"no answer within {timeout:g} s; the last problem: {problem}")
+            if status != _BUSY:
+                self._leave(controller)
+            time.sleep(pause)
+            pause = min(2 * pause, _LONGEST_PAUSE_SECONDS)
+
+    def _attempt(self, controller: int, method: str, path: str, content, deadline: float):
+        """Returns a status and a body. A network failure gets the status that says as much."""
+        connection = None
+        status_if_broken = _UNAVAILABLE
+        try:
+            connection = self._take_idle() or self._connect(controller, deadline)
+            connection.sock.settimeout(_seconds_until(deadline, _RESPONSE_SECONDS))
+            status_if_broken = 504
+            connection.request(method, path, content, {"Content-Type": "application/json"})
+            response = connection.getresponse()
+            answer = json.loads(response.read())
+            self._keep(controller, connection)
+            connection = None
+            return response.status, answer
+        except (OSError, ValueError, http.client.HTTPException) as error:
+            host, port = self._addresses[controller]
+            status = _UNAUTHORIZED if _is_rejection(error) else status_if_broken
+            return status, {"message": f"{host}:{port}: {error}"}
+        finally:
+            if connection is not None:
+                connection.close()
+
+    def _connect(self, controller: int, deadline: float) -> http.client.HTTPSConnection:
+        host, port = self._addresses[controller]
+        timeout = _seconds_until(deadline, _CONNECT_SECONDS)
+        connection = http.client.HTTPSConnection(host, port, timeout=timeout, context=self._tls())
+        try:
+            connection.connect()
+        except BaseException:
+            connection.close()
+            raise
+        return connection
+
+    def _tls(self) -> ssl.SSLContext:
+        """Reads the files anew for each connection, so that they can be replaced."""
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        # Only the cluster's authority is trusted, and it lets only nodes be servers.
+        context.check_hostname = False
+        context.load_verify_locations(str(self._credentials / "authority.pem"))
+        context.load_cert_chain(
+            self._credentials / "certificate.pem", self._credentials / "key.pem"
+        )
+        context.set_alpn_protocols(["http/1.1"])
+        return context
+
+    def _take_idle(self) -> http.client.HTTPSConnection | None:
+        with self._lock:
+            if self._pid != os.getpid():
+                # After a fork, the parent still uses these connections.
+                self._pid, self._idle = os.getpid(), []
+            while self._idle:
+                connection = self._idle.pop()
+                if not _is_readable(connection.sock):
+                    return connection
+                connection.close()
+        return None
+
+    def _keep(self, controller: int, connection: http.client.HTTPSConnection) -> None:
+        with self._lock:
+            reusable = connection.sock is not None and controller == self._current
+            if reusable and len(self._idle) < _MAX_IDLE_CONNECTIONS:
+                self._idle.append(connection)
+            else:
+                connection.close()
+
+    def _leave(self, controller: int) -> None:
+        with self._lock:
+            if controller != self._current:
+                return
+            self._current = (controller + 1) % len(self._addresses)
+            idle, self._idle = self._idle, []
+        for connection in idle:
+            connection.close()
+
+
+def _settles(method: str, status: int) -> bool:
+    """Whether a refusal also speaks for earlier attempts.
+
+    The leader recognises a repeated submission, so it calls one bad only if it never accepted it.
+    """
+    return method == "PUT" and status == 400
+
+
+def _seconds_until(deadline: float, most: float) -> float:
+    return max(0.01, min(most, deadline - time.monotonic()))
+
+
+def _is_rejection(error: Exception) -> bool:
+    """Whether one end refused the other's certificate, in which case no request was read."""
+    reason = str(getattr(error, "reason", ""))
+    return isinstance(error, ssl.SSLError) and ("CERTIFICATE" in reason or "UNKNOWN_CA" in reason)
+
+
+def _is_readable(sock) -> bool:
+    """An idle connection is readable only if the controller has closed it."""
+    if hasattr(select, "poll"):
+        poller = select.poll()
+        poller.register(sock, select.POLLIN)
+        return bool(poller.poll(0))
+    return bool(select.select([sock], [], [], 0)[0])
+
+
+def _read_addresses(directory: Path) -> list[tuple[str, int]]:
+    file = directory / "cluster.properties"
+    if not file.is_file():
+        raise errors.BadRequest(
+            f'{directory} is not a cluster directory; make one with "tessera cluster up" or'
+            ' "tessera cluster grant"'
+        )
+    addresses = []
+    for line in file.read_text(encoding="utf-8").splitlines():
+        key, _, value = line.partition("=")
+        if key.strip().startswith("controller.") and value.split():
+            host, _, port = value.split()[0].rpartition(":")
+            addresses.append((host.strip("[]"), int(port)))
+    if not addresses:
+        raise errors.BadRequest(f"{file} lists no controller")
+    return addresses

@@ -1,0 +1,97 @@
+"""Following and stopping a job."""
+
+from __future__ import annotations
+
+import math
+import time
+from typing import Iterator
+
+from . import errors
+from ._transport import Transport, path_of
+from .tables import ServedTable
+
+_STOPPED = ("done", "failed", "cancelled")
+_LEAST_REQUEST_SECONDS = 1
+
+
+class Job:
+    """A job on a cluster. It runs whether or not this process does."""
+
+    def __init__(self, transport: Transport, name: str, submission: str | None = None):
+        self.name = name
+        self._transport = transport
+        self._submission = submission
+
+    def __repr__(self) -> str:
+        return f"<tessera.Job {self.name}>"
+
+    def wait(self, timeout: float | None = None) -> Job:
+        """Returns once the job has succeeded, waiting through any outage of the cluster.
+
+        :raises JobFailed: if it failed, or (as ``JobCancelled``) was cancelled
+        :raises TimeoutError: if ``timeout`` seconds pass first. The job goes on
+        """
+        for _ in self.events(timeout):
+            pass
+        return self
+
+    def events(self, timeout: float | None = None) -> Iterator[dict]:
+        """Yields the job's events from the first, as they happen, and then ends as `wait` does."""
+        deadline = math.inf if timeout is None else time.monotonic() + timeout
+        after = "0"
+        while True:
+            progress = self._read_until(deadline, path_of("jobs", self.name, "events", after=after))
+            yield from progress["events"]
+            after = progress["after"]
+            if progress["state"] in _STOPPED:
+                self._require_same_job(deadline)
+                self._require_success(progress)
+                return
+            self._check_deadline(deadline)
+
+    def status(self) -> dict:
+        """``state``, ``round``, ``saved_round`` and the rest, as in ``tessera status --json``."""
+        return self._transport.read(path_of("jobs", self.name))
+
+    def cancel(self) -> None:
+        """Returns once the job has stopped."""
+        self._transport.change("POST", path_of("jobs", self.name, "cancel"))
+
+    def resume(self) -> Job:
+        """Continues the job from its checkpoint if it has failed."""
+        self._transport.change("POST", path_of("jobs", self.name, "resume"))
+        return self
+
+    def table(self, name: str) -> ServedTable:
+        """A table that the job serves while it runs. This sends no request."""
+        return ServedTable(self._transport, self.name, name)
+
+    def _read_until(self, deadline: float, path: str) -> dict:
+        while True:
+            left = max(_LEAST_REQUEST_SECONDS, deadline - time.monotonic())
+            try:
+                return self._transport.read(path, timeout=left)
+            except errors.Unavailable:
+                self._check_deadline(deadline)
+
+    def _check_deadline(self, deadline: float) -> None:
+        if time.monotonic() >= deadline:
+            raise TimeoutError(f"{self.name} has not ended yet, and goes on")
+
+    def _require_same_job(self, deadline: float) -> None:
+        """The name of a job that has stopped can be used again."""
+        if self._submission is not None:
+            latest = self._read_until(deadline, path_of("jobs", self.name, "submission"))
+            if latest["submission"] != self._submission:
+                raise errors.OutcomeUnknown(
+                    f"a later job took the name {self.name}; how this one ended is not known"
+                )
+
+    def _require_success(self, progress: dict) -> None:
+        if progress["state"] == "cancelled":
+            raise errors.JobCancelled(f"{self.name} was cancelled", "cancelled")
+        if progress["state"] == "failed":
+            why = progress["failure"] or {"message": "no reason", "kind": "error", "stack": ""}
+            raise errors.JobFailed(
+                f"{self.name} failed: {why['message']}", why["kind"], why["stack"]
+            )

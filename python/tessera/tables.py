@@ -1,0 +1,127 @@
+"""Published tables, and tables that a running job serves."""
+
+from __future__ import annotations
+
+import operator
+import secrets
+import time
+from typing import Any, Iterable, Iterator, Mapping
+
+from . import errors
+from ._transport import Transport, path_of
+
+_STAMP_LIFETIME_SECONDS = 1
+
+
+class PublishedTable:
+    """The result of a job that ran with ``publish=NAME``. Each call reads one version.
+
+    A row's value is an int, float or str, or a tuple if the row has several columns after its key.
+    """
+
+    def __init__(self, transport: Transport, name: str):
+        self.name = name
+        self._transport = transport
+
+    def __repr__(self) -> str:
+        return f"<tessera.PublishedTable {self.name}>"
+
+    def get(self, key: int | str) -> Any:
+        """The key's value, or None if the table does not have it."""
+        answer = self._transport.read(path_of("tables", self.name, "keys", key))
+        return _value(answer["columns"], answer["row"])
+
+    def get_all(self, keys: Iterable[int | str]) -> list:
+        """The values of up to 10,000 keys, in their order, with None for those that are absent."""
+        request = {"keys": [str(key) for key in keys]}
+        answer = self._transport.read(path_of("tables", self.name, "lookup"), request)
+        return [_value(answer["columns"], row) for row in answer["rows"]]
+
+    def top(self, count: int) -> list[tuple]:
+        """Up to 10,000 ``(key, value)`` pairs, with the greatest value first."""
+        answer = self._transport.read(path_of("tables", self.name, "top", count=count))
+        return [(row[0], _value(answer["columns"], row)) for row in answer["rows"]]
+
+    def scan(self) -> Iterator[tuple]:
+        """Yields every ``(key, value)`` pair, in no useful order.
+
+        :raises VersionGone: if the table is replaced, and the scan then pauses for 30 seconds
+        """
+        table = self.info()
+        columns = table["columns"]
+        version = {"version": table["version"], "columns": ",".join(columns)}
+        for shard, segments in enumerate(table["segments"] if table["rows"] else []):
+            for segment in range(segments):
+                path = path_of("tables", self.name, "rows", shard=shard, segment=segment, **version)
+                for row in self._transport.read(path)["rows"]:
+                    yield row[0], _value(columns, row)
+
+    def info(self) -> dict:
+        """The latest ``version``, with its ``rows``, ``bytes``, ``columns`` and ``job``."""
+        return self._transport.read(path_of("tables", self.name))
+
+    def drop(self) -> None:
+        """Removes the table. Jobs that are reading it go on."""
+        version = self.info()["version"]
+        self._transport.change("DELETE", path_of("tables", self.name, version=version))
+
+
+def _value(columns: list[str], row: list | None) -> Any:
+    if row is None:
+        return None
+    # JSON has no infinity or NaN, so those arrive as text.
+    values = [float(each) if kind == "double" else each for kind, each in zip(columns, row)][1:]
+    return values[0] if len(values) == 1 else tuple(values)
+
+
+class ServedTable:
+    """A table of 64-bit integers in a running job. A read is never stale and never undone."""
+
+    def __init__(self, transport: Transport, job: str, name: str):
+        self.name = name
+        self._transport = transport
+        self._path = ("jobs", job, "tables", name)
+        self._stamp = ("", -float("inf"))
+
+    def __repr__(self) -> str:
+        return f"<tessera.ServedTable {self.name} of {self._path[1]}>"
+
+    def get(self, key: int) -> int | None:
+        """The key's latest saved value, or None."""
+        return self._transport.read(path_of(*self._path, "keys", operator.index(key)))["value"]
+
+    def update(self, key: int, value: int, id: str | None = None) -> None:
+        """Merges a value into a key, exactly once, and returns when that is saved.
+
+        :param id: updates with one id count once, so the call can be repeated after any error.
+            The job remembers ids for as long as it runs
+        :raises OutcomeUnknown: if the update may or may not have counted
+        """
+        update = {"key": operator.index(key), "value": operator.index(value), "id": id}
+        self._send([update], needs_stamp=id is None)
+
+    def update_all(self, updates: Mapping[int, int] | Iterable[tuple[int, int]]) -> None:
+        """Merges up to 10,000 ``(key, value)`` pairs in one round, each exactly once."""
+        pairs = updates.items() if isinstance(updates, Mapping) else updates
+        entries = [{"key": operator.index(k), "value": operator.index(v)} for k, v in pairs]
+        if entries:
+            self._send(entries, needs_stamp=True)
+
+    def _send(self, updates: list[dict], needs_stamp: bool) -> None:
+        request: dict[str, Any] = {"updates": updates}
+        if needs_stamp:
+            # These identify the updates, so that the transport's repeats count once.
+            request.update(stamp=self._recent_stamp(), nonce=str(secrets.randbits(62)))
+        answer = self._transport.change("POST", path_of(*self._path, "updates"), request)
+        if answer["expired"]:
+            raise errors.OutcomeUnknown(
+                "too many other updates came meanwhile to tell whether this one counted;"
+                " an update with an id can always be repeated"
+            )
+
+    def _recent_stamp(self) -> str:
+        stamp, fetched = self._stamp
+        if time.monotonic() - fetched > _STAMP_LIFETIME_SECONDS:
+            stamp = self._transport.read(path_of(*self._path, "stamp"))["stamp"]
+            self._stamp = (stamp, time.monotonic())
+        return stamp

@@ -1,0 +1,53 @@
+"""What the client concludes from each sequence of answers. These need no cluster."""
+
+import tempfile
+import unittest
+from pathlib import Path
+from unittest import mock
+
+import tessera
+from tessera._transport import Transport
+
+
+class ScriptedTransport(Transport):
+    """Answers with the given statuses, and repeats the last."""
+
+    def __init__(self, *statuses, timeout=60):
+        with tempfile.TemporaryDirectory() as directory:
+            settings = "controller.0=a:1 a:2\ncontroller.1=[::1]:3 [::1]:4\n"
+            Path(directory, "cluster.properties").write_text(settings)
+            super().__init__(Path(directory), timeout)
+        self.statuses = list(statuses)
+        self.asked = []
+
+    def _tls(self):
+        return None
+
+    def _attempt(self, controller, method, path, content, deadline):
+        self.asked.append(self._addresses[controller])
+        status = self.statuses.pop(0) if len(self.statuses) > 1 else self.statuses[0]
+        return status, {"message": f"status {status}"}
+
+
+@mock.patch("time.sleep", lambda seconds: None)
+class TransportTest(unittest.TestCase):
+    def test_moves_to_the_next_controller_unless_merely_busy(self):
+        transport = ScriptedTransport(503, 429, 504, 200)
+        transport.change("POST", "/")
+        self.assertEqual(transport.asked, [("a", 1), ("::1", 3), ("::1", 3), ("a", 1)])
+
+    def test_refusal_is_definite_if_no_earlier_attempt_was_delivered(self):
+        self.assertRaises(tessera.Refused, ScriptedTransport(503, 409).change, "POST", "/")
+
+    def test_refusal_after_an_unanswered_attempt_is_an_unknown_outcome(self):
+        self.assertRaises(tessera.OutcomeUnknown, ScriptedTransport(504, 409).change, "POST", "/")
+
+    def test_timeout_is_an_unknown_outcome_only_for_a_change_that_was_sent(self):
+        unanswered, unsent = ScriptedTransport(504, timeout=0), ScriptedTransport(503, timeout=0)
+        self.assertRaises(tessera.OutcomeUnknown, unanswered.change, "POST", "/")
+        self.assertRaises(tessera.Unavailable, unanswered.read, "/")
+        self.assertRaises(tessera.Unavailable, unsent.change, "POST", "/")
+
+    def test_rejected_credentials_are_tried_again_before_they_are_reported(self):
+        ScriptedTransport(401, 200).read("/")
+        self.assertRaises(tessera.PermissionDenied, ScriptedTransport(401).read, "/")
