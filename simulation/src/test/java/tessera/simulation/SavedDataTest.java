@@ -10,6 +10,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.LongTable;
+import tessera.api.Merge;
+import tessera.api.Partitioner;
 import tessera.api.ServedTable;
 import tessera.api.TableReply;
 import tessera.api.TableRequest;
@@ -104,6 +107,42 @@ class SavedDataTest {
       worker(0).kill();
       checkCounts();
     }
+  }
+
+  @Test
+  void batchJobBetweenCheckpointsHasItsVanishedFilesReplaced() {
+    cluster = new Cluster(world, ClusterShape.plain(5));
+    cluster.offer(
+        "batch",
+        () ->
+            (tables, _) -> {
+              LongTable counts = tables.longs("counts", Partitioner.hash(), Merge.sum());
+              var add =
+                  tables.kernel(
+                      "add", partition -> partition.of(counts).update(partition.index(), 1));
+
+              return controller -> {
+                controller.round(add);
+                while (true) {
+                  world.compute();
+                }
+              };
+            });
+    job =
+        new Submission(
+            cluster,
+            new JobSpec("batch", 1, "batch", new byte[0], List.of(), World.SHARED, 5, 1, "", 5));
+    job.submit();
+    await(() -> hasEvent("checkpoint"), PATIENCE);
+    for (Machine worker : cluster.workers()) {
+      worker.disk().erase();
+      world.eventQueue().runFor(25 * SECOND);
+    }
+
+    worker(0).kill();
+
+    await(() -> hasEvent("recovery"), PATIENCE);
+    assertThat(hasEvent("checkpoint_lost")).isFalse();
   }
 
   @Test
@@ -251,6 +290,10 @@ class SavedDataTest {
     await(job::accepted, PATIENCE);
     updateEveryKey(PATIENCE);
     updateEveryKey(PATIENCE);
+  }
+
+  private boolean hasEvent(String kind) {
+    return job.events().stream().anyMatch(event -> event.kind().equals(kind));
   }
 
   private void failJob() {

@@ -47,6 +47,9 @@ public final class FakeSteps implements Steps {
   /** Whether workers answer thieves. They run in turn, so the first steals all that it may. */
   public boolean stealing;
 
+  /** By worker; those beyond its end have the median speed. */
+  double[] speeds = {};
+
   private final List<Participant> participants;
   private final int[] owners;
   private final Random random;
@@ -74,6 +77,13 @@ public final class FakeSteps implements Steps {
   public Placement placement() {
     Placement.Machine machine = new Placement.Machine("host", THREADS, heapBytes);
     return new Placement(owners, Collections.nCopies(participants.size(), machine));
+  }
+
+  @Override
+  public double[] speeds() {
+    return IntStream.range(0, participants.size())
+        .mapToDouble(worker -> worker < speeds.length ? speeds[worker] : 1)
+        .toArray();
   }
 
   @Override

@@ -24,6 +24,7 @@ import tessera.graph.GraphInput;
 import tessera.graph.GraphInput.Use;
 import tessera.graph.ids.Bits;
 import tessera.graph.layout.BlockSizes;
+import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.PartitionGroup;
 import tessera.graph.layout.RelayTable;
 import tessera.graph.layout.TargetBlock;
@@ -67,6 +68,7 @@ class GraphTableTest {
       FakeSteps steps = disturb(all, owners);
       steps.rowLength = 2 + seed % 3;
       steps.stealing = seed % 2 == 1;
+      steps.speeds = new Random(seed).doubles(seed % 5, 0.1, 2).toArray();
       steps.itemsLeft =
           epoch < 13 && random.nextBoolean()
               ? random.nextInt(1 + random.nextInt(400))
@@ -81,6 +83,23 @@ class GraphTableTest {
         // The next epoch must cope with whatever this one left.
       }
     }
+  }
+
+  @Test
+  void workerThatReadSlowlyOwnsFewerEdges() throws IOException {
+    for (int i = 0; i < 200_000; i++) {
+      source.add(i / 10, random.nextInt(20_000));
+    }
+    Probe probe = new Probe(source, input);
+    List<GraphTable> workers = workers(8);
+    FakeSteps steps = new FakeSteps(workers, evenly(64, 8), random);
+    steps.speeds = new double[] {1, 0.5};
+
+    table().load(steps, Optional.empty());
+
+    probe.check(steps);
+    assertThat(workers.get(1).local().partitions().stream().mapToLong(EdgePartition::edges).sum())
+        .isBetween(11_000L, 17_000L);
   }
 
   @Test
