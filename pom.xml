@@ -15,10 +15,10 @@
     <module>net</module>
     <module>server</module>
     <module>client</module>
+    <module>testkit</module>
     <module>jobs</module>
     <module>frontier</module>
     <module>simulation</module>
-    <module>testkit</module>
     <module>cli</module>
     <module>interop</module>
     <module>examples/personalised</module>
@@ -35,7 +35,11 @@
     <hadoop.version>3.5.0</hadoop.version>
     <slf4j.version>2.0.17</slf4j.version>
     <build.folder>target</build.folder>
-    <test.jvm.options>--enable-native-access=ALL-UNNAMED --add-modules=jdk.incubator.vector</test.jvm.options>
+    <!-- The export lets simulated tasks be continuations. Without it they are threads, and slower. -->
+    <test.jvm.options>--enable-native-access=ALL-UNNAMED --add-modules=jdk.incubator.vector --add-exports=java.base/jdk.internal.vm=ALL-UNNAMED</test.jvm.options>
+    <!-- How many test classes with real processes run at once. "./tessera test" fits it to the machine. -->
+    <it.forks>1</it.forks>
+    <coverage.agent/>
   </properties>
 
   <dependencyManagement>
@@ -180,12 +184,21 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>${test.jvm.options}</argLine>
+            <argLine>${test.jvm.options} -XX:+UseParallelGC @{coverage.agent}</argLine>
+            <environmentVariables>
+              <TESSERA_PORT_SLICE>${surefire.forkNumber}</TESSERA_PORT_SLICE>
+            </environmentVariables>
           </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.6.1</version>
+          <configuration>
+            <forkCount>${it.forks}</forkCount>
+            <environmentVariables>
+              <TESSERA_PORT_SLICE>${surefire.forkNumber}</TESSERA_PORT_SLICE>
+            </environmentVariables>
+          </configuration>
           <executions>
             <execution>
               <goals>
@@ -244,6 +257,36 @@
   </build>
 
   <profiles>
+    <!-- Line and branch coverage by the unit and simulator tests. See CONTRIBUTING.md. -->
+    <profile>
+      <id>coverage</id>
+      <modules>
+        <module>.ci/coverage</module>
+      </modules>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.jacoco</groupId>
+            <artifactId>jacoco-maven-plugin</artifactId>
+            <version>0.8.14</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>prepare-agent</goal>
+                </goals>
+                <configuration>
+                  <propertyName>coverage.agent</propertyName>
+                  <append>false</append>
+                  <includes>
+                    <include>tessera.*</include>
+                  </includes>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Formatting, Error Prone and NullAway. "./tessera test" turns it on; plain builds stay quick. -->
     <profile>
       <id>lint</id>

@@ -51,6 +51,12 @@
       <artifactId>tessera-testkit</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- For ArchitectureTest, and so that the simulator never competes with real processes. -->
+    <dependency>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-simulation</artifactId>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
@@ -110,7 +116,7 @@
               <goal>copy-dependencies</goal>
             </goals>
             <configuration>
-              <includeArtifactIds>tessera-testkit,tessera-simulation</includeArtifactIds>
+              <includeArtifactIds>tessera-testkit</includeArtifactIds>
               <outputDirectory>${distribution}/lib/testkit</outputDirectory>
             </configuration>
           </execution>

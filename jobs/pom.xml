@@ -20,6 +20,17 @@
       <groupId>org.jspecify</groupId>
       <artifactId>jspecify</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.jgrapht</groupId>
+      <artifactId>jgrapht-core</artifactId>
+      <version>1.5.3</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>
@@ -41,9 +52,7 @@
               <goal>test</goal>
             </goals>
             <configuration>
-              <includes>
-                <include>**/ArithmeticTest.java</include>
-              </includes>
+              <groups>simd</groups>
               <reportNameSuffix>simd-128</reportNameSuffix>
               <argLine>${test.jvm.options} -XX:MaxVectorSize=16</argLine>
             </configuration>
@@ -54,9 +63,7 @@
               <goal>test</goal>
             </goals>
             <configuration>
-              <includes>
-                <include>**/ArithmeticTest.java</include>
-              </includes>
+              <groups>simd</groups>
               <reportNameSuffix>simd-256</reportNameSuffix>
               <argLine>${test.jvm.options} -XX:MaxVectorSize=32</argLine>
             </configuration>

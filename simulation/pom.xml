@@ -7,19 +7,22 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tessera-simulation</artifactId>
-  <properties>
-    <!-- The export makes tasks continuations. Without it they are threads, and seeds run slower. -->
-    <test.jvm.options>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED -XX:+UseParallelGC --add-modules=jdk.incubator.vector</test.jvm.options>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.tessera</groupId>
-      <artifactId>tessera-formats</artifactId>
+      <artifactId>tessera-testkit</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.tessera</groupId>
       <artifactId>tessera-frontier</artifactId>
       <scope>test</scope>
+      <exclusions>
+        <!-- With a logger, every simulated node would write to the console. -->
+        <exclusion>
+          <groupId>org.slf4j</groupId>
+          <artifactId>slf4j-jdk14</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>dev.tessera</groupId>
@@ -36,9 +39,22 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Jazzer instruments the JVM that it runs in, which would slow every seed. -->
-          <reuseForks>false</reuseForks>
+          <excludedGroups>jazzer</excludedGroups>
         </configuration>
+        <executions>
+          <!-- Jazzer instruments the JVM that it runs in, which would slow every seed. -->
+          <execution>
+            <id>fuzz</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>jazzer</groups>
+              <excludedGroups combine.self="override"/>
+              <argLine>${test.jvm.options}</argLine>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

@@ -24,7 +24,7 @@ class ArchitectureTest {
           .withImportOption(location -> !location.contains("test-classes"))
           .importPackages("tessera");
 
-  private static final Set<String> CLOCKS_AND_CHANCE =
+  private static final Set<String> CLOCKS_AND_RANDOMNESS =
       Set.of(
           "java.lang.System.nanoTime()",
           "java.lang.System.currentTimeMillis()",
@@ -45,8 +45,8 @@ class ArchitectureTest {
     "net, api protocol",
     "server, api protocol core formats net",
     "client, api protocol net",
-    "simulation, api protocol core formats graph jobs",
-    "testkit, api protocol core simulation",
+    "simulation, api protocol core formats graph jobs testkit",
+    "testkit, api protocol core formats",
     "frontier, api protocol core net server client",
   })
   void importsPointDownwards(String layer, String below) {
@@ -160,7 +160,7 @@ class ArchitectureTest {
             describe(
                 "it is a clock or unseeded",
                 (JavaAccess<?> access) ->
-                    CLOCKS_AND_CHANCE.contains(access.getTarget().getFullName())))
+                    CLOCKS_AND_RANDOMNESS.contains(access.getTarget().getFullName())))
         .check(PRODUCT);
   }
 

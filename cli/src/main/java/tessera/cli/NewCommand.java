@@ -35,7 +35,6 @@ final class NewCommand implements Action {
           "tessera-graph-sources",
           "tessera-testkit",
           "tessera-testkit-sources",
-          "tessera-simulation",
           "tessera-formats",
           "tessera-core",
           "tessera-protocol",

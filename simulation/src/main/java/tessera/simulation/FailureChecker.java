@@ -1,13 +1,11 @@
 package tessera.simulation;
 
-import static tessera.simulation.world.EventQueue.SECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
 import tessera.protocol.Failure;
 import tessera.protocol.JobState;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.Submission;
 import tessera.simulation.fault.Damage;
 import tessera.simulation.invariant.JobsFinish;
 import tessera.simulation.invariant.LostCopiesAreMadeAgain;
@@ -15,7 +13,9 @@ import tessera.simulation.invariant.NothingReportsAViolation;
 import tessera.simulation.invariant.OldCheckpointFilesAreRemoved;
 import tessera.simulation.invariant.SavedMeansDurable;
 import tessera.simulation.workload.Workload;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.World;
 
 /** Decides which stops the documents allow, and does what an operator would about those. */
 final class FailureChecker {

@@ -11,13 +11,13 @@ import tessera.jobs.ledger.Ledger;
 import tessera.protocol.Event;
 import tessera.protocol.Frames;
 import tessera.protocol.Message;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.SingleJobRun;
-import tessera.simulation.invariant.Lines;
 import tessera.simulation.workload.LedgerWorkload;
-import tessera.simulation.world.EventQueue;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.Observer;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.Lines;
+import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.world.EventQueue;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
 
 /**
  * The ledger on a large cluster with the default shuffle settings, one of whose workers dies

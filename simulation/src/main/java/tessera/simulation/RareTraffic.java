@@ -4,9 +4,9 @@ import java.nio.ByteBuffer;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Frames;
 import tessera.protocol.Message;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.Observer;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
 
 /** Counts how often a run gets into the situations that only its messages show. */
 record RareTraffic(Cluster cluster) implements Observer {

@@ -1,6 +1,6 @@
 package tessera.simulation;
 
-import static tessera.simulation.world.EventQueue.SECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -10,9 +10,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import tessera.protocol.JobState;
 import tessera.protocol.Request;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.ClusterShape;
-import tessera.simulation.cluster.SimulatedClient;
 import tessera.simulation.fault.Fault;
 import tessera.simulation.fault.Nemesis;
 import tessera.simulation.invariant.DrainedMeansUnneeded;
@@ -30,10 +27,13 @@ import tessera.simulation.workload.LedgerWorkload;
 import tessera.simulation.workload.PublishingWorkload;
 import tessera.simulation.workload.Restorable;
 import tessera.simulation.workload.Workload;
-import tessera.simulation.world.EventQueue;
-import tessera.simulation.world.Latencies;
-import tessera.simulation.world.SeededRandom;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.SimulatedClient;
+import tessera.testkit.world.EventQueue;
+import tessera.testkit.world.Latencies;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
 
 /**
  * One seed's run.

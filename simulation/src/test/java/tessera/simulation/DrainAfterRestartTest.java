@@ -1,7 +1,7 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.simulation.world.EventQueue.SECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -11,12 +11,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.jobs.ledger.Ledger;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.SimulatedClient;
-import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.invariant.DrainedMeansUnneeded;
 import tessera.simulation.workload.LedgerWorkload;
-import tessera.simulation.world.Machine;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.SimulatedClient;
+import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.world.Machine;
 
 /**
  * A worker is drained, erased, restarted and drained again before the leader has heard of the

@@ -1,7 +1,7 @@
 package tessera.simulation;
 
-import static tessera.simulation.world.EventQueue.MILLISECOND;
-import static tessera.simulation.world.EventQueue.SECOND;
+import static tessera.testkit.world.EventQueue.MILLISECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -15,11 +15,11 @@ import tessera.protocol.Message;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Status;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.SimulatedClient;
-import tessera.simulation.world.EventQueue;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.Observer;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.SimulatedClient;
+import tessera.testkit.world.EventQueue;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
 
 /** Watches which workers the leader lists, and which paths are in use. */
 final class EventRecorder implements Observer {

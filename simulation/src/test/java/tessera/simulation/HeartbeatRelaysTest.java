@@ -1,8 +1,8 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.simulation.world.EventQueue.MILLISECOND;
-import static tessera.simulation.world.EventQueue.SECOND;
+import static tessera.testkit.world.EventQueue.MILLISECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.Comparator;
 import java.util.List;
@@ -20,15 +20,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.core.shuffle.ShuffleSettings;
 import tessera.jobs.ledger.Ledger;
 import tessera.protocol.JobState;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.ClusterShape;
-import tessera.simulation.cluster.SingleJobRun;
-import tessera.simulation.invariant.Lines;
 import tessera.simulation.workload.LedgerWorkload;
-import tessera.simulation.world.Latencies;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.SeededRandom;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.Lines;
+import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.world.Latencies;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
 
 /** A cluster that has settled on heartbeat relays. All times are simulated. */
 @Execution(ExecutionMode.CONCURRENT)

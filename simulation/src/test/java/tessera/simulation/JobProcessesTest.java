@@ -1,7 +1,7 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.simulation.world.EventQueue.SECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -24,14 +24,14 @@ import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.ProcessExit;
 import tessera.protocol.ProcessExit.Cause;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.ClusterShape;
-import tessera.simulation.cluster.Submission;
-import tessera.simulation.world.Latencies;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.SeededRandom;
-import tessera.simulation.world.SimulatedLauncher.SimulatedChild;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Latencies;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.SimulatedLauncher.SimulatedChild;
+import tessera.testkit.world.World;
 
 /** Drivers and executors: their deaths and pauses, their reuse, and the memory that they share. */
 class JobProcessesTest {

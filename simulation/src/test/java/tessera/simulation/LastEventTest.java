@@ -1,8 +1,8 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.simulation.world.EventQueue.MILLISECOND;
-import static tessera.simulation.world.EventQueue.SECOND;
+import static tessera.testkit.world.EventQueue.MILLISECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -15,12 +15,12 @@ import tessera.api.Merge;
 import tessera.api.Partitioner;
 import tessera.protocol.Event;
 import tessera.protocol.JobSpec;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.ClusterShape;
-import tessera.simulation.cluster.Submission;
-import tessera.simulation.world.Latencies;
-import tessera.simulation.world.SeededRandom;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Latencies;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
 
 /** A job's events end with how it stopped, even if a checkpoint was being recorded just then. */
 class LastEventTest {

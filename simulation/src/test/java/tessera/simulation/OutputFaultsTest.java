@@ -20,14 +20,14 @@ import tessera.api.Partitioner;
 import tessera.api.Program;
 import tessera.api.Tables;
 import tessera.jobs.ledger.Ledger;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.SingleJobRun;
-import tessera.simulation.invariant.Lines;
 import tessera.simulation.invariant.OutputIsWholeAndFinal;
 import tessera.simulation.workload.LedgerWorkload;
-import tessera.simulation.world.Disk;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.Observer;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.Lines;
+import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.world.Disk;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
 
 /** Faults while the output is written cost only the parts of the workers that they strike. */
 @Execution(ExecutionMode.CONCURRENT)

@@ -2,7 +2,7 @@ package tessera.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.simulation.world.EventQueue.SECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,15 +16,15 @@ import tessera.api.Program;
 import tessera.api.Tables;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.ClusterShape;
-import tessera.simulation.cluster.Submission;
-import tessera.simulation.world.Disk;
-import tessera.simulation.world.Latencies;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.Observer;
-import tessera.simulation.world.SeededRandom;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Disk;
+import tessera.testkit.world.Latencies;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
 
 /** Who may write to an output, and what {@code resume} makes of the one that is there. */
 class OutputOwnershipTest {

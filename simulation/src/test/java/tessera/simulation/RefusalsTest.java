@@ -15,9 +15,9 @@ import tessera.core.checkpoint.Manifest;
 import tessera.jobs.pagerank.PageRank;
 import tessera.protocol.Failure;
 import tessera.protocol.Wire;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.SingleJobRun;
-import tessera.simulation.world.Machine;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.world.Machine;
 
 /** Faults after which going on could give a wrong answer, so that stopping is the right one. */
 class RefusalsTest {

@@ -8,8 +8,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.jobs.ledger.Ledger;
 import tessera.protocol.Event;
-import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.workload.LedgerWorkload;
+import tessera.testkit.cluster.SingleJobRun;
 
 /** Whether a batch job saves its checkpoint again before it repeats the rounds after it. */
 class ResaveTest {

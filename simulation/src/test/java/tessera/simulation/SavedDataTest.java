@@ -1,7 +1,7 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.simulation.world.EventQueue.SECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -23,15 +23,15 @@ import tessera.protocol.JobState;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Status;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.ClusterShape;
-import tessera.simulation.cluster.SimulatedClient;
-import tessera.simulation.cluster.Submission;
 import tessera.simulation.workload.BreakableService;
-import tessera.simulation.world.Latencies;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.SeededRandom;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.SimulatedClient;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Latencies;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
 
 /**
  * Acknowledged updates, while their job has stopped and while workers leave or fill their disks.

@@ -1,7 +1,7 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.simulation.world.EventQueue.MILLISECOND;
+import static tessera.testkit.world.EventQueue.MILLISECOND;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -23,17 +23,17 @@ import tessera.api.Partition;
 import tessera.jobs.ledger.Ledger;
 import tessera.protocol.Event;
 import tessera.protocol.JobSpec;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.ClusterShape;
-import tessera.simulation.cluster.Interception;
-import tessera.simulation.cluster.SingleJobRun;
-import tessera.simulation.cluster.Submission;
-import tessera.simulation.invariant.Lines;
 import tessera.simulation.workload.LedgerWorkload;
-import tessera.simulation.world.Latencies;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.SeededRandom;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.Interception;
+import tessera.testkit.cluster.Lines;
+import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Latencies;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
 
 @Execution(ExecutionMode.CONCURRENT)
 class SlowMachinesTest {

@@ -1,17 +1,17 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.simulation.world.EventQueue.MILLISECOND;
+import static tessera.testkit.world.EventQueue.MILLISECOND;
 
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tessera.jobs.ledger.Ledger;
-import tessera.simulation.cluster.SingleJobRun;
-import tessera.simulation.invariant.Lines;
 import tessera.simulation.workload.LedgerWorkload;
-import tessera.simulation.world.EventQueue;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.SimulatedProcess;
+import tessera.testkit.cluster.Lines;
+import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.world.EventQueue;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.SimulatedProcess;
 
 class StallingWorkerTest {
   private final LedgerWorkload.Size size = new LedgerWorkload.Size(600, 4, 5, 40);

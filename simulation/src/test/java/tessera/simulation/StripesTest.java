@@ -28,19 +28,19 @@ import tessera.protocol.Event;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Wire;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.ClusterShape;
-import tessera.simulation.cluster.Interception;
-import tessera.simulation.cluster.SingleJobRun;
-import tessera.simulation.cluster.Submission;
-import tessera.simulation.invariant.Lines;
-import tessera.simulation.world.Disk;
-import tessera.simulation.world.EventQueue;
-import tessera.simulation.world.Latencies;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.Observer;
-import tessera.simulation.world.SeededRandom;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.Interception;
+import tessera.testkit.cluster.Lines;
+import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Disk;
+import tessera.testkit.world.EventQueue;
+import tessera.testkit.world.Latencies;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
 
 /** Every way of losing two disks, under a checkpoint all of whose checkpoint files are striped. */
 @Execution(ExecutionMode.CONCURRENT)

@@ -1,7 +1,7 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static tessera.simulation.world.EventQueue.SECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.List;
 import java.util.ServiceConfigurationError;
@@ -18,12 +18,12 @@ import tessera.api.Program;
 import tessera.api.Tables;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.ClusterShape;
-import tessera.simulation.cluster.Submission;
-import tessera.simulation.world.Latencies;
-import tessera.simulation.world.SeededRandom;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Latencies;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
 
 /** What becomes of a job's name, and of its files, when the job does not end well. */
 class SubmissionsTest {

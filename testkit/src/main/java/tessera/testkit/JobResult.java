@@ -10,8 +10,8 @@ import java.util.SortedMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tessera.protocol.Event;
-import tessera.simulation.cluster.SingleJobRun;
-import tessera.simulation.invariant.Lines;
+import tessera.testkit.cluster.Lines;
+import tessera.testkit.cluster.SingleJobRun;
 
 /** What a job that finished has left. */
 public final class JobResult {

@@ -19,8 +19,8 @@ import tessera.api.BadInputException;
 import tessera.api.Job;
 import tessera.api.PublishedInput;
 import tessera.protocol.Failure;
-import tessera.simulation.cluster.SingleJobRun;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.world.World;
 
 /**
  * Runs a job that ends by itself, and looks for the mistakes that would otherwise show only on the

@@ -11,7 +11,7 @@ import java.util.function.BinaryOperator;
 import tessera.api.Codec;
 import tessera.api.Job;
 import tessera.api.Merge;
-import tessera.simulation.cluster.Interception;
+import tessera.testkit.cluster.Interception;
 
 /**
  * Samples the values that a job's own merges are given. Made-up values would not do: a merge need

@@ -6,10 +6,10 @@ import java.util.function.Supplier;
 import tessera.api.Job;
 import tessera.api.Output;
 import tessera.protocol.JobSpec;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.SingleJobRun;
-import tessera.simulation.cluster.Submission;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.World;
 
 /** A job that publishes a table on the simulated cluster before the job under test starts. */
 record PublishingJob(String table, Supplier<Job> job, List<String> options) {

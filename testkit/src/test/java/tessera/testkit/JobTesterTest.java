@@ -24,14 +24,49 @@ import tessera.api.Merge;
 import tessera.api.ObjectTable;
 import tessera.api.Output;
 import tessera.api.Partitioner;
-import tessera.jobs.components.Components;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
 
 @ExtendWith(TesseraExtension.class)
 class JobTesterTest {
+  /** Labels each vertex with the least id that is at most two edges away. */
+  private static final Job LEAST_LABEL =
+      (tables, options) -> {
+        Graph graph =
+            Graph.declare(
+                tables, "edges", GraphInput.from(options, GraphInput.Use.SEND_ALONG).bothWays());
+        LongTable labels = tables.longs("labels", graph.vertices(), Merge.min());
+        Output output = tables.output();
+        var start =
+            tables.kernel(
+                "start",
+                partition ->
+                    partition
+                        .of(graph)
+                        .forEachVertex(vertex -> vertex.update(labels, vertex.id())));
+        var spread =
+            tables.kernel(
+                "spread",
+                partition -> partition.of(graph).sendAlong(labels, vertex -> vertex.get(labels)));
+        var write =
+            tables.kernel(
+                "write",
+                partition ->
+                    partition
+                        .of(labels)
+                        .forEach((id, label) -> partition.of(output).add(id).add(label).endLine()));
+        return controller -> {
+          controller.pass(start);
+          controller.round(spread);
+          controller.round(spread);
+          controller.pass(write);
+        };
+      };
+
   @Test
   void aGraphJobRunsFromTextToLines(JobTester tester) {
     JobResult result =
-        tester.file("links.txt", "1 2\n3 2\n7 8\n").run(Components::new, "--input", "links.txt");
+        tester.file("links.txt", "1 2\n3 2\n7 8\n").run(() -> LEAST_LABEL, "--input", "links.txt");
 
     assertThat(result.lines()).containsExactly("1 1", "2 1", "3 1", "7 7", "8 7");
     assertThat(result.byKey()).containsEntry("8", "7");
@@ -44,7 +79,7 @@ class JobTesterTest {
     Files.writeString(directory.resolve("b"), "2 3\n");
 
     JobResult result =
-        tester.copy(directory, "links").crashRuns(0).run(Components::new, "--input", "links");
+        tester.copy(directory, "links").crashRuns(0).run(() -> LEAST_LABEL, "--input", "links");
 
     assertThat(result.lines()).containsExactly("1 1", "2 1", "3 1");
   }
@@ -53,7 +88,7 @@ class JobTesterTest {
   void badInputIsThrownAsSuch(JobTester tester) {
     tester.file("links.txt", "1 2\n17 abc\n");
 
-    assertThatThrownBy(() -> tester.run(Components::new, "--input", "links.txt"))
+    assertThatThrownBy(() -> tester.run(() -> LEAST_LABEL, "--input", "links.txt"))
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining("links.txt:2");
   }

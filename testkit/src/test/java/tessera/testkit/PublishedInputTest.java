@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import tessera.api.Codec;
+import tessera.api.FileInput;
 import tessera.api.Job;
 import tessera.api.Output;
 import tessera.api.PublishedInput;
-import tessera.jobs.wordcount.WordCount;
+import tessera.api.Records;
 
 /** Testing a job that reads a published table. */
 @ExtendWith(TesseraExtension.class)
@@ -44,10 +46,36 @@ class PublishedInputTest {
 
   @Test
   void jobReadsWhatAnotherJobPublishes(JobTester tester) {
+    Job countLines =
+        (tables, options) -> {
+          var text =
+              Records.lines(FileInput.from(options), line -> line.getString(0))
+                  .scan(tables, "text");
+          var counts = tables.objects("counts", Codec.STRING, Codec.LONG, Long::sum);
+          Output output = tables.output();
+          var count =
+              tables.kernel(
+                  "count",
+                  partition ->
+                      partition.of(text).forEach(line -> partition.of(counts).update(line, 1L)));
+          var write =
+              tables.kernel(
+                  "write",
+                  partition ->
+                      partition
+                          .of(counts)
+                          .forEach(
+                              (line, times) ->
+                                  partition.of(output).add(line).add(times).endLine()));
+          return controller -> {
+            controller.round(count);
+            controller.pass(write);
+          };
+        };
     tester
         .crashRuns(2)
-        .file("text", "b a b\n")
-        .published("counts", WordCount::new, "--input", "text");
+        .file("text", "b\na\nb\n")
+        .published("counts", () -> countLines, "--input", "text");
 
     assertThat(tester.run(() -> COPY).lines()).containsExactly("a 1", "b 2");
   }

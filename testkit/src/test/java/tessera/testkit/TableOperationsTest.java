@@ -24,7 +24,7 @@ import tessera.api.Program;
 import tessera.api.Tables;
 import tessera.api.TopK;
 import tessera.api.VectorTable;
-import tessera.simulation.cluster.SingleJobRun;
+import tessera.testkit.cluster.SingleJobRun;
 
 /** Puts, fetches, sparse updates, kept tables and top-k on a simulated cluster that crashes. */
 class TableOperationsTest {

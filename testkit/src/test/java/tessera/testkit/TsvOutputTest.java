@@ -15,8 +15,8 @@ import tessera.api.FileInput;
 import tessera.api.Job;
 import tessera.api.Output;
 import tessera.api.Records;
-import tessera.simulation.cluster.SingleJobRun;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.world.World;
 
 @ExtendWith(TesseraExtension.class)
 class TsvOutputTest {

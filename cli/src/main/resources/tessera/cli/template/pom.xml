@@ -73,9 +73,8 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED -Dslf4j.internal.verbosity=ERROR</argLine>
-          <!-- The engine that the test kit runs. A job cannot compile against it by accident. -->
+          <!-- The core that the test kit runs. A job cannot compile against it by accident. -->
           <additionalClasspathElements>
-            <element>${tessera.lib}/tessera-simulation.jar</element>
             <element>${tessera.lib}/tessera-formats.jar</element>
             <element>${tessera.lib}/tessera-core.jar</element>
             <element>${tessera.lib}/tessera-protocol.jar</element>

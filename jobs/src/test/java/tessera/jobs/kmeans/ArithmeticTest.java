@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.within;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Arrays;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The SIMD arithmetic against plain loops. The build runs it at several register widths. */
+@Tag("simd")
 class ArithmeticTest {
   private static final int COUNT = 700;
   private static final int[][] DIMENSIONS_AND_CLUSTERS = {

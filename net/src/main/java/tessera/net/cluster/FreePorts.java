@@ -12,25 +12,39 @@ import java.util.concurrent.ThreadLocalRandom;
 /**
  * Loopback ports that are free now. They lie below the ephemeral range, so no outgoing connection
  * takes one while the process that listens there is down.
+ *
+ * <p>Another local cluster still could. So programs that start many side by side, as the tests do,
+ * each set {@code TESSERA_PORT_SLICE} to a different number, and get disjoint parts of the range.
  */
 public final class FreePorts {
-  private static final int FIRST = 10_000;
-  private static final int END = 32_768;
+  private static final PortRange ALL = new PortRange(10_000, 32_767);
+  private static final int SLICES = 16;
 
   private FreePorts() {}
 
   public static List<Integer> take(int count) throws IOException {
+    PortRange range = range(System.getenv().getOrDefault("TESSERA_PORT_SLICE", ""));
     List<Integer> ports = new ArrayList<>();
     for (int attempt = 0; ports.size() < count; attempt++) {
-      if (attempt == END - FIRST) {
-        throw new IOException("too few free ports between " + FIRST + " and " + END);
+      if (attempt == range.last() - range.first()) {
+        throw new IOException(
+            "too few free ports between " + range.first() + " and " + range.last());
       }
-      int port = ThreadLocalRandom.current().nextInt(FIRST, END);
+      int port = ThreadLocalRandom.current().nextInt(range.first(), range.last() + 1);
       if (!ports.contains(port) && isFree(port)) {
         ports.add(port);
       }
     }
     return ports;
+  }
+
+  private static PortRange range(String slice) {
+    if (!slice.matches("[0-9]{1,9}")) {
+      return ALL;
+    }
+    int width = (ALL.last() - ALL.first() + 1) / SLICES;
+    int first = ALL.first() + Integer.parseInt(slice) % SLICES * width;
+    return new PortRange(first, first + width - 1);
   }
 
   private static boolean isFree(int port) throws IOException {

@@ -5,7 +5,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import tessera.simulation.world.Machine;
+import tessera.testkit.world.Machine;
 
 /** The lasting effects of the faults so far. Invariants allow for what no system could hide. */
 public final class Damage {

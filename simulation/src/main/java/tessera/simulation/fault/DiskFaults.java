@@ -2,10 +2,10 @@ package tessera.simulation.fault;
 
 import java.util.List;
 import java.util.function.Function;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.world.Disk;
-import tessera.simulation.world.DiskHealth;
-import tessera.simulation.world.Machine;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.world.Disk;
+import tessera.testkit.world.DiskHealth;
+import tessera.testkit.world.Machine;
 
 /** Disks that are full, slow, corrupt, empty or out of date, and a store that is some of those. */
 final class DiskFaults {

@@ -1,14 +1,14 @@
 package tessera.simulation.fault;
 
-import static tessera.simulation.world.EventQueue.MILLISECOND;
-import static tessera.simulation.world.EventQueue.SECOND;
+import static tessera.testkit.world.EventQueue.MILLISECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.List;
 import java.util.function.Consumer;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.SeededRandom;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
 
 /**
  * One occurrence of a fault.

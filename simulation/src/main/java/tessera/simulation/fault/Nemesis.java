@@ -1,19 +1,19 @@
 package tessera.simulation.fault;
 
-import static tessera.simulation.world.EventQueue.MICROSECOND;
-import static tessera.simulation.world.EventQueue.MILLISECOND;
-import static tessera.simulation.world.EventQueue.SECOND;
+import static tessera.testkit.world.EventQueue.MICROSECOND;
+import static tessera.testkit.world.EventQueue.MILLISECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.world.Disk;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.Observer;
-import tessera.simulation.world.SeededRandom;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.world.Disk;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
 
 /**
  * Injects a run's faults; the name is Jepsen's. At random times, nearly all faults would hit a

@@ -1,15 +1,15 @@
 package tessera.simulation.fault;
 
-import static tessera.simulation.world.EventQueue.MILLISECOND;
-import static tessera.simulation.world.EventQueue.SECOND;
+import static tessera.testkit.world.EventQueue.MILLISECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.Socket;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Socket;
 
 /** Broken connections, and cuts of every shape. */
 final class NetworkFaults {

@@ -1,6 +1,6 @@
 package tessera.simulation.fault;
 
-import static tessera.simulation.world.EventQueue.SECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.List;
 import java.util.function.Consumer;
@@ -8,10 +8,10 @@ import tessera.protocol.ProcessExit;
 import tessera.protocol.ProcessExit.Cause;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
-import tessera.simulation.cluster.SimulatedClient;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.SimulatedLauncher.SimulatedChild;
-import tessera.simulation.world.SimulatedProcess;
+import tessera.testkit.cluster.SimulatedClient;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.SimulatedLauncher.SimulatedChild;
+import tessera.testkit.world.SimulatedProcess;
 
 /** Deaths, pauses, slow machines, changes of leader, and workers that come and go. */
 final class ProcessFaults {

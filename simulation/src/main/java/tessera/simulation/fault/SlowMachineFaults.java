@@ -1,11 +1,11 @@
 package tessera.simulation.fault;
 
-import static tessera.simulation.world.EventQueue.MILLISECOND;
-import static tessera.simulation.world.EventQueue.SECOND;
+import static tessera.testkit.world.EventQueue.MILLISECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.List;
-import tessera.simulation.world.Latencies;
-import tessera.simulation.world.Machine;
+import tessera.testkit.world.Latencies;
+import tessera.testkit.world.Machine;
 
 /** A worker's processor, disk or link, or its path to one other worker, turns slow for long. */
 final class SlowMachineFaults {

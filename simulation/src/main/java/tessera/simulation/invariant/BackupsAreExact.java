@@ -2,7 +2,7 @@ package tessera.simulation.invariant;
 
 import java.util.List;
 import java.util.Map;
-import tessera.simulation.world.World;
+import tessera.testkit.world.World;
 
 /**
  * What is restored from a backup is one consistent cut, no older than the start of the backup, in

@@ -1,7 +1,8 @@
 package tessera.simulation.invariant;
 
 import java.util.List;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Lines;
+import tessera.testkit.world.World;
 
 /** Promise 4: with exact merges, a run with faults ends with the bits of a run without. */
 public final class CrashesLeaveResultsIdentical extends Invariant {

@@ -12,10 +12,10 @@ import tessera.protocol.Message;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Wire;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.Observer;
-import tessera.simulation.world.SimulatedProcess;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
+import tessera.testkit.world.SimulatedProcess;
 
 /**
  * From when a drain is confirmed until that worker's process ends, no recorded checkpoint or

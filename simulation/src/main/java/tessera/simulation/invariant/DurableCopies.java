@@ -7,11 +7,11 @@ import java.util.Map;
 import java.util.Optional;
 import tessera.core.checkpoint.Manifest;
 import tessera.protocol.JobSpec;
-import tessera.simulation.cluster.Cluster;
 import tessera.simulation.fault.Damage;
-import tessera.simulation.world.Disk;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.Observer;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.world.Disk;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
 
 /** Every file that a node has made durable and not removed, whatever faults did to it since. */
 final class DurableCopies implements Observer {

@@ -4,9 +4,9 @@ import java.util.Map;
 import java.util.Set;
 import tessera.core.metadata.JobMetadata;
 import tessera.protocol.Wire;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.Observer;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
 
 /**
  * While every worker is alive, leaving out a slow one never takes a job below three workers if it

@@ -1,7 +1,7 @@
 package tessera.simulation.invariant;
 
 import org.jspecify.annotations.Nullable;
-import tessera.simulation.world.World;
+import tessera.testkit.world.World;
 
 /** Something that must always hold. Its class is its name. */
 public abstract class Invariant {

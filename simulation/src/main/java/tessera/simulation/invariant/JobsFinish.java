@@ -1,9 +1,9 @@
 package tessera.simulation.invariant;
 
 import tessera.protocol.Failure;
-import tessera.simulation.cluster.Submission;
-import tessera.simulation.world.EventQueue;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.EventQueue;
+import tessera.testkit.world.World;
 
 /** Faults cost only time: none fails a job, and once they end every job goes on to its end. */
 public final class JobsFinish extends Invariant {

@@ -1,6 +1,6 @@
 package tessera.simulation.invariant;
 
-import tessera.simulation.world.World;
+import tessera.testkit.world.World;
 
 /**
  * Once any client has been told of a version of a table, no later request for the latest gets an

@@ -1,6 +1,6 @@
 package tessera.simulation.invariant;
 
-import static tessera.simulation.world.EventQueue.SECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -9,10 +9,10 @@ import java.util.Map;
 import java.util.Optional;
 import tessera.protocol.Frames;
 import tessera.protocol.Message;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.Observer;
-import tessera.simulation.world.SimulatedProcess;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
+import tessera.testkit.world.SimulatedProcess;
 
 /** Which workers a leader must know to be alive, because it keeps answering their heartbeats. */
 final class LeaderContacts implements Observer {

@@ -1,6 +1,6 @@
 package tessera.simulation.invariant;
 
-import tessera.simulation.world.World;
+import tessera.testkit.world.World;
 
 /**
  * A job that holds acknowledged updates gets back to its full number of copies, even while idle.

@@ -4,7 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Lines;
+import tessera.testkit.world.World;
 
 /** Promise 1: after each barrier, every update of that round has been merged exactly once. */
 public final class MergedExactlyOnce extends Invariant {

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import tessera.simulation.world.World;
+import tessera.testkit.world.World;
 
 /**
  * Promise 5: outside reads and updates are delayed or refused, never served stale. An acknowledged

@@ -8,9 +8,9 @@ import tessera.protocol.EpochMessage;
 import tessera.protocol.Frames;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.Observer;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
 
 /**
  * Pausing the controller, or everyone, evicts nobody: in a run with no other faults, each epoch of

@@ -1,7 +1,7 @@
 package tessera.simulation.invariant;
 
 import tessera.protocol.Event;
-import tessera.simulation.world.World;
+import tessera.testkit.world.World;
 
 /**
  * {@link NobodyIsEvicted} for unequal workers and uneven kernels. There a real straggler may hand

@@ -1,7 +1,7 @@
 package tessera.simulation.invariant;
 
 import tessera.protocol.Event;
-import tessera.simulation.world.World;
+import tessera.testkit.world.World;
 
 /** The checks that stay on in production never fire: the core's counts, and the ledger's reads. */
 public final class NothingReportsAViolation extends Invariant {

@@ -2,10 +2,10 @@ package tessera.simulation.invariant;
 
 import java.util.ArrayList;
 import java.util.List;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.world.EventQueue;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.world.EventQueue;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.World;
 
 /**
  * Once every job is done or cancelled, no checkpoint file and no staged output is left anywhere.

@@ -1,8 +1,8 @@
 package tessera.simulation.invariant;
 
 import tessera.protocol.Event;
-import tessera.simulation.cluster.Cluster;
 import tessera.simulation.fault.Damage;
+import tessera.testkit.cluster.Cluster;
 
 /**
  * A verdict names the machine that is slow and the resource that is. Uneven work, unequal numbers

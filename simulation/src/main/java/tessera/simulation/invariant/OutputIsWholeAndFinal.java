@@ -3,10 +3,11 @@ package tessera.simulation.invariant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import tessera.simulation.world.Disk;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.Observer;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Lines;
+import tessera.testkit.world.Disk;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
+import tessera.testkit.world.World;
 
 /**
  * When {@code _SUCCESS} appears, every file of the output is there and durable, and no stale worker

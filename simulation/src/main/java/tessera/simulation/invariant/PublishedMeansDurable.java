@@ -8,12 +8,12 @@ import java.util.TreeMap;
 import tessera.core.checkpoint.Manifest;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
-import tessera.simulation.cluster.Cluster;
 import tessera.simulation.fault.Damage;
 import tessera.simulation.invariant.DurableCopies.Place;
-import tessera.simulation.world.Disk;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.Observer;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.world.Disk;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
 
 /**
  * A version of a table is recorded only once every copy of it is durable. No node removes a copy

@@ -1,6 +1,6 @@
 package tessera.simulation.invariant;
 
-import tessera.simulation.world.World;
+import tessera.testkit.world.World;
 
 /**
  * Whatever is read from a version of a table is exactly what that version's job wrote, and all of

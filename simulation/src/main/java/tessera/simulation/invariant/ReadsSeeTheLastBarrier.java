@@ -2,7 +2,7 @@ package tessera.simulation.invariant;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tessera.simulation.world.World;
+import tessera.testkit.world.World;
 
 /**
  * Promise 2: reads in round k see the whole state left by barrier k-1. It holds for every kernel,

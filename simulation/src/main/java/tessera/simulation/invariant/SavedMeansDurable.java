@@ -13,12 +13,12 @@ import tessera.protocol.CheckpointFileName;
 import tessera.protocol.Event;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Wire;
-import tessera.simulation.cluster.Cluster;
 import tessera.simulation.fault.Damage;
 import tessera.simulation.invariant.DurableCopies.Place;
-import tessera.simulation.world.Disk;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.Observer;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.world.Disk;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
 
 /**
  * Promise 3: a checkpoint is saved only once every partition is durable and the metadata store says

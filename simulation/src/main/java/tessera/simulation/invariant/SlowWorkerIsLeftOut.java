@@ -1,6 +1,6 @@
 package tessera.simulation.invariant;
 
-import static tessera.simulation.world.EventQueue.SECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.List;
 import java.util.Map;
@@ -8,8 +8,8 @@ import tessera.core.metadata.JobMetadata;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Wire;
 import tessera.protocol.spi.MachineCounters;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.world.Machine;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.world.Machine;
 
 /**
  * If the cluster can spare a worker whose processor is slow, jobs do not keep it busy for long. A

@@ -1,7 +1,7 @@
 package tessera.simulation.workload;
 
-import static tessera.simulation.world.EventQueue.MILLISECOND;
-import static tessera.simulation.world.EventQueue.SECOND;
+import static tessera.testkit.world.EventQueue.MILLISECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -23,15 +23,15 @@ import tessera.protocol.Failure;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.TableInfo;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.ClusterShape;
-import tessera.simulation.cluster.SimulatedClient;
 import tessera.simulation.invariant.BackupsAreExact;
 import tessera.simulation.invariant.JobsFinish;
-import tessera.simulation.world.Latencies;
-import tessera.simulation.world.SeededRandom;
-import tessera.simulation.world.SimulatedProcess;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.SimulatedClient;
+import tessera.testkit.world.Latencies;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.SimulatedProcess;
+import tessera.testkit.world.World;
 
 /**
  * Backs up one workload again and again during the faults, and restores some of the backups beside

@@ -8,10 +8,10 @@ import java.util.stream.Stream;
 import tessera.api.Job;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.Submission;
 import tessera.simulation.invariant.OutputIsWholeAndFinal;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.World;
 
 /** A job that ends by writing an output directory. Some run twice, as a nightly job would. */
 abstract class Batch implements Workload {

@@ -3,7 +3,7 @@ package tessera.simulation.workload;
 import java.util.function.Supplier;
 import tessera.api.Job;
 import tessera.api.Service;
-import tessera.simulation.cluster.Interception;
+import tessera.testkit.cluster.Interception;
 
 /** A serving job whose handlers throw on demand, which fails it until it is resumed. */
 public final class BreakableService implements Supplier<Job> {

@@ -10,9 +10,9 @@ import java.util.stream.IntStream;
 import tessera.jobs.components.Components;
 import tessera.jobs.kmeans.KMeans;
 import tessera.jobs.pagerank.PageRank;
-import tessera.simulation.cluster.SingleJobRun;
-import tessera.simulation.world.SeededRandom;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
 
 /** PageRank, components and k-means on small inputs. There are few, so each has one clean run. */
 final class BundledJobs {

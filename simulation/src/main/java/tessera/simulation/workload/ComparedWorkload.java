@@ -5,10 +5,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.invariant.CrashesLeaveResultsIdentical;
-import tessera.simulation.invariant.Lines;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.Lines;
+import tessera.testkit.cluster.SingleJobRun;
 
 /** One of the {@link BundledJobs}, against a run on one worker with no faults. */
 public final class ComparedWorkload extends Batch {

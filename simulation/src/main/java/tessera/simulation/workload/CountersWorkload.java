@@ -1,7 +1,7 @@
 package tessera.simulation.workload;
 
-import static tessera.simulation.world.EventQueue.MILLISECOND;
-import static tessera.simulation.world.EventQueue.SECOND;
+import static tessera.testkit.world.EventQueue.MILLISECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,13 +18,13 @@ import tessera.jobs.counters.Counters;
 import tessera.protocol.JobState;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.SimulatedClient;
-import tessera.simulation.cluster.Submission;
 import tessera.simulation.invariant.BackupsAreExact;
 import tessera.simulation.invariant.NeverServedStale;
-import tessera.simulation.world.SeededRandom;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.SimulatedClient;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
 
 /**
  * The bundled counters, with outside clients that read and update a few of them at once. When the

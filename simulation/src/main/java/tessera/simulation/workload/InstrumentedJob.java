@@ -26,7 +26,7 @@ import tessera.api.Tables;
 import tessera.api.VectorTable;
 import tessera.simulation.invariant.MergedExactlyOnce;
 import tessera.simulation.invariant.ReadsSeeTheLastBarrier;
-import tessera.simulation.world.World;
+import tessera.testkit.world.World;
 
 /**
  * A job that uses most of the API, and shows the invariants everything that any of its kernels

@@ -3,10 +3,10 @@ package tessera.simulation.workload;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.invariant.Lines;
 import tessera.simulation.invariant.MergedExactlyOnce;
-import tessera.simulation.world.SeededRandom;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.Lines;
+import tessera.testkit.world.SeededRandom;
 
 /** The {@link InstrumentedJob}. Now and then one of its kernels throws, and the job is resumed. */
 public final class InstrumentedWorkload extends Batch {

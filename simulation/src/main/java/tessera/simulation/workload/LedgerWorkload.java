@@ -4,10 +4,10 @@ import java.util.List;
 import java.util.Map;
 import tessera.jobs.ledger.Ledger;
 import tessera.jobs.ledger.LedgerReference;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.invariant.Lines;
 import tessera.simulation.invariant.MergedExactlyOnce;
-import tessera.simulation.world.SeededRandom;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.Lines;
+import tessera.testkit.world.SeededRandom;
 
 /** The bundled ledger, against its definition. */
 public final class LedgerWorkload extends Batch {

@@ -1,7 +1,7 @@
 package tessera.simulation.workload;
 
-import static tessera.simulation.world.EventQueue.MILLISECOND;
-import static tessera.simulation.world.EventQueue.SECOND;
+import static tessera.testkit.world.EventQueue.MILLISECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -18,18 +18,18 @@ import tessera.protocol.Request;
 import tessera.protocol.TableInfo;
 import tessera.protocol.rows.EncodedRow;
 import tessera.protocol.rows.KeyList;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.SimulatedClient;
-import tessera.simulation.cluster.Submission;
 import tessera.simulation.fault.Damage;
 import tessera.simulation.invariant.BackupsAreExact;
 import tessera.simulation.invariant.JobsFinish;
 import tessera.simulation.invariant.LatestIsNeverStale;
-import tessera.simulation.invariant.Lines;
 import tessera.simulation.invariant.PublishedMeansDurable;
 import tessera.simulation.invariant.PublishedRowsAreExact;
-import tessera.simulation.world.SeededRandom;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.Lines;
+import tessera.testkit.cluster.SimulatedClient;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
 
 /**
  * Publishes a {@link NightlyTable} several times, while clients look keys up in it. When the faults

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import tessera.simulation.world.SeededRandom;
+import tessera.testkit.world.SeededRandom;
 
 /**
  * What {@link InstrumentedJob} does in each round, and what every barrier must leave, in plain

@@ -9,9 +9,9 @@ import java.util.stream.IntStream;
 import tessera.jobs.components.Components;
 import tessera.jobs.pagerank.PageRank;
 import tessera.jobs.paths.Paths;
-import tessera.simulation.cluster.SingleJobRun;
-import tessera.simulation.world.SeededRandom;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
 
 /** Graph jobs on small inputs with text ids, which use every part of the dictionary. */
 final class TextIdJobs {

@@ -2,11 +2,11 @@ package tessera.simulation.workload;
 
 import java.util.List;
 import tessera.protocol.JobSpec;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.Submission;
 import tessera.simulation.fault.Damage;
-import tessera.simulation.world.SeededRandom;
-import tessera.simulation.world.World;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
 
 /** One job of a run, with whatever clients it has. */
 public interface Workload {

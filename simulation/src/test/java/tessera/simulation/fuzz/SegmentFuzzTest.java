@@ -19,9 +19,9 @@ import tessera.protocol.Wire;
 import tessera.protocol.WireException;
 import tessera.simulation.Simulation;
 import tessera.simulation.formats.EveryTable;
-import tessera.simulation.world.Disk;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.Observer;
+import tessera.testkit.world.Disk;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
 
 /**
  * A checkpoint's segment is checksummed, but a checksum stops neither malice nor a bug. Every kind

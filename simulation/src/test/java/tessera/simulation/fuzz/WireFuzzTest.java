@@ -20,8 +20,8 @@ import tessera.protocol.Message;
 import tessera.protocol.Wire;
 import tessera.protocol.WireException;
 import tessera.simulation.Simulation;
-import tessera.simulation.world.Machine;
-import tessera.simulation.world.Observer;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
 
 /**
  * Any bytes are either refused with a {@link WireException}, or give a value that survives being

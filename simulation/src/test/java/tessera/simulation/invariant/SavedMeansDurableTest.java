@@ -7,11 +7,11 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tessera.jobs.ledger.Ledger;
-import tessera.simulation.cluster.Cluster;
-import tessera.simulation.cluster.SingleJobRun;
 import tessera.simulation.fault.Damage;
 import tessera.simulation.workload.LedgerWorkload;
-import tessera.simulation.world.Machine;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.world.Machine;
 
 class SavedMeansDurableTest {
   private final List<Boolean> excused = new ArrayList<>();

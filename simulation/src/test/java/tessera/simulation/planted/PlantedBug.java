@@ -10,10 +10,9 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.Map;
 import java.util.stream.Stream;
 import javax.tools.JavaFileObject;
 import javax.tools.SimpleJavaFileObject;
@@ -24,7 +23,7 @@ import javax.tools.ToolProvider;
  * switches for its own sabotage.
  *
  * @param file under the package {@code tessera}, without {@code .java}
- * @param right code that must occur exactly once, however it is laid out
+ * @param right code that must occur exactly once; {@link SourcePatch} says what may differ
  * @param caughtBy the invariant that some seed must break
  * @param firstSeed where the search for that seed starts
  */
@@ -39,8 +38,7 @@ record PlantedBug(
 
   /** Loads the whole project afresh, with the changed file in place of the real one. */
   URLClassLoader plant(Path classes) throws IOException {
-    JavaFileObject source =
-        SimpleJavaFileObject.forSource(URI.create("planted:///" + file + ".java"), patched());
+    JavaFileObject source = patched();
     List<String> options = List.of("-proc:none", "-cp", CLASS_PATH, "-d", classes.toString());
     StringWriter errors = new StringWriter();
     if (!ToolProvider.getSystemJavaCompiler()
@@ -59,22 +57,34 @@ record PlantedBug(
     return path.toUri().toURL();
   }
 
-  private String patched() throws IOException {
-    String module = file.substring(0, file.indexOf('/'));
-    String source =
-        Files.readString(Path.of("..", module, "src/main/java/tessera", file + ".java"));
-    Pattern pattern =
-        Pattern.compile(
-            Stream.of(right.replaceAll("\\s", "").split(""))
-                .map(Pattern::quote)
-                .collect(Collectors.joining("\\s*")));
-    long places = pattern.matcher(source).results().count();
-    if (places != 1) {
+  /** The one source file that has the right code, with the wrong code in its place. */
+  private JavaFileObject patched() throws IOException {
+    SourcePatch patch = new SourcePatch(right, wrong);
+    Map<SourcePatch.Match, Path> files = new HashMap<>();
+    for (Path path : candidates()) {
+      patch.matchesIn(Files.readString(path)).forEach(match -> files.put(match, path));
+    }
+    List<SourcePatch.Match> closest = SourcePatch.closest(List.copyOf(files.keySet()));
+    if (closest.size() != 1) {
       throw new AssertionError(
           "the bug \"%s\" no longer applies: %s has \"%s\" %d times. Plant it in the new code."
-              .formatted(name, file, right, places));
+              .formatted(name, file, right, closest.size()));
     }
-    return pattern.matcher(source).replaceFirst(Matcher.quoteReplacement(wrong));
+    SourcePatch.Match match = closest.getFirst();
+    URI uri = URI.create("planted:///" + files.get(match).getFileName());
+    return SimpleJavaFileObject.forSource(uri, match.patchedSource());
+  }
+
+  /** The named file; or if it has been renamed or moved, all the sources of its module. */
+  private List<Path> candidates() throws IOException {
+    Path sources = Path.of("..", file.substring(0, file.indexOf('/')), "src/main/java/tessera");
+    Path named = sources.resolve(file + ".java");
+    if (Files.exists(named)) {
+      return List.of(named);
+    }
+    try (Stream<Path> paths = Files.walk(sources)) {
+      return paths.filter(Files::isRegularFile).toList();
+    }
   }
 
   @Override

@@ -304,6 +304,18 @@ scheduler.schedule(LENGTH, () -> {
     assertThatThrownBy(() -> bug.plant(classes)).hasMessageContaining("no longer applies");
   }
 
+  @Test
+  void bugIsStillPlantedAfterItsClassAndAVariableWereRenamed(@TempDir Path classes)
+      throws Exception {
+    PlantedBug bug =
+        new PlantedBug(
+            "renamed", "core/old/OldName", "oldName |= sent;", "oldName = sent;", "none");
+
+    bug.plant(classes).close();
+
+    assertThat(classes.resolve("tessera/core/worker/epoch/QuietRoundVote.class")).exists();
+  }
+
   private static String verdict(Method run, long seed) {
     try {
       Object result = run.invoke(null, seed);

@@ -1,2 +1,0 @@
-/** The real core on fake machines, and a client that uses it as a real one would. */
-package tessera.simulation.cluster;

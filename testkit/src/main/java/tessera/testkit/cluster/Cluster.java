@@ -1,0 +1,242 @@
+package tessera.testkit.cluster;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import tessera.api.BadInputException;
+import tessera.api.Job;
+import tessera.api.Kernel;
+import tessera.core.coordinator.ControllerNode;
+import tessera.core.coordinator.ControllerSettings;
+import tessera.core.driver.DriverNode;
+import tessera.core.spi.Environment;
+import tessera.core.spi.JobLoader;
+import tessera.core.spi.Launcher;
+import tessera.core.spi.ParentChannel;
+import tessera.core.worker.WorkerNode;
+import tessera.core.worker.WorkerSettings;
+import tessera.core.worker.executor.ExecutorNode;
+import tessera.formats.Storage;
+import tessera.protocol.JobState;
+import tessera.protocol.Member;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.SimulatedEnsemble;
+import tessera.testkit.world.SimulatedLauncher;
+import tessera.testkit.world.SimulatedProcess;
+import tessera.testkit.world.World;
+
+/** Controllers and workers, each on a machine of its own, and the code that they can load. */
+public final class Cluster {
+  /** Each node's state directory, on its own disk. */
+  public static final String STATE = "/state";
+
+  /** Where jobs that do not use the workers' disks keep their checkpoints. */
+  public static final String CHECKPOINTS = World.SHARED + "/checkpoints";
+
+  /** What each worker has for its jobs. */
+  public static final long MEMORY_BYTES = 5L << 30;
+
+  private final World world;
+  private final ClusterShape shape;
+  private final SimulatedEnsemble ensemble;
+  private final List<Machine> controllers = new ArrayList<>();
+  private final Map<Machine, Identity> workers = new LinkedHashMap<>();
+  private final Map<String, Supplier<Job>> jobs = new HashMap<>();
+  private final List<Submission> submissions = new ArrayList<>();
+  private int names;
+  private long controllersStarted;
+
+  private record Identity(String name, String rack, int threads) {}
+
+  /** Starts every node. */
+  public Cluster(World world, ClusterShape shape) {
+    this.world = world;
+    this.shape = shape;
+    ensemble = new SimulatedEnsemble(world, shape.sessionNanos());
+    for (int i = 0; i < shape.controllers(); i++) {
+      controllers.add(world.addMachine("controller-" + i));
+    }
+    controllers.forEach(this::start);
+    for (int i = 0; i < shape.workers(); i++) {
+      addWorker();
+    }
+  }
+
+  public World world() {
+    return world;
+  }
+
+  public ClusterShape shape() {
+    return shape;
+  }
+
+  public SimulatedEnsemble ensemble() {
+    return ensemble;
+  }
+
+  public List<Machine> controllers() {
+    return controllers;
+  }
+
+  /** Every machine that ever ran a worker. */
+  public List<Machine> workers() {
+    return List.copyOf(workers.keySet());
+  }
+
+  public List<Machine> machines() {
+    return Stream.concat(controllers.stream(), workers.keySet().stream()).toList();
+  }
+
+  public boolean isWorker(Machine machine) {
+    return workers.containsKey(machine);
+  }
+
+  /** The name that the worker on a machine goes by. */
+  public String nameOf(Machine worker) {
+    return identityOf(worker).name();
+  }
+
+  void expect(Submission submission) {
+    submissions.add(submission);
+  }
+
+  /** How many workers it takes for every job to start, or to go on if all have. */
+  public int workersAwaited() {
+    // A serving job that has had enough workers for all its copies will not go on with one.
+    int fewest = Math.min(2, workers.size());
+    List<Submission> open =
+        submissions.stream()
+            .filter(each -> each.state() != JobState.DONE && each.state() != JobState.CANCELLED)
+            .toList();
+    // A start that was never recorded happens again under the next leader.
+    long started =
+        ensemble.metadata().keySet().stream().filter(key -> key.startsWith("owners-")).count();
+    return open.stream()
+        .filter(submission -> started != open.size() || submission.state() == JobState.WAITING)
+        .mapToInt(submission -> submission.spec().minWorkers())
+        .reduce(fewest, Math::max);
+  }
+
+  /** Whether a client was last told that its job is recovering. */
+  public boolean isRecovering() {
+    return submissions.stream().anyMatch(each -> each.state() == JobState.RECOVERING);
+  }
+
+  /** Makes a job loadable by this name on every node. */
+  public void offer(String code, Supplier<Job> job) {
+    jobs.put(code, job);
+  }
+
+  public void addWorker() {
+    String name = "worker-" + names++;
+    String rack = shape.racks() == 0 ? "" : "rack-" + names % shape.racks();
+    Machine machine = world.addMachine(name);
+    workers.put(machine, new Identity(name, rack, world.random().between(1, shape.mostThreads())));
+    start(machine);
+  }
+
+  /** Gives the machine's next worker a new name, as an empty disk does unless one is configured. */
+  public void rename(Machine worker) {
+    Identity old = identityOf(worker);
+    workers.put(worker, new Identity("worker-" + names++, old.rack(), old.threads()));
+  }
+
+  private Identity identityOf(Machine worker) {
+    Identity identity = workers.get(worker);
+    if (identity == null) {
+      throw new IllegalArgumentException(worker + " is not a worker");
+    }
+    return identity;
+  }
+
+  /** Starts the node that belongs on a machine. */
+  public void start(Machine machine) {
+    machine.disk().makeDirectory(STATE);
+    SimulatedProcess process = machine.boot();
+    Environment environment =
+        environmentOf(
+            process,
+            (code, _) -> {
+              throw new AssertionError("a node loaded the code of " + code);
+            });
+    List<String> addresses = controllers.stream().map(Machine::address).toList();
+    Launcher launcher =
+        new SimulatedLauncher(
+            world,
+            process,
+            (options, child, parent) -> startChild(options, child, parent, addresses));
+    if (isWorker(machine)) {
+      Identity identity = identityOf(machine);
+      Member member =
+          new Member(
+              identity.name(),
+              world.random().bits(),
+              machine.address(),
+              identity.rack(),
+              identity.threads(),
+              4L << 30);
+      WorkerSettings settings = new WorkerSettings(member, 1, STATE, MEMORY_BYTES, addresses);
+      process.post(() -> new WorkerNode(environment, launcher, settings).start());
+    } else {
+      ControllerSettings settings =
+          new ControllerSettings(
+              machine.name(), ++controllersStarted << 32, 1, STATE, "", addresses);
+      process.post(
+          () -> {
+            ControllerNode node =
+                new ControllerNode(
+                    environment, launcher, settings, shape.shuffleSettings(), () -> true);
+            node.start();
+            ensemble.stand(process, node::lead, node::standBy);
+          });
+    }
+  }
+
+  private void startChild(
+      Launcher.Options options,
+      SimulatedProcess process,
+      ParentChannel parent,
+      List<String> controllerAddresses) {
+    Environment environment = environmentOf(process, this::load);
+    switch (options.role()) {
+      case DRIVER -> new DriverNode(environment, parent).start();
+      case EXECUTOR ->
+          new ExecutorNode(
+                  environment,
+                  parent,
+                  new ExecutorNode.Settings(STATE, controllerAddresses, options.heapBytes()))
+              .start();
+      case SIDECAR -> throw new AssertionError("no simulated job has a sidecar");
+    }
+  }
+
+  private static Environment environmentOf(SimulatedProcess process, JobLoader loader) {
+    return new Environment(process, process.network(), process.files(), Storage.output(), loader);
+  }
+
+  private Job load(String code, byte[] jar) {
+    Supplier<Job> job = jobs.get(code);
+    if (job == null) {
+      throw new BadInputException("there is no job called " + code);
+    }
+    return Interception.of(
+        job.get(),
+        (method, arguments) -> {
+          if (method.equals("kernel")) {
+            arguments[2] = timed((Kernel.Body<?>) arguments[2]);
+          }
+        });
+  }
+
+  /** Makes a kernel take simulated time, so that faults can occur while it runs. */
+  private <A> Kernel.Body<A> timed(Kernel.Body<A> body) {
+    return (partition, argument) -> {
+      world.compute();
+      body.run(partition, argument);
+    };
+  }
+}

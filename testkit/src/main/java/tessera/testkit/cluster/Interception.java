@@ -1,0 +1,49 @@
+package tessera.testkit.cluster;
+
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import tessera.api.Job;
+import tessera.api.Tables;
+
+/** Gets between any job and its {@link Tables}, to wrap the kernels or merges that it declares. */
+public final class Interception implements InvocationHandler {
+  private final Tables tables;
+  private final BiConsumer<String, Object[]> editor;
+
+  private Interception(Tables tables, BiConsumer<String, Object[]> editor) {
+    this.tables = tables;
+    this.editor = editor;
+  }
+
+  /** The editor gets each declaring method's name and arguments, and may replace any of those. */
+  public static Job of(Job job, BiConsumer<String, Object[]> editor) {
+    return (tables, options) -> {
+      Object intercepted =
+          Proxy.newProxyInstance(
+              Tables.class.getClassLoader(),
+              new Class<?>[] {Tables.class},
+              new Interception(tables, editor));
+      return job.declare((Tables) intercepted, options);
+    };
+  }
+
+  @Override
+  public Object invoke(Object proxy, Method method, Object @Nullable [] arguments)
+      throws Throwable {
+    if (method.isDefault()) {
+      return InvocationHandler.invokeDefault(proxy, method, arguments);
+    }
+    if (arguments != null) {
+      editor.accept(method.getName(), arguments);
+    }
+    try {
+      return method.invoke(tables, arguments);
+    } catch (InvocationTargetException e) {
+      throw e.getTargetException();
+    }
+  }
+}

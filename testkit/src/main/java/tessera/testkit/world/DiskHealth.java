@@ -1,0 +1,57 @@
+package tessera.testkit.world;
+
+import java.io.IOException;
+
+/** Whether a {@link Disk} is full, down, slow or hung. Faults of one kind may overlap. */
+public final class DiskHealth {
+  private final World world;
+  private int fillings;
+  private int outages;
+  private long stalledUntil;
+  private int slowness = 1;
+
+  DiskHealth(World world) {
+    this.world = world;
+  }
+
+  /** Fails every write, and returns what makes room again. */
+  public Runnable fill() {
+    fillings++;
+    return () -> fillings--;
+  }
+
+  /** Fails every operation, and returns what ends that. */
+  public Runnable takeDown() {
+    outages++;
+    return () -> outages--;
+  }
+
+  /** Makes every operation take this many times as long. */
+  public void setSlowness(int slowness) {
+    this.slowness = slowness;
+  }
+
+  /** Makes every operation that starts from now on hang until this much time has passed. */
+  public void stall(long nanos) {
+    stalledUntil = Math.max(stalledUntil, world.eventQueue().now() + nanos);
+  }
+
+  void requireUp(String location) throws IOException {
+    if (outages > 0) {
+      world.reach("an operation met a store that was down");
+      throw new IOException(location + ": Connection refused");
+    }
+  }
+
+  void requireRoom(String location) throws IOException {
+    if (fillings > 0) {
+      world.reach("a write met a full disk");
+      throw new IOException(location + ": No space left on device");
+    }
+  }
+
+  long operationNanos() {
+    return Math.max(0, stalledUntil - world.eventQueue().now())
+        + slowness * world.random().around(world.latencies().disk());
+  }
+}

@@ -1,0 +1,226 @@
+package tessera.testkit.world;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tessera.core.spi.MetadataStore;
+
+/**
+ * Stands in for ZooKeeper: it holds the metadata store, elects leaders and fences their writes. A
+ * leader whose session ends hears of it late, and its writes go on landing until a successor has
+ * read the store.
+ */
+public final class SimulatedEnsemble {
+  private static final long TICK = 250 * EventQueue.MILLISECOND;
+
+  private final World world;
+  private final Machine machine;
+  private final long sessionNanos;
+  private final Map<String, byte[]> metadata = new TreeMap<>();
+  private final List<Candidate> candidates = new ArrayList<>();
+  private @Nullable Term leader;
+  private long terms;
+  private long leaderHeard;
+
+  private static final class Candidate {
+    final SimulatedProcess process;
+    final Consumer<MetadataStore> lead;
+    final Runnable standBy;
+    boolean believesItLeads;
+
+    Candidate(SimulatedProcess process, Consumer<MetadataStore> lead, Runnable standBy) {
+      this.process = process;
+      this.lead = lead;
+      this.standBy = standBy;
+    }
+  }
+
+  private record Write(Map<String, byte[]> puts, Set<String> deletes, Runnable done) {}
+
+  public SimulatedEnsemble(World world, long sessionNanos) {
+    this.world = world;
+    this.sessionNanos = sessionNanos;
+    machine = world.addMachine("ensemble");
+    world.eventQueue().after(EventQueue.MILLISECOND, this::tick);
+  }
+
+  /** Where the ensemble is on the network: cutting a controller from it ends its session. */
+  public Machine machine() {
+    return machine;
+  }
+
+  public Map<String, byte[]> metadata() {
+    return metadata;
+  }
+
+  /**
+   * Loses the metadata store and the count of terms, as empty disks under every controller would.
+   */
+  public void erase() {
+    metadata.clear();
+    terms = 0;
+  }
+
+  /**
+   * Puts a backup in the place of the metadata store. That takes a restart, which ends the leader's
+   * session and drops the writes that were on their way.
+   */
+  public void restore(Map<String, byte[]> backup) {
+    if (leader != null) {
+      leader.writesDropped = true;
+    }
+    depose(0);
+    metadata.clear();
+    metadata.putAll(backup);
+  }
+
+  /** The machine of the controller that holds the present term, if its session has not ended. */
+  public @Nullable Machine leader() {
+    return leader == null ? null : leader.holder.process.machine();
+  }
+
+  public void stand(SimulatedProcess process, Consumer<MetadataStore> lead, Runnable standBy) {
+    candidates.add(new Candidate(process, lead, standBy));
+  }
+
+  /** Ends the leader's session, which it learns only after the delay. */
+  public void depose(long unawareNanos) {
+    Term ended = leader;
+    if (ended != null) {
+      leader = null;
+      world.log("ensemble: term " + ended.number + " ends");
+      ended.holder.process.after(unawareNanos, () -> ended.holder.process.post(ended::end));
+    }
+  }
+
+  private void tick() {
+    candidates.removeIf(candidate -> !candidate.process.alive());
+    long now = world.eventQueue().now();
+    if (leader != null && inTouch(leader.holder)) {
+      leaderHeard = now;
+    } else if (leader != null && now - leaderHeard > sessionNanos) {
+      depose(world.random().span(EventQueue.MILLISECOND, 3 * EventQueue.SECOND));
+    } else if (leader == null) {
+      elect();
+    }
+    world.eventQueue().after(TICK, this::tick);
+  }
+
+  private void elect() {
+    List<Candidate> able =
+        candidates.stream().filter(each -> !each.believesItLeads && inTouch(each)).toList();
+    if (able.isEmpty()) {
+      return;
+    }
+    if (candidates.stream().anyMatch(candidate -> candidate.believesItLeads)) {
+      world.reach("two controllers believed that they led");
+    }
+    Candidate winner = world.random().among(able);
+    Term term = new Term(winner, ++terms, new LinkedHashMap<>(metadata));
+    leader = term;
+    leaderHeard = world.eventQueue().now();
+    winner.believesItLeads = true;
+    world.log("ensemble: " + winner.process.machine() + " leads term " + terms);
+    winner.process.post(() -> winner.lead.accept(term));
+  }
+
+  private boolean inTouch(Candidate candidate) {
+    return candidate.process.running() && connected(candidate.process.machine());
+  }
+
+  private boolean connected(Machine other) {
+    return world.carries(other, machine) && world.carries(machine, other);
+  }
+
+  private final class Term implements MetadataStore {
+    private final Candidate holder;
+    private final long number;
+    private final Map<String, byte[]> initial;
+    private final Queue<Write> writes = new ArrayDeque<>();
+    private boolean ended;
+    private boolean writesDropped;
+
+    Term(Candidate holder, long number, Map<String, byte[]> initial) {
+      this.holder = holder;
+      this.number = number;
+      this.initial = initial;
+    }
+
+    @Override
+    public long term() {
+      return number;
+    }
+
+    @Override
+    public Map<String, byte[]> initial() {
+      return initial;
+    }
+
+    @Override
+    public void write(Map<String, byte[]> puts, Set<String> deletes, Runnable done) {
+      for (String key : puts.keySet()) {
+        if (!key.chars().allMatch(letter -> letter == '-' || Character.isLetterOrDigit(letter))) {
+          throw new IllegalArgumentException("not a key of the metadata store: " + key);
+        }
+      }
+      writes.add(new Write(new TreeMap<>(puts), Set.copyOf(deletes), done));
+      if (writes.size() == 1) {
+        applyAfter(world.random().around(world.latencies().metadata()));
+      }
+    }
+
+    private void applyAfter(long nanos) {
+      world.eventQueue().after(nanos, this::apply);
+    }
+
+    /** A write that is never removed from the queue holds up all later ones for good. */
+    private void apply() {
+      if (number != terms || writesDropped) {
+        world.reach("a deposed leader's write was fenced");
+        return;
+      } else if (!holder.process.alive() && world.random().oneIn(2)) {
+        return;
+      } else if (!connected(holder.process.machine())) {
+        applyAfter(TICK);
+        return;
+      }
+      Write write = writes.element();
+      metadata.keySet().removeAll(write.deletes);
+      metadata.putAll(write.puts);
+      for (Observer observer : world.observers()) {
+        observer.recorded(holder.process.machine(), write.puts, write.deletes);
+      }
+      world.eventQueue().after(world.random().around(world.latencies().metadata()), this::confirm);
+    }
+
+    private void confirm() {
+      if (leader != this && world.random().oneIn(2)) {
+        world.reach("a write landed without its leader knowing");
+        return;
+      }
+      Write write = writes.remove();
+      holder.process.post(
+          () -> {
+            if (!ended) {
+              write.done.run();
+            }
+          });
+      if (!writes.isEmpty()) {
+        applyAfter(world.random().around(world.latencies().metadata()));
+      }
+    }
+
+    private void end() {
+      ended = true;
+      holder.believesItLeads = false;
+      holder.standBy.run();
+    }
+  }
+}
