@@ -1,4 +1,6 @@
 package tessera.bench;
+import tessera.graph.exchange.PackedValues;
+import tessera.graph.exchange.ValueHeader;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -74,8 +76,9 @@ public class ArrivingTotals {
   public void mergedBlockByBlock() {
     for (int route = 0; route < routes.size(); route++) {
       for (int key = 0; key < KEYS; key += values.length) {
-        ByteBuffer packed = ByteBuffer.wrap(message, 0, length);
-        deferred.get(route % PARTITIONS).add(routes.get(route), key, values.length, packed);
+        ValueHeader header = new ValueHeader(0, new long[1], 0, key, values.length, ValueHeader.Coding.PLAIN, 0);
+PackedValues packed = new PackedValues(header, null, message, 0);
+deferred.get(route % PARTITIONS).add(routes.get(route), packed, length);
       }
     }
     for (int partition = 0; partition < PARTITIONS; partition++) {

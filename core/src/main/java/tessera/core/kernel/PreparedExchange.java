@@ -1,4 +1,6 @@
 package tessera.core.kernel;
+import tessera.core.step.TaskThread;
+import java.util.function.BooleanSupplier;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,6 +15,12 @@ import tessera.core.table.ShuffleMessages;
  * Step} are.
  */
 public interface PreparedExchange {
+  /**
+   * Offers a thread that has no kernel left to run, for work that {@link #send} would otherwise do.
+   * Other threads' kernels may be running. Returns soon after the last of them does, or earlier.
+   */
+  void useIdleThread(TaskThread thread, BooleanSupplier kernelsAreRunning);
+
   /** Sends what is still to be sent, once all of this worker's kernels have returned. */
   void send(TaskThreads threads) throws IOException;
 

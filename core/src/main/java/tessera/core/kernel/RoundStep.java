@@ -1,4 +1,5 @@
 package tessera.core.kernel;
+import java.util.concurrent.atomic.AtomicInteger;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -74,8 +75,7 @@ final class RoundStep implements Step {
           serving
               ? "serving"
               : "in kernel " + taskContext.job().allKernels().get(command.kernel()).name();
-      threads.forEach(
-          partitions.length, (thread, item) -> runKernel(body, partitions[item], thread));
+      runKernels(body, partitions, threads);
       phase = "sending updates";
       List<Integer> used = List.copyOf(accumulatorsByThread.keySet());
       threads.forEach(
@@ -93,6 +93,23 @@ final class RoundStep implements Step {
   private <A> Consumer<Partition> bodyOf(Kernel<A> kernel) {
     A argument = kernel.argument().decode(command.argument());
     return partition -> kernel.body().run(partition, argument);
+  }
+
+  private void runKernels(Consumer<Partition> body, int[] partitions, TaskThreads threads)
+      throws IOException {
+    AtomicInteger unstarted = new AtomicInteger(partitions.length);
+    AtomicInteger unfinished = new AtomicInteger(partitions.length);
+    threads.forEach(
+        partitions.length,
+        (thread, item) -> {
+          unstarted.decrementAndGet();
+          runKernel(body, partitions[item], thread);
+          if (unfinished.decrementAndGet() > 0 && unstarted.get() == 0) {
+            for (PreparedExchange exchange : taskContext.exchanges()) {
+              exchange.useIdleThread(thread, () -> unfinished.get() > 0);
+            }
+          }
+        });
   }
 
   private void runKernel(Consumer<Partition> body, int index, TaskThread thread) {

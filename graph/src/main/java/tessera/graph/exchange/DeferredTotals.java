@@ -1,63 +1,73 @@
 package tessera.graph.exchange;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import tessera.graph.layout.EdgeFold;
 import tessera.graph.layout.KeyBlock;
 
 /**
- * Totals that have reached one partition in a round, kept packed until all have come. On a large
- * cluster each sender has a total for under one vertex in a cache line, so merging a message at
- * once would miss the cache for every value. Merged together, block by block, they read each line
- * once.
+ * Totals that have reached one partition in a round, kept packed until all have come. Each sender
+ * has totals for only a few of the vertices in a cache line, so merging every message at once would
+ * read the whole table from memory once for each sender. Merged together, block by block, they read
+ * it once.
  */
 public final class DeferredTotals {
   private static final int LONGS_PER_CACHE_LINE = 8;
 
-  /**
-   * What is left of one message: the values packed from {@code at}, for some ascending vertices.
-   */
+  /** Small enough for any collector to move, and eight of the longest messages. */
+  private static final int MAX_CHUNK_BYTES = 256 << 10;
+
+  /** What is left of one message, whose values are for ascending vertices. */
   private static final class Message {
     final int[] vertices;
-    final int endKey;
-    int nextKey;
-    int at;
+    final PackedValues values;
 
-    Message(int[] vertices, int firstKey, int count, int at) {
+    /** Kept here, so that passing over a message reads nothing else. */
+    int nextVertex;
+
+    Message(int[] vertices, PackedValues values) {
       this.vertices = vertices;
-      this.at = at;
-      nextKey = firstKey;
-      endKey = firstKey + count;
+      this.values = values;
+      nextVertex = vertices[values.nextKey()];
     }
 
-    /** How many of the next values are for vertices below this one, in whole groups of eight. */
-    int countBelow(int endVertex) {
-      int key = nextKey;
-      while (key < endKey && vertices[key] < endVertex) {
-        key += 8;
+    /** Merges the next values for vertices below this one, in whole groups of eight. */
+    void mergeBelow(int endVertex, long[] scratch, long[] totals, EdgeFold combiner) {
+      int first = values.nextKey();
+      int end = first;
+      while (end < values.endKey() && vertices[end] < endVertex) {
+        end += 8;
       }
-      return Math.min(key, endKey) - nextKey;
+      nextVertex = end < values.endKey() ? vertices[end] : Integer.MAX_VALUE;
+      int count = Math.min(end, values.endKey()) - first;
+      values.unpack(scratch, count);
+      combiner.mergeAll(scratch, 0, count, vertices, first, totals);
     }
   }
 
   private final List<Message> messages = new ArrayList<>();
-  private final long[] values = new long[KeyBlock.MAX_KEYS];
-  private byte[] packed = new byte[0];
-  private int length;
+  private final long[] scratch = new long[KeyBlock.MAX_KEYS];
 
-  /**
-   * Keeps the rest of a message, whose values are for the vertices from {@code vertices[firstKey]}.
-   */
-  public synchronized void add(int[] vertices, int firstKey, int count, ByteBuffer message) {
-    int bytes = message.remaining();
-    if (packed.length - length < bytes) {
-      packed = Arrays.copyOf(packed, Math.addExact(length + length / 4, bytes));
+  /** They hold the messages, and are used again in the next round. */
+  private final List<byte[]> chunks = new ArrayList<>();
+
+  private int chunksUsed;
+  private int bytesInLastChunk;
+  private volatile long bytes;
+
+  /** Keeps a copy of a message's values, which take so many bytes. Its keys index the vertices. */
+  public synchronized void add(int[] vertices, PackedValues values, int length) {
+    while (chunksUsed == 0 || chunks.get(chunksUsed - 1).length - bytesInLastChunk < length) {
+      if (chunksUsed == chunks.size()) {
+        chunks.add(new byte[Math.max(length, (int) Math.min(bytes, MAX_CHUNK_BYTES))]);
+        countBytes();
+      }
+      chunksUsed++;
+      bytesInLastChunk = 0;
     }
-    message.get(packed, length, bytes);
-    messages.add(new Message(vertices, firstKey, count, length));
-    length += bytes;
+    values.moveTo(chunks.get(chunksUsed - 1), bytesInLastChunk, length);
+    bytesInLastChunk += length;
+    messages.add(new Message(vertices, values));
   }
 
   /** Merges and forgets all that was kept, so many vertices at a time. */
@@ -65,27 +75,35 @@ public final class DeferredTotals {
     for (int from = 0; from < totals.length; from += blockVertices) {
       int to = Math.min(totals.length, from + blockVertices);
       // Stored only so that the compiler keeps the reads.
-      values[0] = prefetch(totals, from, to);
-      for (Message message : messages) {
-        int count = message.countBelow(to);
-        if (count > 0) {
-          message.at = BitPacking.unpack(packed, message.at, values, count);
-          combiner.mergeAll(values, 0, count, message.vertices, message.nextKey, totals);
-          message.nextKey += count;
-        }
-      }
+      scratch[0] = prefetch(totals, from, to);
+      mergeBelow(to, totals, combiner);
     }
     messages.clear();
-    length = 0;
+    // Messages shrink as the values converge.
+    chunks.subList(Math.min(chunksUsed + 1, chunks.size()), chunks.size()).clear();
+    chunksUsed = 0;
+    countBytes();
   }
 
   synchronized boolean isEmpty() {
     return messages.isEmpty();
   }
 
-  /** Read without the lock, so it may be a moment old. */
+  /** Callable from any thread. */
   long bytes() {
-    return packed.length;
+    return bytes;
+  }
+
+  private void mergeBelow(int endVertex, long[] totals, EdgeFold combiner) {
+    for (Message message : messages) {
+      if (message.nextVertex < endVertex) {
+        message.mergeBelow(endVertex, scratch, totals, combiner);
+      }
+    }
+  }
+
+  private void countBytes() {
+    bytes = chunks.stream().mapToLong(chunk -> chunk.length).sum();
   }
 
   /** Reading in order brings values into the cache far faster than scattered reads would. */

@@ -1,4 +1,6 @@
 package tessera.graph.exchange;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -16,11 +18,20 @@ import tessera.graph.layout.LocalGraph;
 
 /** Merges the values that reach a worker along edges into one table's pending version. */
 public final class Inbound {
-  /** A sender with totals for under one vertex in so many, a cache line's, has them deferred. */
-  private static final int SPARSE = 8;
+  /**
+   * A sender with totals for under one vertex in so many has them deferred. Denser totals gain
+   * little by it, and would take much memory.
+   */
+  private static final int SPARSE = 2;
 
   /** Unless the partition has no more blocks of vertices than this, and so stays in the cache. */
   private static final int CACHED_BLOCKS = 4;
+
+  /** Deferred totals are merged into this fraction of a block at a time, to leave them room. */
+  private static final int MERGES_PER_BLOCK = 2;
+
+  /** One group's totals for one partition, from one of a round's sends to the table. */
+  private record Sender(int partition, long group, int ordinal) {}
 
   private final LocalGraph graph;
   private final NumberTable table;
@@ -29,6 +40,9 @@ public final class Inbound {
 
   /** By partition. */
   private final Map<Integer, DeferredTotals> deferred = new ConcurrentSkipListMap<>();
+
+  /** See {@link PredictiveCoding}. */
+  private final Map<Sender, char[]> histories = new ConcurrentHashMap<>();
 
   /** Arrays to unpack into that no thread is using. */
   private final Queue<long[]> spare = new ArrayDeque<>();
@@ -49,15 +63,21 @@ public final class Inbound {
   public void receive(ByteBuffer message) {
     ValueHeader header = ValueHeader.read(message);
     int[] vertices = verticesOf(header);
+    PackedValues packed =
+        new PackedValues(
+            header,
+            historyOf(header, vertices.length),
+            message.array(),
+            message.arrayOffset() + message.position());
     int all = graph.partition(header.partition()).vertices().count();
     if (header.channel() == ExternalEdges.TOTALS && defers(vertices.length, all, sizes)) {
       deferred
           .computeIfAbsent(header.partition(), _ -> new DeferredTotals())
-          .add(vertices, header.firstKey(), header.count(), message);
+          .add(vertices, packed, message.remaining());
       return;
     }
     long[] values = borrow(BitPacking.padded(header.count()));
-    header.unpack(message, values);
+    packed.unpack(values, header.count());
     merge(header, values, 0);
     synchronized (spare) {
       spare.add(values);
@@ -70,14 +90,15 @@ public final class Inbound {
     if (totals != null && !totals.isEmpty()) {
       DensePartition dense = table.dense(partition);
       synchronized (dense) {
-        totals.mergeInto(dense.pendingForAll(), sizes.blockVertices(), combiner);
+        int vertices = Math.ceilDiv(sizes.blockVertices(), MERGES_PER_BLOCK);
+totals.mergeInto(dense.pendingForAll(), vertices, combiner);
       }
     }
   }
 
   /** Callable from any thread. */
   public long bytes() {
-    return deferred.values().stream().mapToLong(DeferredTotals::bytes).sum();
+    return deferred.values().stream().mapToLong(DeferredTotals::bytes).sum() + Character.BYTES * histories.values().stream().mapToLong(each -> each.length).sum();
   }
 
   /** Merges the values, from this position on, that the header describes. */
@@ -104,6 +125,14 @@ public final class Inbound {
         rows.mergeInto(dense.pendingForAll(), values, along);
       }
     }
+  }
+
+  private char @Nullable [] historyOf(ValueHeader header, int keys) {
+    if (header.coding() == ValueHeader.Coding.PLAIN) {
+      return null;
+    }
+    Sender sender = new Sender(header.partition(), header.groups()[0], header.ordinal());
+    return histories.computeIfAbsent(sender, _ -> new char[keys]);
   }
 
   private int[] verticesOf(ValueHeader header) {

@@ -1,4 +1,6 @@
 package tessera.graph.exchange;
+import tessera.core.table.primitive.Fold;
+import java.util.function.BooleanSupplier;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -33,6 +35,10 @@ import tessera.protocol.Placement;
  *       totals to their owners.
  * </ol>
  *
+ * <p>On a worker with several threads, the internal edges of some blocks are {@linkplain
+ * PostponedBlocks postponed} until a thread would be idle, and at the latest to the end of {@link
+ * #send}. Sums for other workers usually travel in {@link PredictiveCoding}.
+ *
  * <p>Bins take 8 bytes an edge. Where that is too much, as in a graph without locality, the target
  * blocks take turns at a smaller set of bins, in several <em>passes</em>, and the sources' values
  * are kept for the passes after the first.
@@ -47,16 +53,30 @@ public final class Scatter {
   /** Bins are cut from arrays of just under a whole number of the collector's regions. */
   private static final int MAX_ARRAY_ENTRIES = (4 << 20) - 8;
 
+  /** 12 MB of values, whose edges take about as long as a round's totals take to arrive. */
+  private static final int POSTPONED_BLOCKS_PER_THREAD = 24;
+
+  /**
+   * A relay cannot combine differences. With this many keys bytes set the time, and differences
+   * save more of them than combining does.
+   */
+  private static final int MIN_KEYS_NOT_TO_COMBINE = 1 << 20;
+
   /**
    * What all of a table's messages share on one worker in one epoch.
    *
    * @param prefix what each message begins with
    * @param local takes what is for this worker, which needs no message
+   * @param relaysCombine whether totals are likely to be combined on their way
    */
-  public record Destination(Placement placement, int worker, byte[] prefix, Inbound local) {}
+  public record Destination(Placement placement, int worker, byte[] prefix, Inbound local, boolean relaysCombine) {}
 
-  /** A target block, and where its bin is. */
-  private record Bin(TargetBlock block, int array, int start) {}
+  /**
+   * A target block, and where its bin is.
+   *
+   * @param histories for each of its blocks of keys; empty where totals are sent as they are
+   */
+  private record Bin(TargetBlock block, int array, int start, List<char[]> histories) {}
 
   private final ExternalEdges edges;
   private final long[] identity;
@@ -69,6 +89,9 @@ public final class Scatter {
   private final long[][] hubValues;
   private final long[] popularTotals = new long[ExternalEdges.MAX_POPULAR + 1];
   private final long[] mirrorValues;
+  private final PostponedBlocks postponed;
+  private final int ordinal;
+  private final boolean sendsDifferences;
 
   // By tile.
   private final boolean[] scattered;
@@ -78,13 +101,19 @@ public final class Scatter {
   private final long[][] values;
   private final long[][] totals;
 
+  /** The ordinal is how often the kernel sends to the same table before this, in a round. */
   public Scatter(
-      PartitionGroup group, BlockSizes sizes, EdgeFold combiner, Destination destination) {
+      PartitionGroup group, int ordinal, BlockSizes sizes, EdgeFold combiner, Destination destination) {
+    this.ordinal = ordinal;
     this.sizes = sizes;
     this.combiner = combiner;
     this.destination = destination;
     edges = group.external();
     identity = new long[] {group.identity()};
+    long keys = edges.targetBlocks().stream().mapToLong(TargetBlock::keyCount).sum();
+    sendsDifferences = 
+        combiner.fold().kind() == Fold.Kind.ADD
+            && (!destination.relaysCombine() || keys >= MIN_KEYS_NOT_TO_COMBINE);
     binArrays = planPasses();
     hubValues = new long[Math.ceilDiv(edges.hubs(), sizes.blockVertices())][];
     Arrays.setAll(hubValues, _ -> neutralSlots(Math.min(edges.hubs(), sizes.blockVertices())));
@@ -98,6 +127,10 @@ public final class Scatter {
     int mostKeys = edges.targetBlocks().stream().mapToInt(TargetBlock::keyCount).max().orElse(0);
     values = Stream.generate(() -> neutralSlots(mostSources)).limit(threads).toArray(long[][]::new);
     totals = Stream.generate(() -> neutralSlots(mostKeys)).limit(threads).toArray(long[][]::new);
+    postponed =
+        new PostponedBlocks(
+            Stream.generate(() -> neutralSlots(mostSources)).limit(maxPostponed()).toList(),
+            threads);
   }
 
   /** About how many values a group with so many binned edges and sources holds in a round. */
@@ -111,15 +144,25 @@ public final class Scatter {
     return Math.max(sizes.leastBinEntries(), onePass ? entries : PASS_ENTRIES_PER_SOURCE * sources);
   }
 
-  /** Where a thread puts the values of a block's sources, from slot 1. */
+  /** Where a thread puts the values of its next block's sources, from slot 1. */
   public long[] values(TaskThread thread) {
     return values[thread.index()];
   }
 
   /** Takes the values of all sources of one of a partition's blocks. */
   public void scatter(int partition, EdgePartition.Block block, TaskThread thread) {
-    destination.local().mergeInternal(partition, block.internal(), values(thread), combiner);
     scatterExternal(block.sources(), values(thread));
+    var internal = new PostponedBlocks.Block(partition, block.internal(), values(thread));
+    postponed
+        .offer(internal)
+        .ifPresentOrElse(spare -> values[thread.index()] = spare, () -> mergeInternal(internal));
+  }
+
+  /** Merges postponed blocks while the condition holds and any is left for this thread. */
+  public void mergePostponed(TaskThread thread, BooleanSupplier condition) {
+    while (condition.getAsBoolean() && postponed.mergeNext(this::mergeInternal)) {
+      thread.checkAborted();
+    }
   }
 
   /** Sends what was scattered since the last call, if anything was. */
@@ -144,6 +187,9 @@ public final class Scatter {
       }
       threads.forEach(pass.size(), (thread, item) -> sendTotals(pass.get(item), thread));
     }
+    if (!postponed.isEmpty()) {
+      threads.forEach(threads.count(), (thread, _) -> mergePostponed(thread, () -> true));
+    }
     Arrays.fill(scattered, false);
     Arrays.fill(popularTotals, combiner.fold().identity());
   }
@@ -151,12 +197,36 @@ public final class Scatter {
   /** What it holds once it has been used. */
   public long bytes() {
     long kept = keptValues.length == 0 ? 0 : sources();
-    return Long.BYTES
-        * (kept
-            + Stream.of(binArrays, hubValues, values, totals)
-                .flatMap(Arrays::stream)
-                .mapToLong(array -> array.length)
-                .sum());
+    long buffers =
+        Stream.of(binArrays, hubValues, values, totals)
+            .flatMap(Arrays::stream)
+            .mapToLong(array -> array.length)
+            .sum();
+    long remembered =
+        passes.stream()
+            .flatMap(List::stream)
+            .flatMap(bin -> bin.histories.stream())
+            .mapToLong(history -> history.length)
+            .sum();
+    return Long.BYTES * (kept + buffers + (long) maxPostponed() * values[0].length)
+        + Character.BYTES * remembered;
+  }
+
+  /**
+   * None if the merge's result could depend on the order, which would then depend on timing; nor
+   * for a single thread, which is never idle while there is work.
+   */
+  private int maxPostponed() {
+    int threads = values.length;
+    Fold.Kind kind = combiner.fold().kind();
+    if (threads == 1 || kind == Fold.Kind.ADD_DOUBLES || kind == Fold.Kind.CUSTOM) {
+      return 0;
+    }
+    return Math.min(POSTPONED_BLOCKS_PER_THREAD * threads, edges.sourceBlocks().size() * 2 / 3);
+  }
+
+  private void mergeInternal(PostponedBlocks.Block block) {
+    destination.local().mergeInternal(block.partition(), block.edges(), block.values(), combiner);
   }
 
   private void scatterExternal(SourceBlock block, long[] bySlot) {
@@ -217,13 +287,18 @@ public final class Scatter {
       }
     }
     int from = 0;
-    for (KeyBlock keys : block.keys()) {
-      deliver(
+    for (int i = 0; i < block.keys().size(); i++) {
+      KeyBlock keys = block.keys().get(i);
+      char[] history = bin.histories.get(i);
+      ValueHeader header =
           new ValueHeader(
-              keys.partition(), identity, ExternalEdges.TOTALS, keys.firstKey(), keys.count()),
-          sums,
-          from,
-          thread);
+              keys.partition(), identity, ExternalEdges.TOTALS, keys.firstKey(), keys.count(),
+              history.length == 0 ? ValueHeader.Coding.PLAIN : ValueHeader.Coding.DIFFERENCES, ordinal);
+      if (history.length == 0) {
+        deliver(header, sums, from, thread);
+      } else {
+        header.send(destination.prefix(), sums, from, history, ownerOf(keys), thread);
+      }
       from += keys.count();
     }
   }
@@ -265,7 +340,7 @@ public final class Scatter {
         array++;
         start = 0;
       }
-      passes.getLast().add(new Bin(block, array, start));
+      passes.getLast().add(new Bin(block, array, start, newHistories(block)));
       inPass += block.binEntries();
       start += block.binEntries();
       if (array == lengths.size()) {
@@ -286,6 +361,16 @@ public final class Scatter {
         .sorted(Comparator.comparingLong(block -> block * Bits.GOLDEN + identity[0]))
         .map(edges.targetBlocks()::get)
         .toList();
+  }
+
+  private List<char[]> newHistories(TargetBlock block) {
+    return block.keys().stream()
+        .map(keys -> new char[sendsDifferences && ownerOf(keys) != destination.worker() ? keys.count() : 0])
+        .toList();
+  }
+
+  private int ownerOf(KeyBlock keys) {
+    return destination.placement().ownerOf(keys.partition());
   }
 
   private long sources() {

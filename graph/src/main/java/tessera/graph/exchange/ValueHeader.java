@@ -9,15 +9,40 @@ import tessera.graph.layout.RelayTable;
 
 /**
  * Says what a message's bare values are for. It follows the caller's prefix, and the values follow
- * it, in {@link BitPacking}.
+ * it.
  *
  * @param groups whose values these are: one, or several that a relay has combined. The keys are
  *     then the distinct keys of them all
  * @param channel {@link ExternalEdges#TOTALS}, or that of a mirror, which has one value
  * @param firstKey the position of the first value's key among those keys
+ * @param ordinal how often the kernel had sent to this table before in the round. Each such send
+ *     has a history of its own
  */
-record ValueHeader(int partition, long[] groups, int channel, int firstKey, int count) {
-  private static final int FIXED_BYTES = 3 * Integer.BYTES + 2 * Character.BYTES;
+public record ValueHeader(
+    int partition,
+    long[] groups,
+    int channel,
+    int firstKey,
+    int count,
+    Coding coding,
+    int ordinal) {
+  private static final int FIXED_BYTES = 4 * Integer.BYTES + 2 * Character.BYTES + 1;
+  private static final Coding[] CODINGS = Coding.values();
+
+  /** How the values are packed. */
+  public enum Coding {
+    /** In {@link BitPacking}, from a sender that keeps no history. */
+    PLAIN,
+    /** In {@link BitPacking}, and to be entered in the history. */
+    REMEMBERED,
+    /** In {@link PredictiveCoding}. */
+    DIFFERENCES
+  }
+
+  /** For values in {@link Coding#PLAIN}. */
+  ValueHeader(int partition, long[] groups, int channel, int firstKey, int count) {
+    this(partition, groups, channel, firstKey, count, Coding.PLAIN, 0);
+  }
 
   static ValueHeader read(ByteBuffer message) {
     int partition = message.getInt();
@@ -28,16 +53,39 @@ record ValueHeader(int partition, long[] groups, int channel, int firstKey, int 
     int channel = message.getInt();
     int firstKey = message.getInt();
     int count = Objects.checkIndex(message.getChar(), KeyBlock.MAX_KEYS + 1);
-    return new ValueHeader(partition, groups, channel, firstKey, count);
+    Coding coding = CODINGS[message.get()];
+    int ordinal = coding == Coding.PLAIN ? 0 : message.getInt();
+    return new ValueHeader(partition, groups, channel, firstKey, count, coding, ordinal);
   }
 
-  /** Reads the values that follow this header. */
+  /** Reads the plain values that follow this header. */
   void unpack(ByteBuffer message, long[] values) {
     BitPacking.unpack(message.array(), message.arrayOffset() + message.position(), values, count);
   }
 
   /** Sends a message with this header and some of the values. */
   void send(byte[] prefix, long[] values, int from, int owner, TaskThread thread) {
+    ByteBuffer message = begin(prefix, owner, thread).put((byte) Coding.PLAIN.ordinal());
+    int start = message.arrayOffset() + message.position();
+    end(message, BitPacking.pack(values, from, count, message.array(), start), thread);
+  }
+
+  /** Sends them as differences from their history if that is shorter, and updates the history. */
+  void send(byte[] prefix, long[] values, int from, char[] history, int owner, TaskThread thread) {
+    ByteBuffer message = begin(prefix, owner, thread);
+    int codingAt = message.position();
+    message.put((byte) Coding.DIFFERENCES.ordinal()).putInt(ordinal);
+    int start = message.arrayOffset() + message.position();
+    int end = PredictiveCoding.pack(values, from, history, message.array(), start);
+    if (end == PredictiveCoding.NO_GAIN) {
+      message.put(codingAt, (byte) Coding.REMEMBERED.ordinal());
+      end = BitPacking.pack(values, from, count, message.array(), start);
+    }
+    end(message, end, thread);
+  }
+
+  /** Writes all that comes before the coding. */
+  private ByteBuffer begin(byte[] prefix, int owner, TaskThread thread) {
     int bytes =
         prefix.length + FIXED_BYTES + Long.BYTES * groups.length + BitPacking.maxBytes(count);
     ByteBuffer message = thread.message(owner, bytes);
@@ -45,10 +93,11 @@ record ValueHeader(int partition, long[] groups, int channel, int firstKey, int 
     for (long group : groups) {
       message.putLong(group);
     }
-    message.putInt(channel).putInt(firstKey).putChar((char) count);
-    int start = message.arrayOffset() + message.position();
-    int end = BitPacking.pack(values, from, count, message.array(), start);
-    message.position(end - message.arrayOffset());
+    return message.putInt(channel).putInt(firstKey).putChar((char) count);
+  }
+
+  private static void end(ByteBuffer message, int endInArray, TaskThread thread) {
+    message.position(endInArray - message.arrayOffset());
     thread.send();
   }
 }

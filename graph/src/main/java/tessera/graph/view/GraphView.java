@@ -109,7 +109,7 @@ final class GraphView implements Graph.View {
   public void sendAlong(DoubleTable table, ToDoubleFunction<Graph.Vertex> value) {
     try (VertexCursor cursor = cursor()) {
       VertexColumn target = cursor.expectReads(table);
-      SourceBatch batch = new SourceBatch(vertices, Math.min(BATCH, vertices.count()));
+      SourceBatch batch = new SourceBatch(vertices, target.fold(), Math.min(BATCH, vertices.count()));
       Consumer<Graph.Vertex> ignoringResult =
           vertex -> {
             var _ = value.applyAsDouble(vertex);
@@ -117,9 +117,9 @@ final class GraphView implements Graph.View {
       send(
           table,
           (from, to, values, firstSlot) -> {
-            int sources = batch.evaluate(cursor, value, from, to);
+            int sources = batch.evaluate(cursor, value, from, to, values, firstSlot);
             visitWithoutEdges(cursor, ignoringResult, from, to);
-            target.addMagnitude(batch.convert(target.fold(), values, firstSlot));
+            target.addMagnitude(batch.magnitude());
             return sources;
           });
     }

@@ -1,4 +1,7 @@
 package tessera.graph.view;
+import tessera.core.step.TaskThread;
+import java.util.function.BooleanSupplier;
+import java.util.List;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -104,13 +107,20 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
           int index = table.index();
           Scatter scatter =
               new Scatter(
-                  group,
-                  sizes,
-                  new EdgeFold(numbers(index).fold(), weighted),
-                  new Scatter.Destination(placement, worker, prefix(index), inbound(index)));
+                  group, earlier, sizes, new EdgeFold(numbers(index).fold(), weighted),
+                  new Scatter.Destination(placement, worker, prefix(index), inbound(index), !local.relayTables().isEmpty()));
           bytesInScatters.addAndGet(scatter.bytes());
           return scatter;
         });
+  }
+
+  @Override
+  public void useIdleThread(TaskThread thread, BooleanSupplier kernelsAreRunning) {
+    List<Scatter> begun;
+    synchronized (this) {
+      begun = List.copyOf(scatters.values());
+    }
+    begun.forEach(scatter -> scatter.mergePostponed(thread, kernelsAreRunning));
   }
 
   @Override

@@ -9,24 +9,107 @@ import tessera.graph.layout.Vertices;
  * The doubles that a kernel sends from some consecutive sources, on their way to a table's bits.
  */
 final class SourceBatch {
+  /**
+   * Adding this to a double of less than 2^51 rounds it to a whole number, which the low bits of
+   * the sum then hold. That is several times quicker than a cast.
+   */
+  private static final double ROUNDING = 0x1.8p52;
+
+  private static final long ROUNDING_BITS = Double.doubleToRawLongBits(ROUNDING);
+
+  /** Below this, rounding as above and adding up the results in floating point are both exact. */
+  private static final double MAX_QUICK_UNITS = 0x1p50;
+
   private final Vertices vertices;
+  private final Fold fold;
+
+  /** The units of an exact sum in 1; for another merge, 1. */
+  private final double scale;
+
   private final double[] sent;
   private final double[] outWeights;
   private int count;
+  private long magnitude;
 
-  /** The sum of the magnitudes that the edges will carry, in floating point. NaN if a value is. */
-  private double roughMagnitude;
+  /** The summed magnitudes of what the edges will carry, in units. NaN if a value is. */
+  private double roughUnits;
 
-  SourceBatch(Vertices vertices, int capacity) {
+  SourceBatch(Vertices vertices, Fold fold, int capacity) {
     this.vertices = vertices;
+    this.fold = fold;
+    scale = fold.isExact() ? 1 / fold.toDouble(1) : 1;
     sent = new double[capacity];
     outWeights = new double[capacity];
   }
 
-  /** Computes the values of the sources among these vertices, and returns how many there are. */
-  int evaluate(VertexCursor cursor, ToDoubleFunction<Graph.Vertex> value, int from, int to) {
+  /**
+   * Computes the values of the sources among these vertices, and writes them to consecutive slots:
+   * as the merge's bits, or as doubles if they are yet to be multiplied by weights. Returns how
+   * many there are.
+   */
+  int evaluate(
+      VertexCursor cursor,
+      ToDoubleFunction<Graph.Vertex> value,
+      int from,
+      int to,
+      long[] values,
+      int firstSlot) {
+    if (fold.isExact() && !vertices.hasWeights()) {
+      evaluateAndRound(cursor, value, from, to, values, firstSlot);
+      if (roughUnits < MAX_QUICK_UNITS) {
+        magnitude = (long) roughUnits;
+        return count;
+      }
+      listDegrees(from, to);
+    } else {
+      evaluateOnly(cursor, value, from, to);
+    }
+    magnitude = convert(values, firstSlot);
+    return count;
+  }
+
+  /** For an exact sum, the summed magnitudes of what the last batch's edges will carry. */
+  long magnitude() {
+    return magnitude;
+  }
+
+  /** What it writes to the slots is right only if the magnitudes turn out to be small enough. */
+  private void evaluateAndRound(
+      VertexCursor cursor,
+      ToDoubleFunction<Graph.Vertex> value,
+      int from,
+      int to,
+      long[] values,
+      int firstSlot) {
     int sources = 0;
-    double magnitude = 0;
+    double units = 0;
+    for (int first = from & -Long.SIZE; first < to; first += Long.SIZE) {
+      for (long rest = vertices.withEdges(first, from, to); rest != 0; rest &= rest - 1) {
+        int vertex = first + Long.numberOfTrailingZeros(rest);
+        double degree = (double) (long) vertices.outDegree(vertex);
+        double each = value.applyAsDouble(cursor.at(vertex));
+        double shifted = each * scale + ROUNDING;
+        sent[sources] = each;
+        values[firstSlot + sources++] = Double.doubleToRawLongBits(shifted) - ROUNDING_BITS;
+        units += Math.abs(shifted - ROUNDING) * degree;
+      }
+    }
+    count = sources;
+    roughUnits = units;
+  }
+
+  private void listDegrees(int from, int to) {
+    for (int vertex = from, source = 0; source < count && vertex < to; vertex++) {
+      int degree = vertices.outDegree(vertex);
+      outWeights[source] = degree;
+      source += Integer.signum(degree);
+    }
+  }
+
+  private void evaluateOnly(
+      VertexCursor cursor, ToDoubleFunction<Graph.Vertex> value, int from, int to) {
+    int sources = 0;
+    double sum = 0;
     for (int first = from & -Long.SIZE; first < to; first += Long.SIZE) {
       for (long rest = vertices.withEdges(first, from, to); rest != 0; rest &= rest - 1) {
         int vertex = first + Long.numberOfTrailingZeros(rest);
@@ -34,76 +117,67 @@ final class SourceBatch {
         double each = value.applyAsDouble(cursor.at(vertex));
         sent[sources] = each;
         outWeights[sources++] = outWeight;
-        magnitude += Math.abs(each * outWeight);
+        sum += Math.abs(each * outWeight);
       }
     }
     count = sources;
-    roughMagnitude = magnitude;
-    return sources;
+    roughUnits = Math.rint(sum * scale);
   }
 
-  /**
-   * Writes the values to consecutive slots: as the merge's bits, or as doubles if they are yet to
-   * be multiplied by weights. Returns the summed magnitudes of what the edges will carry, for an
-   * exact sum.
-   */
-  long convert(Fold fold, long[] values, int firstSlot) {
-    if (fold.isExact()) {
-      double scale = 1 / fold.toDouble(1);
-      double units = Math.rint(roughMagnitude * scale);
-      // If the whole batch is within the bound, no value needs a check, and the loops vectorise.
-      if (units < 0x1p62 && !fold.exceeds((long) units)) {
-        return vertices.hasWeights()
-            ? copyWithinBound(scale, values, firstSlot)
-            : roundWithinBound(scale, values, firstSlot);
-      }
+  /** Returns the magnitude. */
+  private long convert(long[] values, int firstSlot) {
+    // If the whole batch is within the bound, no value needs a check, and the loops vectorise.
+    if (fold.isExact() && roughUnits < 0x1p62 && !fold.exceeds((long) roughUnits)) {
+      return vertices.hasWeights()
+          ? copyWithinBound(values, firstSlot)
+          : roundWithinBound(values, firstSlot);
     }
     return vertices.hasWeights()
-        ? copyChecked(fold, values, firstSlot)
-        : convertChecked(fold, values, firstSlot);
+        ? copyChecked(values, firstSlot)
+        : convertChecked(values, firstSlot);
   }
 
-  private long roundWithinBound(double scale, long[] values, int first) {
+  private long roundWithinBound(long[] values, int first) {
     for (int i = 0; i < count; i++) {
       values[first + i] = (long) Math.rint(sent[i] * scale);
     }
-    long magnitude = 0;
+    long sum = 0;
     for (int i = 0; i < count; i++) {
-      magnitude += Math.abs(values[first + i]) * (long) outWeights[i];
+      sum += Math.abs(values[first + i]) * (long) outWeights[i];
     }
-    return magnitude;
+    return sum;
   }
 
-  private long copyWithinBound(double scale, long[] values, int first) {
+  private long copyWithinBound(long[] values, int first) {
     for (int i = 0; i < count; i++) {
       values[first + i] = Double.doubleToRawLongBits(sent[i]);
     }
-    long magnitude = 0;
+    long sum = 0;
     for (int i = 0; i < count; i++) {
-      magnitude += (long) Math.rint(Math.abs(sent[i] * outWeights[i]) * scale);
+      sum += (long) Math.rint(Math.abs(sent[i] * outWeights[i]) * scale);
     }
-    return magnitude;
+    return sum;
   }
 
-  private long convertChecked(Fold fold, long[] values, int first) {
-    long magnitude = 0;
+  private long convertChecked(long[] values, int first) {
+    long sum = 0;
     for (int i = 0; i < count; i++) {
       long bits = fold.toBits(sent[i]);
       long degree = (long) outWeights[i];
       values[first + i] = bits;
       long product = Math.abs(bits) * degree;
       boolean overflows = Math.multiplyHigh(Math.abs(bits), degree) != 0 || product < 0;
-      magnitude = Fold.addMagnitudes(magnitude, overflows ? Long.MAX_VALUE : product);
+      sum = Fold.addMagnitudes(sum, overflows ? Long.MAX_VALUE : product);
     }
-    return magnitude;
+    return sum;
   }
 
-  private long copyChecked(Fold fold, long[] values, int first) {
-    long magnitude = 0;
+  private long copyChecked(long[] values, int first) {
+    long sum = 0;
     for (int i = 0; i < count; i++) {
       values[first + i] = Double.doubleToLongBits(sent[i]);
-      magnitude = Fold.addMagnitudes(magnitude, Math.abs(fold.toBits(sent[i] * outWeights[i])));
+      sum = Fold.addMagnitudes(sum, Math.abs(fold.toBits(sent[i] * outWeights[i])));
     }
-    return magnitude;
+    return sum;
   }
 }
