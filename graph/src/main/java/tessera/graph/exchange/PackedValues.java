@@ -10,7 +10,6 @@ public final class PackedValues {
   private int nextKey;
   private byte[] bytes;
 
-  /** In bits if the values are differences, and otherwise in bytes. */
   private int position;
 
   /** The history is that of all the sender's keys in the partition, if the sender keeps one. */
@@ -20,14 +19,14 @@ public final class PackedValues {
     coding = header.coding();
     nextKey = header.firstKey();
     endKey = nextKey + header.count();
-    position = positionOf(start);
+    position = start;
   }
 
   /** Copies the message, of which nothing has been unpacked, to where it is read from later. */
   void moveTo(byte[] copy, int start, int length) {
-    System.arraycopy(bytes, position / positionOf(1), copy, start, length);
+    System.arraycopy(bytes, position, copy, start, length);
     bytes = copy;
-    position = positionOf(start);
+    position = start;
   }
 
   int nextKey() {
@@ -43,18 +42,12 @@ public final class PackedValues {
    * for the next multiple of eight.
    */
   public void unpack(long[] values, int count) {
+    position = BitPacking.unpack(bytes, position, values, count);
     if (history != null && coding == ValueHeader.Coding.DIFFERENCES) {
-      position = PredictiveCoding.unpack(bytes, position, history, nextKey, values, count);
-    } else {
-      position = BitPacking.unpack(bytes, position, values, count);
-      if (history != null) {
-        PredictiveCoding.remember(values, 0, count, history, nextKey);
-      }
+      PredictiveCoding.decode(values, count, history, nextKey);
+    } else if (history != null) {
+      PredictiveCoding.remember(values, 0, count, history, nextKey);
     }
     nextKey += count;
-  }
-
-  private int positionOf(int offset) {
-    return coding == ValueHeader.Coding.DIFFERENCES ? Byte.SIZE * offset : offset;
   }
 }

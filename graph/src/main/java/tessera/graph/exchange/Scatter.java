@@ -1,4 +1,5 @@
 package tessera.graph.exchange;
+import tessera.graph.exchange.ValueHeader.Coding;
 import tessera.core.table.primitive.Fold;
 import java.util.function.BooleanSupplier;
 
@@ -289,18 +290,25 @@ public final class Scatter {
     int from = 0;
     for (int i = 0; i < block.keys().size(); i++) {
       KeyBlock keys = block.keys().get(i);
-      char[] history = bin.histories.get(i);
-      ValueHeader header =
+      Coding coding = encode(sums, from, bin.histories.get(i));
+      deliver(
           new ValueHeader(
-              keys.partition(), identity, ExternalEdges.TOTALS, keys.firstKey(), keys.count(),
-              history.length == 0 ? ValueHeader.Coding.PLAIN : ValueHeader.Coding.DIFFERENCES, ordinal);
-      if (history.length == 0) {
-        deliver(header, sums, from, thread);
-      } else {
-        header.send(destination.prefix(), sums, from, history, ownerOf(keys), thread);
-      }
+              keys.partition(), identity, ExternalEdges.TOTALS, keys.firstKey(), keys.count(), coding, ordinal),
+          sums, from, thread);
       from += keys.count();
     }
+  }
+
+  private static Coding encode(long[] sums, int from, char[] history) {
+    if (history.length == 0) {
+      return Coding.PLAIN;
+    }
+    if (PredictiveCoding.savesBits(sums, from, history)) {
+      PredictiveCoding.encode(sums, from, history);
+      return Coding.DIFFERENCES;
+    }
+    PredictiveCoding.remember(sums, from, history.length, history, 0);
+    return Coding.REMEMBERED;
   }
 
   private void sendToMirrors(int mirror, TaskThread thread) {

@@ -9,7 +9,7 @@ import tessera.graph.layout.RelayTable;
 
 /**
  * Says what a message's bare values are for. It follows the caller's prefix, and the values follow
- * it.
+ * it, in {@link BitPacking}.
  *
  * @param groups whose values these are: one, or several that a relay has combined. The keys are
  *     then the distinct keys of them all
@@ -29,13 +29,13 @@ public record ValueHeader(
   private static final int FIXED_BYTES = 4 * Integer.BYTES + 2 * Character.BYTES + 1;
   private static final Coding[] CODINGS = Coding.values();
 
-  /** How the values are packed. */
+  /** What the packed numbers are. */
   public enum Coding {
-    /** In {@link BitPacking}, from a sender that keeps no history. */
+    /** The values, from a sender that keeps no history. */
     PLAIN,
-    /** In {@link BitPacking}, and to be entered in the history. */
+    /** The values, which are to be entered in the history. */
     REMEMBERED,
-    /** In {@link PredictiveCoding}. */
+    /** Their differences from the history: see {@link PredictiveCoding}. */
     DIFFERENCES
   }
 
@@ -65,27 +65,6 @@ public record ValueHeader(
 
   /** Sends a message with this header and some of the values. */
   void send(byte[] prefix, long[] values, int from, int owner, TaskThread thread) {
-    ByteBuffer message = begin(prefix, owner, thread).put((byte) Coding.PLAIN.ordinal());
-    int start = message.arrayOffset() + message.position();
-    end(message, BitPacking.pack(values, from, count, message.array(), start), thread);
-  }
-
-  /** Sends them as differences from their history if that is shorter, and updates the history. */
-  void send(byte[] prefix, long[] values, int from, char[] history, int owner, TaskThread thread) {
-    ByteBuffer message = begin(prefix, owner, thread);
-    int codingAt = message.position();
-    message.put((byte) Coding.DIFFERENCES.ordinal()).putInt(ordinal);
-    int start = message.arrayOffset() + message.position();
-    int end = PredictiveCoding.pack(values, from, history, message.array(), start);
-    if (end == PredictiveCoding.NO_GAIN) {
-      message.put(codingAt, (byte) Coding.REMEMBERED.ordinal());
-      end = BitPacking.pack(values, from, count, message.array(), start);
-    }
-    end(message, end, thread);
-  }
-
-  /** Writes all that comes before the coding. */
-  private ByteBuffer begin(byte[] prefix, int owner, TaskThread thread) {
     int bytes =
         prefix.length + FIXED_BYTES + Long.BYTES * groups.length + BitPacking.maxBytes(count);
     ByteBuffer message = thread.message(owner, bytes);
@@ -93,11 +72,13 @@ public record ValueHeader(
     for (long group : groups) {
       message.putLong(group);
     }
-    return message.putInt(channel).putInt(firstKey).putChar((char) count);
-  }
-
-  private static void end(ByteBuffer message, int endInArray, TaskThread thread) {
-    message.position(endInArray - message.arrayOffset());
+    message.putInt(channel).putInt(firstKey).putChar((char) count).put((byte) coding.ordinal());
+    if (coding != Coding.PLAIN) {
+      message.putInt(ordinal);
+    }
+    int start = message.arrayOffset() + message.position();
+    int end = BitPacking.pack(values, from, count, message.array(), start);
+    message.position(end - message.arrayOffset());
     thread.send();
   }
 }
