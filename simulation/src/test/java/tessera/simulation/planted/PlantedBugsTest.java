@@ -48,6 +48,12 @@ class PlantedBugsTest {
               "",
               "MergedExactlyOnce"),
           new PlantedBug(
+              "a receiver that leaves plain totals out of its history",
+              "graph/exchange/PackedValues",
+              "PredictiveCoding.remember(values, 0, count, history, nextKey);",
+              "",
+              "CrashesLeaveResultsIdentical"),
+          new PlantedBug(
               "a relay that keeps its totals for the next round",
               "graph/exchange/RelayCombiner",
               "Arrays.fill(totals, identity); arrived.clear();",
