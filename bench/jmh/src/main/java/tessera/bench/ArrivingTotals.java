@@ -1,8 +1,5 @@
 package tessera.bench;
-import tessera.graph.exchange.PackedValues;
-import tessera.graph.exchange.ValueHeader;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -22,6 +19,8 @@ import tessera.api.Merge;
 import tessera.core.table.primitive.Fold;
 import tessera.graph.exchange.BitPacking;
 import tessera.graph.exchange.DeferredTotals;
+import tessera.graph.exchange.PackedValues;
+import tessera.graph.exchange.ValueHeader;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.EdgeFold;
 import tessera.graph.layout.KeyBlock;
@@ -76,9 +75,10 @@ public class ArrivingTotals {
   public void mergedBlockByBlock() {
     for (int route = 0; route < routes.size(); route++) {
       for (int key = 0; key < KEYS; key += values.length) {
-        ValueHeader header = new ValueHeader(0, new long[1], 0, key, values.length, ValueHeader.Coding.PLAIN, 0);
-PackedValues packed = new PackedValues(header, null, message, 0);
-deferred.get(route % PARTITIONS).add(routes.get(route), packed, length);
+        ValueHeader header =
+            new ValueHeader(0, new long[1], 0, key, values.length, ValueHeader.Coding.PLAIN, 0);
+        PackedValues packed = new PackedValues(header, null, message, 0);
+        deferred.get(route % PARTITIONS).add(routes.get(route), packed, length);
       }
     }
     for (int partition = 0; partition < PARTITIONS; partition++) {

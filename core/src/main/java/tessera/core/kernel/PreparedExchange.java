@@ -1,10 +1,10 @@
 package tessera.core.kernel;
-import tessera.core.step.TaskThread;
-import java.util.function.BooleanSupplier;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.BooleanSupplier;
 import tessera.core.step.Step;
+import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.core.table.ShuffleMessages;
 

@@ -93,7 +93,15 @@ public record GraphEstimate(GraphInput input, GraphSample sample) implements Inp
         Scatter.heldValues(binned(workers) / workers, sources() / workers, BlockSizes.DEFAULT);
     // Besides the hubs' values, a thread has a block of values and one of totals.
     entries += (BlockSizes.DEFAULT.hubBlocks() + 2) * blocks;
-    return workers * entries * Long.BYTES + relayBytes(workers) + deferredBytes(workers);
+    return workers * entries * Long.BYTES
+        + relayBytes(workers)
+        + deferredBytes(workers)
+        + historyBytes(workers);
+  }
+
+  /** Sender and receiver each remember the last total for a key that crosses the network. */
+  private double historyBytes(int workers) {
+    return 2 * Character.BYTES * keys(workers, workers) * (workers - 1) / workers;
   }
 
   /** Sparse totals are kept, packed, until all have come. */

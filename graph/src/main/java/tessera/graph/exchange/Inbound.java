@@ -1,13 +1,13 @@
 package tessera.graph.exchange;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentHashMap;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
 import tessera.core.table.NumberTable;
 import tessera.core.table.dense.DensePartition;
 import tessera.graph.layout.BlockSizes;
@@ -91,14 +91,15 @@ public final class Inbound {
       DensePartition dense = table.dense(partition);
       synchronized (dense) {
         int vertices = Math.ceilDiv(sizes.blockVertices(), MERGES_PER_BLOCK);
-totals.mergeInto(dense.pendingForAll(), vertices, combiner);
+        totals.mergeInto(dense.pendingForAll(), vertices, combiner);
       }
     }
   }
 
   /** Callable from any thread. */
   public long bytes() {
-    return deferred.values().stream().mapToLong(DeferredTotals::bytes).sum() + Character.BYTES * histories.values().stream().mapToLong(each -> each.length).sum();
+    return deferred.values().stream().mapToLong(DeferredTotals::bytes).sum()
+        + Character.BYTES * histories.values().stream().mapToLong(each -> each.length).sum();
   }
 
   /** Merges the values, from this position on, that the header describes. */

@@ -63,7 +63,10 @@ public final class RelayCombiner {
   public boolean hold(ByteBuffer message, int slot) {
     ValueHeader header = ValueHeader.read(message);
     Totals totals = byPartition[header.partition()];
-    if (totals == null || header.channel() != ExternalEdges.TOTALS || header.groups().length != 1 || header.coding() != ValueHeader.Coding.PLAIN) {
+    if (totals == null
+        || header.channel() != ExternalEdges.TOTALS
+        || header.groups().length != 1
+        || header.coding() != ValueHeader.Coding.PLAIN) {
       return false;
     }
     int group = Arrays.binarySearch(totals.table.groups(), header.groups()[0]);

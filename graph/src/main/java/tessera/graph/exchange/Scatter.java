@@ -1,17 +1,17 @@
 package tessera.graph.exchange;
-import tessera.graph.exchange.ValueHeader.Coding;
-import tessera.core.table.primitive.Fold;
-import java.util.function.BooleanSupplier;
 
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
+import tessera.core.table.primitive.Fold;
+import tessera.graph.exchange.ValueHeader.Coding;
 import tessera.graph.ids.Bits;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.EdgeFold;
@@ -70,7 +70,8 @@ public final class Scatter {
    * @param local takes what is for this worker, which needs no message
    * @param relaysCombine whether totals are likely to be combined on their way
    */
-  public record Destination(Placement placement, int worker, byte[] prefix, Inbound local, boolean relaysCombine) {}
+  public record Destination(
+      Placement placement, int worker, byte[] prefix, Inbound local, boolean relaysCombine) {}
 
   /**
    * A target block, and where its bin is.
@@ -104,7 +105,11 @@ public final class Scatter {
 
   /** The ordinal is how often the kernel sends to the same table before this, in a round. */
   public Scatter(
-      PartitionGroup group, int ordinal, BlockSizes sizes, EdgeFold combiner, Destination destination) {
+      PartitionGroup group,
+      int ordinal,
+      BlockSizes sizes,
+      EdgeFold combiner,
+      Destination destination) {
     this.ordinal = ordinal;
     this.sizes = sizes;
     this.combiner = combiner;
@@ -112,7 +117,7 @@ public final class Scatter {
     edges = group.external();
     identity = new long[] {group.identity()};
     long keys = edges.targetBlocks().stream().mapToLong(TargetBlock::keyCount).sum();
-    sendsDifferences = 
+    sendsDifferences =
         combiner.fold().kind() == Fold.Kind.ADD
             && (!destination.relaysCombine() || keys >= MIN_KEYS_NOT_TO_COMBINE);
     binArrays = planPasses();
@@ -293,8 +298,16 @@ public final class Scatter {
       Coding coding = encode(sums, from, bin.histories.get(i));
       deliver(
           new ValueHeader(
-              keys.partition(), identity, ExternalEdges.TOTALS, keys.firstKey(), keys.count(), coding, ordinal),
-          sums, from, thread);
+              keys.partition(),
+              identity,
+              ExternalEdges.TOTALS,
+              keys.firstKey(),
+              keys.count(),
+              coding,
+              ordinal),
+          sums,
+          from,
+          thread);
       from += keys.count();
     }
   }
@@ -373,7 +386,10 @@ public final class Scatter {
 
   private List<char[]> newHistories(TargetBlock block) {
     return block.keys().stream()
-        .map(keys -> new char[sendsDifferences && ownerOf(keys) != destination.worker() ? keys.count() : 0])
+        .map(
+            keys ->
+                new char
+                    [sendsDifferences && ownerOf(keys) != destination.worker() ? keys.count() : 0])
         .toList();
   }
 

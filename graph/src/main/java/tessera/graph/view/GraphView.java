@@ -109,7 +109,8 @@ final class GraphView implements Graph.View {
   public void sendAlong(DoubleTable table, ToDoubleFunction<Graph.Vertex> value) {
     try (VertexCursor cursor = cursor()) {
       VertexColumn target = cursor.expectReads(table);
-      SourceBatch batch = new SourceBatch(vertices, target.fold(), Math.min(BATCH, vertices.count()));
+      SourceBatch batch =
+          new SourceBatch(vertices, target.fold(), Math.min(BATCH, vertices.count()));
       Consumer<Graph.Vertex> ignoringResult =
           vertex -> {
             var _ = value.applyAsDouble(vertex);

@@ -1,23 +1,23 @@
 package tessera.graph.view;
-import tessera.core.step.TaskThread;
-import java.util.function.BooleanSupplier;
-import java.util.List;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import tessera.api.DoubleTable;
 import tessera.api.Table;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.PreparedExchange;
 import tessera.core.kernel.view.KernelRun;
+import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.core.table.NumberTable;
 import tessera.core.table.OwnedTables;
@@ -107,8 +107,16 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
           int index = table.index();
           Scatter scatter =
               new Scatter(
-                  group, earlier, sizes, new EdgeFold(numbers(index).fold(), weighted),
-                  new Scatter.Destination(placement, worker, prefix(index), inbound(index), !local.relayTables().isEmpty()));
+                  group,
+                  earlier,
+                  sizes,
+                  new EdgeFold(numbers(index).fold(), weighted),
+                  new Scatter.Destination(
+                      placement,
+                      worker,
+                      prefix(index),
+                      inbound(index),
+                      !local.relayTables().isEmpty()));
           bytesInScatters.addAndGet(scatter.bytes());
           return scatter;
         });
