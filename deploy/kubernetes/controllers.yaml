@@ -1,4 +1,4 @@
-# Checked against the Kubernetes schemas, but never run by us. See docs/operations.md.
+# Checked against the Kubernetes schemas, but never run by us. See docs/deployment.md.
 apiVersion: v1
 kind: Service
 metadata:

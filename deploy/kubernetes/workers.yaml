@@ -1,4 +1,4 @@
-# Checked against the Kubernetes schemas, but never run by us. See docs/operations.md.
+# Checked against the Kubernetes schemas, but never run by us. See docs/deployment.md.
 # Checkpoints are on the workers' disks, so workers keep their names and volumes.
 apiVersion: v1
 kind: Service
