@@ -119,6 +119,9 @@ public record Graph(int index, String name, GraphInput input) implements Input<G
     /** Sends an update to this vertex itself. */
     void update(DoubleTable table, double value);
 
+    /** Sends the first {@code count} values as updates to this vertex, faster than one by one. */
+    void update(DoubleTable table, double[] values, int count);
+
     /** Visits the vertex's edges, in no particular order. Needs {@link GraphInput.Use#FOLLOW}. */
     void forEachEdge(EdgeVisitor visitor);
   }

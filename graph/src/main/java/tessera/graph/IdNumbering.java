@@ -8,9 +8,15 @@ import tessera.api.Partitioner;
  * it knows of other partitions' vertices in plain arrays, and fetch each of them once.
  */
 public final class IdNumbering {
+  /** Ids that differ only in so many low bits get adjacent slots, which share a cache line. */
+  private static final int NEARBY_BITS = 4;
+
+  /** Odd, so that a probe reaches every slot, and long enough to pass a run of nearby ids. */
+  private static final int PROBE_STEP = (1 << NEARBY_BITS) + 1;
+
   private long[] ids = new long[16];
 
-  /** Open addressing with linear probing. A slot holds a number plus one, or 0 if it is free. */
+  /** Open addressing with a fixed step. A slot holds a number plus one, or 0 if it is free. */
   private int[] slots = new int[2 * ids.length];
 
   private int size;
@@ -46,9 +52,9 @@ public final class IdNumbering {
 
   private int slotOf(long id) {
     int mask = slots.length - 1;
-    int slot = (int) Partitioner.mix(id) & mask;
+    int slot = (int) (Partitioner.mix(id >>> NEARBY_BITS) ^ (id & (1 << NEARBY_BITS) - 1)) & mask;
     while (slots[slot] != 0 && ids[slots[slot] - 1] != id) {
-      slot = (slot + 1) & mask;
+      slot = (slot + PROBE_STEP) & mask;
     }
     return slot;
   }

@@ -4,9 +4,13 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import tessera.api.Derived;
 import tessera.api.DoubleTable;
+import tessera.api.Keys;
 import tessera.api.LongTable;
 import tessera.api.Partition;
 import tessera.api.PendingRead;
@@ -17,11 +21,15 @@ import tessera.api.Tables;
  * previous round left them. On a graph loaded with {@link GraphInput#bothWays}, those are all of
  * its neighbours. Needs {@link GraphInput.Use#FOLLOW} or {@link GraphInput.Use#BOTH}.
  *
- * <p>A partition fetches each distinct target once in a call, however many of its edges lead there.
- * The index for that is built at first use, and takes 4 bytes an edge and 8 a distinct target.
+ * <p>A partition fetches each distinct target in another partition once in a call, however many of
+ * its edges lead there. The index for that is built at first use, and takes 4 bytes an edge and 8
+ * for each such target.
  */
 public final class Neighbours {
   private static final int KEYS_PER_FETCH = 1 << 17;
+
+  /** Values are looked up for so many edges at once, so that their cache misses overlap. */
+  private static final int EDGES_PER_BATCH = 1 << 10;
 
   /** Takes one vertex and its neighbours' values. */
   @FunctionalInterface
@@ -39,10 +47,18 @@ public final class Neighbours {
   /**
    * One partition's edges, in the order of their sources.
    *
-   * @param targets the distinct targets, ascending, so that their owners read memory in order
-   * @param edges each edge's position in {@code targets}
+   * @param remote the distinct targets in other partitions, ascending, so that their owners read
+   *     memory in order
+   * @param edges the position of each edge's target: its index if it is one of the partition's own
+   *     vertices, and otherwise their number plus its position in {@code remote}
    */
-  private record Index(long[] targets, int[] edges, int greatestDegree) {}
+  private record Index(long[] remote, int[] edges, int greatestDegree) {}
+
+  /** Copies the targets' values for a range of edges to the front of an array. */
+  @FunctionalInterface
+  private interface Lookup<A> {
+    void copy(int firstEdge, int count, A into);
+  }
 
   private final Graph graph;
   private final Derived<Index> indexes;
@@ -65,33 +81,43 @@ public final class Neighbours {
   /** Visits this partition's vertices, each with its neighbours' values in the table. */
   public void gather(Partition partition, LongTable table, Visitor<long[]> visitor) {
     Index index = partition.get(indexes);
-    long[] fetched = new long[index.targets.length];
-    fetchAll(index.targets, partition.of(table)::fetch, fetched);
-    long[] values = new long[index.greatestDegree];
-    forEachVertex(
-        partition,
-        (vertex, firstEdge, degree) -> {
-          for (int i = 0; i < degree; i++) {
-            values[i] = fetched[index.edges[firstEdge + i]];
+    Graph.View own = partition.of(graph);
+    long[] byTarget = new long[own.size() + index.remote.length];
+    fetchAll(
+        own,
+        index,
+        table.keys(),
+        partition.of(table)::fetch,
+        byTarget,
+        (vertex, at) -> byTarget[at] = vertex.get(table));
+    Lookup<long[]> lookup =
+        (firstEdge, count, into) -> {
+          for (int i = 0; i < count; i++) {
+            into[i] = byTarget[index.edges[firstEdge + i]];
           }
-          visitor.visit(vertex, values, degree);
-        });
+        };
+    own.forEachVertex(new Gathering<>(index, long[]::new, lookup, visitor));
   }
 
   /** Visits this partition's vertices, each with its neighbours' values in the table. */
   public void gather(Partition partition, DoubleTable table, Visitor<double[]> visitor) {
     Index index = partition.get(indexes);
-    double[] fetched = new double[index.targets.length];
-    fetchAll(index.targets, partition.of(table)::fetch, fetched);
-    double[] values = new double[index.greatestDegree];
-    forEachVertex(
-        partition,
-        (vertex, firstEdge, degree) -> {
-          for (int i = 0; i < degree; i++) {
-            values[i] = fetched[index.edges[firstEdge + i]];
+    Graph.View own = partition.of(graph);
+    double[] byTarget = new double[own.size() + index.remote.length];
+    fetchAll(
+        own,
+        index,
+        table.keys(),
+        partition.of(table)::fetch,
+        byTarget,
+        (vertex, at) -> byTarget[at] = vertex.get(table));
+    Lookup<double[]> lookup =
+        (firstEdge, count, into) -> {
+          for (int i = 0; i < count; i++) {
+            into[i] = byTarget[index.edges[firstEdge + i]];
           }
-          visitor.visit(vertex, values, degree);
-        });
+        };
+    own.forEachVertex(new Gathering<>(index, double[]::new, lookup, visitor));
   }
 
   /**
@@ -119,41 +145,81 @@ public final class Neighbours {
         partition,
         from,
         (vertex, values, count) -> {
+          for (int i = 0; i < count; i++) {
+            values[i] = value.applyAsDouble(values[i]);
+          }
           if (graph.input().weighted()) {
             next[0] = 0;
-            vertex.forEachEdge(
-                (_, weight) -> vertex.update(to, value.applyAsDouble(values[next[0]++]) * weight));
-          } else {
-            for (int i = 0; i < count; i++) {
-              vertex.update(to, value.applyAsDouble(values[i]));
-            }
+            vertex.forEachEdge((_, weight) -> values[next[0]++] *= weight);
           }
+          vertex.update(to, values, count);
         });
   }
 
-  @FunctionalInterface
-  private interface EdgeRangeVisitor {
-    void visit(Graph.Vertex vertex, int firstEdge, int degree);
+  /** One visit of a partition's vertices, in order. {@code A} is an array of values. */
+  private static final class Gathering<A> implements Consumer<Graph.Vertex> {
+    private final int edges;
+    private final Lookup<A> lookup;
+    private final Visitor<A> visitor;
+    private final A values;
+
+    // The values of the edges in one range.
+    private final A batch;
+    private int batchStart;
+    private int batchEnd;
+
+    private int edge;
+
+    Gathering(Index index, IntFunction<A> allocate, Lookup<A> lookup, Visitor<A> visitor) {
+      this.lookup = lookup;
+      this.visitor = visitor;
+      edges = index.edges.length;
+      values = allocate.apply(index.greatestDegree);
+      batch = allocate.apply(EDGES_PER_BATCH);
+    }
+
+    @Override
+    public void accept(Graph.Vertex vertex) {
+      int degree = (int) vertex.outDegree();
+      if (degree > EDGES_PER_BATCH) {
+        lookup.copy(edge, degree, values);
+      } else if (degree > 0) {
+        if (edge + degree > batchEnd) {
+          batchStart = edge;
+          batchEnd = edge + Math.min(EDGES_PER_BATCH, edges - edge);
+          lookup.copy(edge, batchEnd - edge, batch);
+        }
+        System.arraycopy(batch, edge - batchStart, values, 0, degree);
+      }
+      edge += degree;
+      visitor.visit(vertex, values, degree);
+    }
   }
 
-  private void forEachVertex(Partition partition, EdgeRangeVisitor visitor) {
-    partition
-        .of(graph)
-        .forEachVertex(
-            new Consumer<>() {
-              private int firstEdge;
-
-              @Override
-              public void accept(Graph.Vertex vertex) {
-                int degree = (int) vertex.outDegree();
-                visitor.visit(vertex, firstEdge, degree);
-                firstEdge += degree;
-              }
-            });
+  /**
+   * Reads the value of every position of the index into an array.
+   *
+   * @param readOwn stores the value of one of the partition's vertices, if the table is on them
+   */
+  private <A> void fetchAll(
+      Graph.View own,
+      Index index,
+      Keys keys,
+      Function<long[], PendingRead<A>> fetch,
+      A into,
+      ObjIntConsumer<Graph.Vertex> readOwn) {
+    fetchInto(index.remote, fetch, into, own.size());
+    if (keys.equals(graph.vertices())) {
+      int[] next = {0};
+      own.forEachVertex(vertex -> readOwn.accept(vertex, next[0]++));
+    } else {
+      fetchInto(IntStream.range(0, own.size()).mapToLong(own::idAt).toArray(), fetch, into, 0);
+    }
   }
 
   /** Keeps one request ahead, so that the owners answer while this thread copies. */
-  private static <A> void fetchAll(long[] keys, Function<long[], PendingRead<A>> fetch, A into) {
+  private static <A> void fetchInto(
+      long[] keys, Function<long[], PendingRead<A>> fetch, A into, int at) {
     PendingRead<A> next = fetch.apply(batchAt(keys, 0));
     for (int from = 0; from < keys.length; from += KEYS_PER_FETCH) {
       PendingRead<A> current = next;
@@ -161,7 +227,7 @@ public final class Neighbours {
         next = fetch.apply(batchAt(keys, from + KEYS_PER_FETCH));
       }
       System.arraycopy(
-          current.await(), 0, into, from, Math.min(KEYS_PER_FETCH, keys.length - from));
+          current.await(), 0, into, at + from, Math.min(KEYS_PER_FETCH, keys.length - from));
     }
   }
 
@@ -170,22 +236,30 @@ public final class Neighbours {
   }
 
   private static Index index(Graph.View view) {
-    int[] degrees = new int[view.size()];
+    int size = view.size();
+    int[] degrees = new int[size];
     int[] next = {0};
     view.forEachVertex(vertex -> degrees[next[0]++] = Math.toIntExact(vertex.outDegree()));
     int[] edges = new int[Arrays.stream(degrees).sum()];
+    // A partition has every vertex in one range of ids.
+    long firstId = size == 0 ? 0 : view.idAt(0);
+    long span = size == 0 ? 0 : view.idAt(size - 1) - firstId;
     IdNumbering numbering = new IdNumbering();
     next[0] = 0;
-    Graph.EdgeVisitor number = (target, _) -> edges[next[0]++] = numbering.add(target);
+    Graph.EdgeVisitor number =
+        (target, _) -> {
+          int own = Long.compareUnsigned(target - firstId, span) <= 0 ? view.indexOf(target) : -1;
+          edges[next[0]++] = own >= 0 ? own : ~numbering.add(target);
+        };
     view.forEachVertex(vertex -> vertex.forEachEdge(number));
 
-    long[] targets = numbering.toArray();
-    Arrays.sort(targets);
-    int[] positions = new int[targets.length];
-    for (int position = 0; position < targets.length; position++) {
-      positions[numbering.find(targets[position])] = position;
+    long[] remote = numbering.toArray();
+    Arrays.sort(remote);
+    int[] positions = new int[remote.length];
+    for (int position = 0; position < remote.length; position++) {
+      positions[numbering.find(remote[position])] = size + position;
     }
-    Arrays.setAll(edges, edge -> positions[edges[edge]]);
-    return new Index(targets, edges, Arrays.stream(degrees).max().orElse(0));
+    Arrays.setAll(edges, edge -> edges[edge] < 0 ? positions[~edges[edge]] : edges[edge]);
+    return new Index(remote, edges, Arrays.stream(degrees).max().orElse(0));
   }
 }

@@ -17,6 +17,7 @@ final class VertexColumn {
   private int[] vertices = new int[0];
   private long[] updates = new long[0];
   private int batched;
+  private long batchMagnitude;
   private boolean closed;
 
   VertexColumn(NumberTable table, KernelRun run) {
@@ -35,7 +36,23 @@ final class VertexColumn {
     return frozen[vertex];
   }
 
+  /** Merges the first few values, of which there is at least one, and sends them as one update. */
+  void update(int vertex, double[] values, int count) {
+    long merged = fold.toBits(values[0]);
+    long sent = Math.abs(merged);
+    for (int i = 1; i < count; i++) {
+      long bits = fold.toBits(values[i]);
+      merged = fold.apply(merged, bits);
+      sent = Fold.addMagnitudes(sent, Math.abs(bits));
+    }
+    add(vertex, merged, sent);
+  }
+
   void update(int vertex, long bits) {
+    add(vertex, bits, Math.abs(bits));
+  }
+
+  private void add(int vertex, long bits, long sent) {
     run.checkRunning();
     if (closed) {
       throw VertexCursor.usedLate(run);
@@ -49,6 +66,7 @@ final class VertexColumn {
     }
     vertices[batched] = vertex;
     updates[batched++] = bits;
+    batchMagnitude = Fold.addMagnitudes(batchMagnitude, sent);
   }
 
   void close() {
@@ -57,17 +75,16 @@ final class VertexColumn {
   }
 
   private void flush() {
-    long magnitude = 0;
     run.beginFlush();
     synchronized (dense) {
       for (int i = 0; i < batched; i++) {
         dense.mergeAt(vertices[i], updates[i]);
-        magnitude = Fold.addMagnitudes(magnitude, Math.abs(updates[i]));
       }
     }
     run.endFlush();
     batched = 0;
-    addMagnitude(magnitude);
+    addMagnitude(batchMagnitude);
+    batchMagnitude = 0;
   }
 
   /** Counts what was sent towards the bound of an exact sum. */

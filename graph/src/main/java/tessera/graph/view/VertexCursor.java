@@ -77,6 +77,13 @@ final class VertexCursor implements Graph.Vertex, AutoCloseable {
   }
 
   @Override
+  public void update(DoubleTable table, double[] updates, int count) {
+    if (count > 0) {
+      values(table, table.keys()).update(vertex, updates, count);
+    }
+  }
+
+  @Override
   public void forEachEdge(Graph.EdgeVisitor visitor) {
     partition.forEachEdge(vertex, visitor);
   }

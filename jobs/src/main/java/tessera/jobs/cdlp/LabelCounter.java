@@ -1,7 +1,6 @@
 package tessera.jobs.cdlp;
 
 import java.util.Arrays;
-import tessera.api.Partitioner;
 
 /** Finds the most frequent of some labels in linear time, with a hash table that it reuses. */
 final class LabelCounter {
@@ -15,6 +14,15 @@ final class LabelCounter {
     signFlip = signedIds ? 0 : Long.MIN_VALUE;
   }
 
+  /** Whether more than half of the first {@code count} labels are this one. */
+  static boolean hasMajority(long label, long[] labels, int count) {
+    int votes = 0;
+    for (int i = 0; i < count; i++) {
+      votes += Long.numberOfLeadingZeros(labels[i] ^ label) >>> 6;
+    }
+    return votes > count / 2;
+  }
+
   /** The most frequent of the first {@code count} labels, and the smallest of those that tie. */
   long mostFrequent(long[] labels, int count) {
     int capacity = Math.multiplyExact(4, Integer.highestOneBit(count));
@@ -23,12 +31,13 @@ final class LabelCounter {
       counts = new int[capacity];
     }
     Arrays.fill(counts, 0, capacity, 0);
+    int shift = Long.numberOfLeadingZeros(capacity - 1);
     long best = 0;
     int bestCount = 0;
     // The remaining labels cannot outnumber one that has a majority.
     for (int i = 0; i < count && bestCount <= count / 2; i++) {
       long label = labels[i];
-      int slot = (int) Partitioner.mix(label) & (capacity - 1);
+      int slot = (int) (label * 0x9e3779b97f4a7c15L >>> shift);
       while (counts[slot] != 0 && slots[slot] != label) {
         slot = (slot + 1) & (capacity - 1);
       }

@@ -50,9 +50,11 @@ public final class LabelPropagation implements Job {
                   partition,
                   labels,
                   (vertex, heard, count) -> {
-                    long label = count == 0 ? vertex.id() : counter.mostFrequent(heard, count);
+                    long old = vertex.get(labels);
+                    boolean stays = count == 0 || LabelCounter.hasMajority(old, heard, count);
+                    long label = stays ? old : counter.mostFrequent(heard, count);
                     vertex.update(labels, label);
-                    if (label != vertex.get(labels)) {
+                    if (label != old) {
                       partition.update(changed, 1);
                     }
                   });
