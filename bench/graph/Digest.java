@@ -5,7 +5,8 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 
 /**
- * Prints a digest of a directory of ranks that depends on every bit, and on no order or spelling.
+ * Prints a digest of a directory of ranks or labels that depends on every bit, and on no order or
+ * spelling.
  */
 public final class Digest {
   public static void main(String[] arguments) throws IOException {
@@ -26,7 +27,13 @@ public final class Digest {
   private static long ofLine(String line) {
     int space = line.indexOf(' ');
     long id = Long.parseUnsignedLong(line, 0, space, 10);
-    return mix(mix(id) + Double.doubleToLongBits(Double.parseDouble(line.substring(space + 1))));
+    String value = line.substring(space + 1);
+    boolean label = value.chars().allMatch(Character::isDigit);
+    return mix(
+        mix(id)
+            + (label
+                ? Long.parseUnsignedLong(value)
+                : Double.doubleToLongBits(Double.parseDouble(value))));
   }
 
   private static long mix(long value) {

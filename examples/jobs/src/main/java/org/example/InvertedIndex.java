@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringTokenizer;
-import java.util.stream.Collectors;
 import tessera.api.Codec;
 import tessera.api.Column;
 import tessera.api.Fields;
@@ -50,9 +49,7 @@ public final class InvertedIndex implements Job {
                     .forEach(
                         document -> {
                           Postings one = new Postings(new long[] {document.id});
-                          var words =
-                              new StringTokenizer(
-                                  document.text.toLowerCase(Locale.ROOT), SEPARATORS);
+                          StringTokenizer words = wordsOf(document.text);
                           long length = 0;
                           for (; words.hasMoreTokens(); length++) {
                             partition.of(index).update(words.nextToken(), one);
@@ -75,8 +72,12 @@ public final class InvertedIndex implements Job {
     };
   }
 
+  static StringTokenizer wordsOf(String text) {
+    return new StringTokenizer(text.toLowerCase(Locale.ROOT), SEPARATORS);
+  }
+
   /** A set of ids. Merging only appends, and encoding sorts, so the order of merges never shows. */
-  private static final class Postings {
+  static final class Postings {
     static final Codec<Postings> CODEC = Codec.LONGS.as(Postings::new, Postings::sorted);
 
     private long[] ids;
@@ -110,7 +111,11 @@ public final class InvertedIndex implements Job {
 
     @Override
     public String toString() {
-      return Arrays.stream(sorted()).mapToObj(Long::toString).collect(Collectors.joining(","));
+      StringBuilder text = new StringBuilder();
+      for (long id : sorted()) {
+        text.append(text.isEmpty() ? "" : ",").append(id);
+      }
+      return text.toString();
     }
   }
 }

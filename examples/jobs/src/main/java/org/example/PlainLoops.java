@@ -1,22 +1,66 @@
 package org.example;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.example.Clicks.FEATURES_EACH;
 
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
- * The block product and the regression on one thread, to time the jobs against. Given {@code
- * product} or {@code regression}, it prints what that job writes with its default options.
+ * Three of the examples on one thread, to time the jobs against. Given {@code BlockProduct}, {@code
+ * LogisticRegression} or {@code InvertedIndex DIRECTORY}, it prints that job's main output for its
+ * default options.
  */
 public final class PlainLoops {
   private PlainLoops() {}
 
-  public static void main(String[] arguments) {
-    if (arguments[0].equals("product")) {
-      product(8192, 1024, 1).forEach(System.out::println);
-      return;
+  public static void main(String[] arguments) throws IOException {
+    switch (arguments[0]) {
+      case "BlockProduct" -> product(8192, 1024, 1).forEach(System.out::println);
+      case "LogisticRegression" -> printRegression();
+      case "InvertedIndex" -> printIndex(Path.of(arguments[1]));
+      default -> throw new IllegalArgumentException("no plain loop for " + arguments[0]);
     }
+  }
+
+  private static void printIndex(Path directory) throws IOException {
+    Map<String, InvertedIndex.Postings> index = new HashMap<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+      for (Path file : files) {
+        try (Stream<String> lines = Files.lines(file)) {
+          lines.forEach(line -> addDocument(line, index));
+        }
+      }
+    }
+    Writer out = new BufferedWriter(new OutputStreamWriter(System.out, UTF_8), 1 << 20);
+    for (Map.Entry<String, InvertedIndex.Postings> entry : index.entrySet()) {
+      out.append(entry.getKey()).append(' ').append(entry.getValue().toString()).append('\n');
+    }
+    out.flush();
+  }
+
+  private static void addDocument(String line, Map<String, InvertedIndex.Postings> index) {
+    int tab = line.indexOf('\t');
+    var one = new InvertedIndex.Postings(new long[] {Long.parseLong(line, 0, tab, 10)});
+    var words = InvertedIndex.wordsOf(line.substring(tab + 1));
+    while (words.hasMoreTokens()) {
+      index
+          .computeIfAbsent(words.nextToken(), _ -> new InvertedIndex.Postings(new long[0]))
+          .addAll(one);
+    }
+  }
+
+  private static void printRegression() {
     double[] weights = regression(new Clicks(1, 20), 1_000_000, 8, 300, 0.2);
     StringBuilder lines = new StringBuilder();
     for (int feature = 0; feature < weights.length; feature++) {
