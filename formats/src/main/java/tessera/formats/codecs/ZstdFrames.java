@@ -1,5 +1,6 @@
 package tessera.formats.codecs;
 
+import java.util.HexFormat;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,13 +11,19 @@ import tessera.formats.compression.BulkInput;
 /**
  * The content of one or more zstd frames, for one thread. zstd-jni's own stream takes a file that
  * is cut short early in a later frame for a whole one. Besides its two buffers, this holds the
- * frame's window: 2 MiB at zstd's default level, and 128 MiB at most.
+ * frame's window: from 4 MiB to 128 MiB.
  */
 final class ZstdFrames extends BulkInput {
   private static final int INPUT_BYTES = 1 << 16;
 
   /** The size of zstd's largest block. */
   private static final int OUTPUT_BYTES = 1 << 17;
+
+  /**
+   * An empty frame that asks for a window of 4 MiB (RFC 8878, section 3.1.1). The decoder then keeps
+   * a ring buffer of twice the default window, so fewer matches take its slow path around the end.
+   */
+  private static final byte[] EMPTY_FRAME = HexFormat.of().parseHex("28b52ffd0060010000");
 
   private final InputStream compressed;
   private final byte[] chunk = new byte[INPUT_BYTES];
@@ -29,6 +36,7 @@ final class ZstdFrames extends BulkInput {
 
   ZstdFrames(InputStream compressed) {
     this.compressed = compressed;
+    input.clear().put(EMPTY_FRAME).flip();
   }
 
   @Override

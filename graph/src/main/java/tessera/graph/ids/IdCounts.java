@@ -15,7 +15,9 @@ public final class IdCounts {
   private static final int MAX_CELLS = 1 << 28;
   private static final int HASHED_AT_ONCE = 256;
 
-  private boolean dense = true;
+  private final RadixSort radix = new RadixSort();
+
+ private boolean dense = true;
   private long added;
   private int distinct;
 
@@ -131,8 +133,10 @@ public final class IdCounts {
     } else {
       reserveSorted(distinct);
       System.arraycopy(entryIds, 0, sortedIds, 0, distinct);
-      Bits.sortUnsigned(sortedIds, distinct);
-      find(sortedIds, distinct, sortedCells);
+      for (int entry = 0; entry < distinct; entry++) {
+ sortedCells[entry] = entry;
+}
+      radix.sort(sortedIds, sortedCells, distinct);
     }
     return distinct;
   }
