@@ -1,11 +1,11 @@
 package tessera.formats.codecs;
 
-import java.util.HexFormat;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import tessera.formats.compression.BulkInput;
 
 /**
@@ -20,8 +20,9 @@ final class ZstdFrames extends BulkInput {
   private static final int OUTPUT_BYTES = 1 << 17;
 
   /**
-   * An empty frame that asks for a window of 4 MiB (RFC 8878, section 3.1.1). The decoder then keeps
-   * a ring buffer of twice the default window, so fewer matches take its slow path around the end.
+   * An empty frame that asks for a window of 4 MiB (RFC 8878, section 3.1.1). The decoder then
+   * keeps a ring buffer of twice the default window, so fewer matches take its slow path around the
+   * end.
    */
   private static final byte[] EMPTY_FRAME = HexFormat.of().parseHex("28b52ffd0060010000");
 

@@ -1,14 +1,14 @@
 package tessera.graph.build;
 
-import tessera.graph.ids.RadixSort;
-import tessera.graph.ids.Bits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import tessera.core.step.TaskThread;
 import tessera.graph.buffer.EdgeBatch;
 import tessera.graph.buffer.EdgeBuffer;
+import tessera.graph.ids.Bits;
 import tessera.graph.ids.IdCounts;
+import tessera.graph.ids.RadixSort;
 import tessera.graph.layout.GroupedRows;
 import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.TargetBlock;
@@ -30,7 +30,7 @@ final class TargetBlockBuilder {
 
   private final boolean weighted;
   private final IdCounts counts = new IdCounts();
- private final RadixSort radix = new RadixSort();
+  private final RadixSort radix = new RadixSort();
   private final RowSorter hubRows;
   private final EdgeBatch batch = new EdgeBatch();
   private final int[] batchCells = new int[EdgeBatch.CAPACITY];
@@ -74,10 +74,10 @@ final class TargetBlockBuilder {
             ? rankByCounting(edges, external.least(bucket), external.most(bucket), thread)
             : rankBySorting(edges, thread);
 
-int blocks = Math.ceilDiv(distinct, context.sizes().blockVertices());
+    int blocks = Math.ceilDiv(distinct, context.sizes().blockVertices());
     int blockKeys = Math.ceilDiv(distinct, Math.max(1, blocks));
 
-if (!context.sendsAlong()) {
+    if (!context.sendsAlong()) {
       // Only the keys are needed, to tell their owners which vertices there are.
       count = 0;
     }
@@ -86,7 +86,8 @@ if (!context.sendsAlong()) {
     List<TargetBlock> built = new ArrayList<>();
     for (int block = 0; block < blocks; block++) {
       int firstKey = block * blockKeys;
-      built.add(block(starts, block * sourceBlocks, firstKey, Math.min(distinct, firstKey + blockKeys)));
+      built.add(
+          block(starts, block * sourceBlocks, firstKey, Math.min(distinct, firstKey + blockKeys)));
     }
     return built;
   }
@@ -148,7 +149,7 @@ if (!context.sendsAlong()) {
 
   private void addSources() {
 
-for (int i = 0; i < batch.count; i++) {
+    for (int i = 0; i < batch.count; i++) {
       handles[count + i] = (int) batch.sources[i];
     }
     for (int i = 0; weighted && i < batch.count; i++) {
@@ -164,7 +165,7 @@ for (int i = 0; i < batch.count; i++) {
     }
   }
 
-/** Returns where the edges begin for each pair of a target block and a source block. */
+  /** Returns where the edges begin for each pair of a target block and a source block. */
   private int[] sort(int blocks) {
     int[] starts = new int[blocks * sourceBlocks + 1];
     for (int edge = 0; edge < count; edge++) {

@@ -26,7 +26,7 @@ final class CollectStep implements Step {
    *
    * @param shardSizes the number of keys in each shard that it built
    */
-  record Report(Map<Integer, Integer> shardSizes, List<TextSplit.Contents> splits) {}
+  record Report(int worker, Map<Integer, Integer> shardSizes, List<TextSplit.Contents> splits) {}
 
   /** A request that awaits its reply, with each key's index in the table of its shard. */
   private record Received(KeyRouter.Header header, int[] indexes) {}
@@ -100,6 +100,11 @@ final class CollectStep implements Step {
   }
 
   @Override
+  public byte[] answer(byte[] request) {
+    return encoding.queue().answer(request);
+  }
+
+  @Override
   public byte[] finish(TaskThreads threads) throws IOException {
     List<Integer> built = tables.keySet().stream().sorted().toList();
     threads.forEach(
@@ -115,7 +120,7 @@ final class CollectStep implements Step {
     built.forEach(shard -> sizes.put(shard, held(shards, shard).size()));
     List<TextSplit.Contents> splits =
         encoding.encoders().stream().flatMap(each -> each.splitsRead().stream()).toList();
-    return Reports.encode(Report.class, new Report(sizes, splits));
+    return Reports.encode(Report.class, new Report(worker, sizes, splits));
   }
 
   @Override
@@ -124,7 +129,7 @@ final class CollectStep implements Step {
   }
 
   /** After {@link #finish}: answers requests until none is left. Callable on several threads. */
-  void answer(Replies replies) {
+  void reply(Replies replies) {
     for (Received next = received.poll(); next != null; next = received.poll()) {
       int[] indexes = next.indexes;
       if (command.build()) {

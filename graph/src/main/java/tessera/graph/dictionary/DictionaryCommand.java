@@ -4,7 +4,10 @@ import java.util.List;
 
 /** What every worker is told in one of the dictionary's steps. See {@link DictionaryLoader}. */
 sealed interface DictionaryCommand {
-  /** Forget everything. Read as much of your splits as fits in memory, and sample their names. */
+  /**
+   * Forget everything. Read some of your splits, no more than fit in memory, and sample their
+   * names.
+   */
   record Scan(long hashSeed, int samples) implements DictionaryCommand {}
 
   /**

@@ -26,8 +26,8 @@ import tessera.protocol.Wire;
  * </pre>
  *
  * <ul>
- *   <li>{@link DictionaryCommand.Scan}: workers read until a memory budget is full, and send
- *       samples, from which the shards' bounds are chosen.
+ *   <li>{@link DictionaryCommand.Scan}: workers read until one has finished or filled its budget,
+ *       and send samples, from which the shards' bounds are chosen.
  *   <li>{@link DictionaryCommand.Collect}: they read the rest, and send the names to the shards'
  *       workers, who sort them. The shards' sizes then give each its first id.
  *   <li>{@link DictionaryCommand.Resolve}: each name's rank goes back to its reader, who keeps its
@@ -176,7 +176,8 @@ final class DictionaryLoader {
         Math.clamp((long) SAMPLES_PER_WORKER * workers, MIN_SAMPLES, MAX_SAMPLES) / workers;
     DictionaryCommand scan = new DictionaryCommand.Scan(listing.fingerprint(), samplesEach);
     List<Splitters.Sample> samples =
-        Reports.decode(ScanStep.Report.class, run(scan, assign(listing.splits()))).stream()
+        Reports.decode(ScanStep.Report.class, run(scan, input.assign(listing.splits(), placement)))
+            .stream()
             .flatMap(report -> report.samples().stream())
             .toList();
 
@@ -201,7 +202,8 @@ final class DictionaryLoader {
     int[] holders = shardHolders.stream().mapToInt(List::getFirst).toArray();
     DictionaryCommand collect =
         new DictionaryCommand.Collect(listing.fingerprint(), layout.bounds(), holders, false);
-    return splitsIn(Reports.decode(CollectStep.Report.class, run(collect, assign(lost))));
+    return splitsIn(
+        Reports.decode(CollectStep.Report.class, run(collect, input.assign(lost, placement))));
   }
 
   private void resolve() {
@@ -255,21 +257,12 @@ final class DictionaryLoader {
         .toArray();
   }
 
-  private Map<Integer, byte[]> assign(List<TextSplit> splits) {
-    List<List<TextSplit>> byWorker = input.assign(splits, placement);
-    Map<Integer, byte[]> own = new TreeMap<>();
-    for (int worker = 0; worker < placement.workers(); worker++) {
-      for (TextSplit split : byWorker.get(worker)) {
-        splitHolders[split.index()] = worker;
-      }
-      own.put(
-          worker,
-          Wire.encode(TextSplit.Assignment.class, new TextSplit.Assignment(byWorker.get(worker))));
+  /** Notes who has read each split, which may be a thief, and returns what was in them. */
+  private List<TextSplit.Contents> splitsIn(List<CollectStep.Report> reports) {
+    for (CollectStep.Report report : reports) {
+      report.splits().forEach(split -> splitHolders[split.index()] = report.worker());
     }
-    return own;
-  }
 
-  private static List<TextSplit.Contents> splitsIn(List<CollectStep.Report> reports) {
     return reports.stream()
         .flatMap(report -> report.splits().stream())
         .sorted(Comparator.comparingInt(TextSplit.Contents::index))

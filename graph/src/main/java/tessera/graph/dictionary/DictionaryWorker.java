@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import tessera.core.step.Step;
+import tessera.graph.source.SplitQueue;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
@@ -39,13 +40,17 @@ final class DictionaryWorker {
       case DictionaryCommand.Scan scan -> {
         splits.clear();
         adopt(null);
-        return keep(new ScanStep(encoding(own, machine, scan.hashSeed()), scan.samples()));
+        return keep(
+            new ScanStep(
+                encoding(worker, own, machine, scan.hashSeed()),
+                scan.samples(),
+                placement.workers()));
       }
       case DictionaryCommand.Collect collect -> {
         EncodingPass encoding =
             previous instanceof ScanStep scan
                 ? scan.encoding()
-                : encoding(own, machine, collect.hashSeed());
+                : encoding(worker, own, machine, collect.hashSeed());
         // New shards are not surveyed until they have a layout.
         Map<Integer, Shard> target = collect.build() ? new ConcurrentHashMap<>() : shards;
         return keep(new CollectStep(collect, encoding, worker, target));
@@ -87,9 +92,9 @@ final class DictionaryWorker {
     return step;
   }
 
-  private EncodingPass encoding(byte[] own, Placement.Machine machine, long hashSeed) {
+  private EncodingPass encoding(int worker, byte[] own, Placement.Machine machine, long hashSeed) {
     return new EncodingPass(
-        input, Wire.decode(TextSplit.Assignment.class, own).splits(), machine, hashSeed);
+        input, new SplitQueue(worker, own, machine.threads()), machine, hashSeed);
   }
 
   /** Drops the shards if they were cut for another layout. */

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import tessera.core.step.TaskThread;
@@ -158,9 +159,9 @@ final class Encoder {
   }
 
   private void readSplits(TaskThread thread) throws IOException {
-    while (router != null || !shared.isOverBudget()) {
+    while (router != null || !(shared.isOverBudget() || shared.hasScanEnded())) {
       if (split == null) {
-        split = shared.nextSplit(number);
+        split = nextSplit(thread);
         recordsTaken = 0;
       }
       TextSplit current = split;
@@ -173,6 +174,16 @@ final class Encoder {
       splitsRead.add(new TextSplit.Contents(current.index(), recordsSeen, summary));
       split = null;
     }
+  }
+
+  /** A thief would only fill its budget sooner during the scan, so it steals afterwards. */
+  private @Nullable TextSplit nextSplit(TaskThread thread) {
+    return shared
+        .queue()
+        .next(number)
+        .or(() -> router == null ? Optional.empty() : shared.queue().steal(thread))
+        .map(TextSplit::of)
+        .orElse(null);
   }
 
   private void accept(TextSplit current, TextEdges records, TaskThread thread) {

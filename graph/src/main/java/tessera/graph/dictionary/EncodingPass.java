@@ -1,17 +1,15 @@
 package tessera.graph.dictionary;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
+import tessera.graph.source.SplitQueue;
 import tessera.protocol.Placement;
 
 /** One worker's reading of its splits: an {@link Encoder} for each thread, and what they share. */
 final class EncodingPass {
   private static final long MAX_CHUNK_BYTES = 256 << 20;
+  private static final int LARGE_SAMPLE_PARTS = 4;
 
   private final TextInput input;
   private final long assignedBytes;
@@ -25,23 +23,20 @@ final class EncodingPass {
   private final List<Encoder> encoders = new ArrayList<>();
 
   /** Consecutive splits share many names, so each encoder starts with a run of them. */
-  private final List<Deque<TextSplit>> queues = new ArrayList<>();
+  private final SplitQueue queue;
 
-  EncodingPass(TextInput input, List<TextSplit> splits, Placement.Machine machine, long hashSeed) {
+  private volatile boolean scanEnded;
+
+  EncodingPass(TextInput input, SplitQueue queue, Placement.Machine machine, long hashSeed) {
     this.input = input;
+    this.queue = queue;
     budgetBytes = Math.min(machine.heapBytes() / 3, (3L + machine.threads()) << 28);
     maxShardBytes = machine.heapBytes() / 4 * 3;
     chunkBytes = Math.min(MAX_CHUNK_BYTES, budgetBytes / machine.threads() / 3);
     for (int thread = 0; thread < machine.threads(); thread++) {
       encoders.add(new Encoder(this, thread, hashSeed));
-      queues.add(new ArrayDeque<>());
     }
-    assignedBytes = splits.stream().mapToLong(TextSplit::bytes).sum();
-    long before = 0;
-    for (TextSplit split : splits) {
-      queues.get((int) (before * queues.size() / assignedBytes)).add(split);
-      before += split.bytes();
-    }
+    assignedBytes = unreadSplits().stream().mapToLong(TextSplit::bytes).sum();
   }
 
   TextInput input() {
@@ -70,17 +65,29 @@ final class EncodingPass {
     return keptBytes.get() > budgetBytes;
   }
 
-  /** The encoder's own next split, or else one from the end of the longest queue. */
-  synchronized @Nullable TextSplit nextSplit(int encoder) {
-    Deque<TextSplit> own = queues.get(encoder);
-    return own.isEmpty()
-        ? queues.stream().max(Comparator.comparingInt(Deque::size)).orElseThrow().pollLast()
-        : own.removeFirst();
+  /**
+   * Whether so much has been read that, if the others have read half as much, it is a fair sample.
+   */
+  boolean hasLargeSample() {
+    return keptBytes.get() > budgetBytes / LARGE_SAMPLE_PARTS;
+  }
+
+  /** Lets the encoders begin no more splits until their names can be sent on. */
+  void endScan() {
+    scanEnded = true;
+  }
+
+  boolean hasScanEnded() {
+    return scanEnded;
+  }
+
+  SplitQueue queue() {
+    return queue;
   }
 
   /** After the encoders' scan: the splits that none has begun, in input order. */
   List<TextSplit> unreadSplits() {
-    return queues.stream().flatMap(Deque::stream).toList();
+    return queue.unread().stream().map(TextSplit::of).toList();
   }
 
   /** The size of all of this worker's splits. */

@@ -21,7 +21,7 @@ record ResolveStep(CollectStep collected, ShardLayout layout, Map<Integer, Encod
   public void send(TaskThreads threads) throws IOException {
     threads.forEach(
         threads.count(),
-        (thread, _) -> collected.answer((request, ranks) -> reply(request, ranks, thread)));
+        (thread, _) -> collected.reply((request, ranks) -> reply(request, ranks, thread)));
   }
 
   private static void reply(KeyRouter.Header request, int[] ranks, TaskThread thread) {

@@ -4,17 +4,16 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.TreeMap;
 import tessera.api.BadInputException;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.ReadSummary;
-import tessera.formats.records.Split;
 import tessera.graph.GraphInput;
 import tessera.graph.source.EdgeSource;
 import tessera.graph.source.FileEdges;
+import tessera.graph.source.SplitQueue;
 import tessera.protocol.Placement;
-import tessera.protocol.Wire;
 
 /** A graph's files, listed and assigned to workers as numeric ones are, but read as text. */
 final class TextInput {
@@ -52,21 +51,20 @@ final class TextInput {
     }
     listed = listing.splits();
     return new Listing(
-        listing.splitBytes(), listing.fingerprint(), listed.stream().map(TextInput::text).toList());
+        listing.splitBytes(), listing.fingerprint(), listed.stream().map(TextSplit::of).toList());
   }
 
-  /** Deals out splits of the last listing. Each worker's are in input order. */
-  List<List<TextSplit>> assign(List<TextSplit> splits, Placement placement) {
+  /**
+   * Deals out splits of the last listing, for a {@link SplitQueue} on each worker, in input order.
+   */
+  Map<Integer, byte[]> assign(List<TextSplit> splits, Placement placement) {
     Map<Integer, List<EdgeSource.Split>> byWorker =
-        files.assign(splits.stream().map(split -> listed.get(split.index())).toList(), placement);
-    return IntStream.range(0, placement.workers())
-        .mapToObj(
-            worker ->
-                byWorker.getOrDefault(worker, List.of()).stream()
-                    .map(TextInput::text)
-                    .sorted(Comparator.comparingInt(TextSplit::index))
-                    .toList())
-        .toList();
+        new TreeMap<>(
+            files.assign(
+                splits.stream().map(split -> listed.get(split.index())).toList(), placement));
+    byWorker.replaceAll(
+        (_, own) -> own.stream().sorted(Comparator.comparingInt(EdgeSource.Split::index)).toList());
+    return SplitQueue.shares(byWorker, files.holders(placement), placement.workers());
   }
 
   ReadSummary read(TextSplit split, EdgeReader.TextSink sink) throws IOException {
@@ -94,10 +92,5 @@ final class TextInput {
         graph.location()
             + ": its text ids do not fit in a worker's memory: add workers or give them more"
             + " memory (tessera plan says how much)");
-  }
-
-  private static TextSplit text(EdgeSource.Split split) {
-    return new TextSplit(
-        split.index(), Wire.decode(Split.class, split.address()), split.verticesOnly());
   }
 }

@@ -1,8 +1,9 @@
 package tessera.graph.dictionary;
 
-import java.util.List;
 import tessera.formats.edges.ReadSummary;
 import tessera.formats.records.Split;
+import tessera.graph.source.EdgeSource;
+import tessera.protocol.Wire;
 
 /**
  * A split of an input with text ids.
@@ -11,8 +12,10 @@ import tessera.formats.records.Split;
  * @param verticesOnly whether it lists vertices, not edges
  */
 record TextSplit(int index, Split split, boolean verticesOnly) {
-  /** What one worker is told to read, in input order. */
-  record Assignment(List<TextSplit> splits) {}
+  static TextSplit of(EdgeSource.Split split) {
+    return new TextSplit(
+        split.index(), Wire.decode(Split.class, split.address()), split.verticesOnly());
+  }
 
   /** What was found in a split. */
   record Contents(int index, long records, ReadSummary summary) {}

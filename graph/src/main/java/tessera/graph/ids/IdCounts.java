@@ -17,7 +17,7 @@ public final class IdCounts {
 
   private final RadixSort radix = new RadixSort();
 
- private boolean dense = true;
+  private boolean dense = true;
   private long added;
   private int distinct;
 
@@ -134,8 +134,8 @@ public final class IdCounts {
       reserveSorted(distinct);
       System.arraycopy(entryIds, 0, sortedIds, 0, distinct);
       for (int entry = 0; entry < distinct; entry++) {
- sortedCells[entry] = entry;
-}
+        sortedCells[entry] = entry;
+      }
       radix.sort(sortedIds, sortedCells, distinct);
     }
     return distinct;

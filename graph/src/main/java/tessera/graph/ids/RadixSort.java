@@ -3,10 +3,10 @@ package tessera.graph.ids;
 import java.util.Arrays;
 
 /**
- * Sorts unsigned ids, and says where each came from. Two least-significant-digit passes order them by
- * the leading bits in which they differ. That settles dense ids and nearly all random ones; ids that
- * share those bits and are still out of order are then sorted in the same way. One thread uses an
- * instance many times.
+ * Sorts unsigned ids, and says where each came from. Two least-significant-digit passes order them
+ * by the leading bits in which they differ. That settles dense ids and nearly all random ones; ids
+ * that share those bits and are still out of order are then sorted in the same way. One thread uses
+ * an instance many times.
  */
 public final class RadixSort {
   private static final int MAX_DIGIT_BITS = 12;
@@ -36,7 +36,8 @@ public final class RadixSort {
     }
     long least = Bits.minUnsigned(ids, from, to);
     int bits = Bits.toHold(Bits.maxUnsigned(ids, from, to) - least);
-    int digitBits = Math.min(Math.min(MAX_DIGIT_BITS, Bits.toHold(to - from) / 2 + 3), (bits + 1) / 2);
+    int digitBits =
+        Math.min(Math.min(MAX_DIGIT_BITS, Bits.toHold(to - from) / 2 + 3), (bits + 1) / 2);
     int shift = Math.max(0, bits - 2 * digitBits);
     count(ids, from, to, least, shift, digitBits);
     scatter(keys, scratch, from, to, lowStarts, Integer.SIZE, digitBits);

@@ -108,7 +108,7 @@ final class ReadStep implements Step {
 
   private Optional<EdgeSource.Split> next(TaskThread thread) {
     boolean hasRoom = kept.pool().usedBytes() < STEALING_HEAP * heapBytes;
-    return queue.next().or(() -> hasRoom ? queue.steal(thread) : Optional.empty());
+    return queue.next(0).or(() -> hasRoom ? queue.steal(thread) : Optional.empty());
   }
 
   @Override

@@ -64,7 +64,7 @@ public final class WorkerLoader {
         drafts.clear();
         KeptSplits fresh = KeptSplits.none(read.edges() / placement.workers(), heapBytes);
         kept = fresh;
-        yield new ReadStep(reader, new SplitQueue(worker, own), read, fresh, heapBytes);
+        yield new ReadStep(reader, new SplitQueue(worker, own, 1), read, fresh, heapBytes);
       }
       case LoadCommand.Survey survey -> {
         drafts.clear();

@@ -3,6 +3,7 @@ package tessera.graph.source;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -44,18 +45,28 @@ public final class SplitQueue {
   private record Reply(int backlog, Optional<EdgeSource.Split> taken) {}
 
   private final int worker;
-  private final Deque<Entry> unread;
+  private final List<Deque<Entry>> runs = new ArrayList<>();
   private final int[] victims;
   private final int assigned;
 
-  /** {@code share} is this worker's from {@link #shares}, or empty. */
-  public SplitQueue(int worker, byte[] share) {
+  /**
+   * Takes this worker's share from {@link #shares}, or an empty array.
+   *
+   * @param runCount into how many runs of consecutive splits to cut it, for threads to start on
+   */
+  public SplitQueue(int worker, byte[] share, int runCount) {
+
     this.worker = worker;
     Share own =
         share.length == 0 ? new Share(List.of(), new int[0]) : Wire.decode(Share.class, share);
-    unread = new ArrayDeque<>(own.entries);
     victims = own.victims;
-    assigned = unread.size();
+    assigned = own.entries.size();
+    for (int run = 0; run < runCount; run++) {
+      int from = Math.ceilDiv(assigned * run, runCount);
+      runs.add(
+          new ArrayDeque<>(
+              own.entries.subList(from, Math.ceilDiv(assigned * (run + 1), runCount))));
+    }
   }
 
   /**
@@ -88,17 +99,19 @@ public final class SplitQueue {
 
   /** The splits that have not been begun or stolen, in the order of reading. */
   public synchronized List<EdgeSource.Split> unread() {
-    return unread.stream().map(Entry::split).toList();
+    return runs.stream().flatMap(Deque::stream).map(Entry::split).toList();
   }
 
   /** How many of this worker's own splits have been begun or stolen, in percent. */
   public synchronized int percentTaken() {
-    return assigned == 0 ? 100 : 100 * (assigned - unread.size()) / assigned;
+    return assigned == 0 ? 100 : 100 * (assigned - backlog()) / assigned;
   }
 
-  /** The next of this worker's own splits. */
-  public synchronized Optional<EdgeSource.Split> next() {
-    return Optional.ofNullable(unread.poll()).map(Entry::split);
+  /** The next split of a run, or else the last of the longest run. */
+  public synchronized Optional<EdgeSource.Split> next(int run) {
+    Deque<Entry> longest = Collections.max(runs, Comparator.comparingInt(Deque::size));
+    return Optional.ofNullable(runs.get(run).isEmpty() ? longest.pollLast() : runs.get(run).poll())
+        .map(Entry::split);
   }
 
   /** Takes a split from another worker, unless none has any left that this one may read. */
@@ -127,16 +140,21 @@ public final class SplitQueue {
   public synchronized byte[] answer(byte[] bytes) {
     Request request = Wire.decode(Request.class, bytes);
     List<Entry> allowed =
-        unread.stream()
+        runs.stream()
+            .flatMap(Deque::stream)
             .filter(each -> Arrays.binarySearch(each.thieves, request.thief) >= 0)
             .toList();
     Optional<EdgeSource.Split> taken = Optional.empty();
     if (request.take && !allowed.isEmpty()) {
-      unread.removeLastOccurrence(allowed.getLast());
+      runs.forEach(run -> run.removeLastOccurrence(allowed.getLast()));
       taken = Optional.of(allowed.getLast().split);
     }
     // Whoever has the most left is the furthest behind, even if few of those splits can be stolen.
-    return Wire.encode(Reply.class, new Reply(allowed.isEmpty() ? 0 : unread.size(), taken));
+    return Wire.encode(Reply.class, new Reply(allowed.isEmpty() ? 0 : backlog(), taken));
+  }
+
+  private int backlog() {
+    return runs.stream().mapToInt(Deque::size).sum();
   }
 
   private CompletableFuture<byte[]> ask(int victim, boolean take, TaskThread thread) {

@@ -43,6 +43,7 @@ class DictionaryLoaderTest {
   private final List<DictionaryWorker> workers = new ArrayList<>();
   private long heapBytes = 1L << 32;
   private long itemsLeft = Long.MAX_VALUE;
+  private boolean stealing;
   private long edgesRead;
   private int[] splitHolders = new int[0];
 
@@ -74,6 +75,22 @@ class DictionaryLoaderTest {
     ShardLayout layout = workers.getFirst().dictionary().layout();
     assertThat(IntStream.range(0, 3).mapToLong(layout::size).max().orElseThrow())
         .isLessThan(layout.vertices() / 2);
+  }
+
+  @Test
+  void stolenSplitsAreHeldByTheirThiefAndReadAgainIfItDies() throws IOException {
+    addCrawl(90_000);
+    heapBytes = 5 << 17;
+    stealing = true;
+    addWorkers(3);
+    DictionaryLoader.Recorded recorded = epoch(Optional.empty());
+    assertThat(IntStream.of(splitHolders).filter(holder -> holder == 0).count())
+        .isGreaterThan(SPLITS / 2);
+    assertEdgesAndNamesAreRight();
+
+    workers.removeFirst();
+    epoch(Optional.of(recorded));
+    assertEdgesAndNamesAreRight();
   }
 
   @Test
@@ -170,6 +187,7 @@ class DictionaryLoaderTest {
             random);
     steps.heapBytes = heapBytes;
     steps.itemsLeft = itemsLeft;
+    steps.stealing = stealing;
     return steps;
   }
 
