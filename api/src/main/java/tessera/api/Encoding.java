@@ -1,5 +1,6 @@
 package tessera.api;
 
+import tessera.api.encoding.Varints;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -39,11 +40,7 @@ final class Encoding {
   }
 
   static void writeLength(int length, DataOutput out) throws IOException {
-    int rest = length;
-    for (; rest >= 0x80; rest >>>= 7) {
-      out.writeByte(rest | 0x80);
-    }
-    out.writeByte(rest);
+    Varints.write(length, out);
   }
 
   static int readLength(DataInput in) throws IOException {

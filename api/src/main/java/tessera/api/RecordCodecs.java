@@ -1,5 +1,6 @@
 package tessera.api;
 
+import tessera.api.encoding.Varints;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -85,11 +86,7 @@ final class RecordCodecs extends RecordSerializer<DataOutput, DataInput> {
 
   /** Zigzag, then seven bits a byte: numbers near zero take one byte. */
   private static void writeVarint(long value, DataOutput out) throws IOException {
-    long rest = (value << 1) ^ (value >> 63);
-    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
-      out.writeByte((int) rest | 0x80);
-    }
-    out.writeByte((int) rest);
+    Varints.write(Varints.zigzag(value), out);
   }
 
   private static long readVarint(DataInput in) throws IOException {
@@ -98,7 +95,7 @@ final class RecordCodecs extends RecordSerializer<DataOutput, DataInput> {
       byte next = in.readByte();
       bits |= (next & 0x7fL) << shift;
       if (next >= 0) {
-        return (bits >>> 1) ^ -(bits & 1);
+        return Varints.unzigzag(bits);
       }
     }
     throw new IOException("malformed number");

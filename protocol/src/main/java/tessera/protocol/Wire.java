@@ -1,5 +1,6 @@
 package tessera.protocol;
 
+import tessera.api.encoding.Varints;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.BufferUnderflowException;
@@ -64,22 +65,18 @@ public final class Wire {
     }
   }
 
-  private static void writeNumber(long value, ByteSink out) {
-    long rest = (value << 1) ^ (value >> 63);
-    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
-      out.write((int) rest | 0x80);
-    }
-    out.write((int) rest);
+  private static void writeNumber(long value, ByteSink out) throws IOException {
+    Varints.write(Varints.zigzag(value), out);
   }
 
-  private static void writeNumbers(long[] values, ByteSink out) {
+  private static void writeNumbers(long[] values, ByteSink out) throws IOException {
     writeNumber(values.length, out);
     for (long value : values) {
       writeNumber(value, out);
     }
   }
 
-  private static void writeBytes(byte[] value, ByteSink out) {
+  private static void writeBytes(byte[] value, ByteSink out) throws IOException {
     writeNumber(value.length, out);
     out.write(value, 0, value.length);
   }
@@ -129,7 +126,7 @@ public final class Wire {
     }
 
     @Override
-    protected void writeCount(int count, ByteSink out) {
+    protected void writeCount(int count, ByteSink out) throws IOException {
       writeNumber(count, out);
     }
 
@@ -160,7 +157,7 @@ public final class Wire {
         byte next = in.get();
         bits |= (next & 0x7fL) << shift;
         if (next >= 0) {
-          return (bits >>> 1) ^ -(bits & 1);
+          return Varints.unzigzag(bits);
         }
       }
       throw new WireException("a number runs past 64 bits");
