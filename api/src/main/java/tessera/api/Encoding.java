@@ -1,6 +1,5 @@
 package tessera.api;
 
-import tessera.api.encoding.Varints;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import tessera.api.encoding.ByteSink;
 import tessera.api.encoding.ByteSource;
+import tessera.api.encoding.Varints;
 
 /** The byte-level work behind {@link Codec}'s constants. */
 final class Encoding {

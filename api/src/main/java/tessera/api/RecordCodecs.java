@@ -1,6 +1,5 @@
 package tessera.api;
 
-import tessera.api.encoding.Varints;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import tessera.api.encoding.RecordSerializer;
+import tessera.api.encoding.Varints;
 
 /** The encoding of {@link Codec#ofRecord}. Saved tables depend on it, so it must not change. */
 final class RecordCodecs extends RecordSerializer<DataOutput, DataInput> {

@@ -1,6 +1,5 @@
 package tessera.protocol;
 
-import tessera.api.encoding.Varints;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.BufferUnderflowException;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import tessera.api.encoding.ByteSink;
 import tessera.api.encoding.RecordSerializer;
+import tessera.api.encoding.Varints;
 
 /**
  * The encoding of messages and metadata: records by their declared components, as {@link

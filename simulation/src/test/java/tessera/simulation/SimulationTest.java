@@ -106,12 +106,12 @@ class SimulationTest {
 
   @Test
   void onALargeClusterNoWorkerTalksToAllAndARoundCostsTheControllerAFewMessages() {
-    LargeClusterRun rehearsal = LargeClusterRun.run(150);
+    LargeClusterRun run = LargeClusterRun.run(150);
 
-    assertThat(rehearsal.exact()).isTrue();
-    assertThat(rehearsal.recoveries()).isEqualTo(1);
-    assertThat(rehearsal.mostWorkerConnections()).isLessThan(150 * 2 / 3);
-    assertThat(rehearsal.controllerConnections()).isLessThan(150 / 4);
-    assertThat(rehearsal.roundMessages()).isLessThan(12);
+    assertThat(run.exact()).isTrue();
+    assertThat(run.recoveries()).isEqualTo(1);
+    assertThat(run.mostWorkerConnections()).isLessThan(150 * 2 / 3);
+    assertThat(run.controllerConnections()).isLessThan(150 / 4);
+    assertThat(run.roundMessages()).isLessThan(12);
   }
 }
