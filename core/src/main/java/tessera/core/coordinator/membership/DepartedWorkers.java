@@ -21,8 +21,9 @@ final class DepartedWorkers {
     byWorker.put(worker, new Departure(lastBeat, ignoredUntilTick));
   }
 
-  void returned(Member worker) {
-    byWorker.remove(worker);
+  /** Returns whether this same process had been removed. */
+  boolean returned(Member worker) {
+    return byWorker.remove(worker) != null;
   }
 
   /** Whether a relayed heartbeat may be an old one. If so, its later copies will be too. */

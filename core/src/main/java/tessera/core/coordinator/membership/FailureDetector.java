@@ -22,11 +22,13 @@ import tessera.protocol.Processes;
  * leader knows its workers at once. Runs on the event loop.
  *
  * <pre>
- * unknown --a heartbeat--> alive --three seconds of silence-------------------> gone
+ * unknown --a heartbeat--> alive --one to three seconds of silence------------> gone
  *                           ^ |--its connection closes, and its port refuses-->  |
  *                           | `--another process speaks from its address------>  |
  *                           `---------------its next heartbeat-------------------'
  * </pre>
+ *
+ * <p>{@link SilenceLimit} decides how long a silence may last.
  *
  * <p>On a large cluster each heartbeat comes through several heartbeat relays, and the first copy
  * counts. A copy may be late by any amount, so it never brings a worker back or displaces another
@@ -34,7 +36,6 @@ import tessera.protocol.Processes;
  */
 public final class FailureDetector {
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
-  private static final int SILENT_TICKS = 3 * Ticks.PER_SECOND;
 
   /** Larger clusters beat more slowly, so that a controller's load hardly grows. */
   private static final int WORKERS_PER_EXTRA_TICK = 125;
@@ -70,6 +71,7 @@ public final class FailureDetector {
 
   private final Map<String, Entry> byName = new TreeMap<>();
   private final DepartedWorkers departed = new DepartedWorkers();
+  private final SilenceLimit silenceLimit = new SilenceLimit();
   private long tick;
 
   /** Ticks since this controller started. Its timeouts are all counted in these. */
@@ -80,19 +82,25 @@ public final class FailureDetector {
   /** Returns the workers that have just been silent for too long. */
   public List<Member> tick() {
     tick++;
-    int limit = SILENT_TICKS + heartbeatTicks();
+    silenceLimit.tick();
+    int limit = silenceLimit.ticks(byName.values().stream().mapToLong(this::lateTicks).toArray());
     byName
         .values()
         .forEach(entry -> entry.paths.expire(tick, PATH_OVERDUE_TICKS + heartbeatTicks()));
     departed.expire(tick);
-    return remove(entry -> tick - entry.heardTick > limit, 0);
+    List<Member> silent = remove(entry -> lateTicks(entry) > limit, 0);
+    for (Member worker : silent) {
+      LOG.info(
+          "{} is taken for dead: its heartbeat is over {} ms late", worker.name(), millis(limit));
+    }
+    return silent;
   }
 
   /** The addresses of the workers to probe now, because their relays may have failed. */
   public List<String> workersToProbe() {
     List<String> addresses = new ArrayList<>();
     for (Entry entry : byName.values()) {
-      boolean overdue = tick - entry.heardTick > OVERDUE_TICKS + heartbeatTicks();
+      boolean overdue = lateTicks(entry) > OVERDUE_TICKS;
       if (entry.paths.wasEverIndirect()
           && (overdue || entry.paths.isInDoubt())
           && tick >= entry.nextProbeTick) {
@@ -214,15 +222,22 @@ public final class FailureDetector {
   }
 
   private void take(Entry entry, Heartbeat heartbeat) {
-    long silentTicks = tick - entry.heardTick;
-    if (silentTicks > OVERDUE_TICKS + heartbeatTicks()) {
-      LOG.info(
-          "{} was silent for {} ms",
-          heartbeat.worker().name(),
-          silentTicks * Ticks.LENGTH.toMillis());
+    long lateTicks = lateTicks(entry);
+    if (lateTicks > SilenceLimit.MIN_TICKS / 2) {
+      LOG.info("{}'s heartbeat was {} ms late", heartbeat.worker().name(), millis(lateTicks));
     }
+    silenceLimit.heard(lateTicks);
     entry.heartbeat = heartbeat;
     entry.heardTick = tick;
+  }
+
+  /** Negative until the worker's next heartbeat is due. */
+  private long lateTicks(Entry entry) {
+    return tick - entry.heardTick - heartbeatTicks();
+  }
+
+  private static long millis(long ticks) {
+    return ticks * Ticks.LENGTH.toMillis();
   }
 
   /** Whether a relayed heartbeat may add its worker. */
@@ -248,7 +263,10 @@ public final class FailureDetector {
   private Entry add(Heartbeat heartbeat) {
     Entry entry = new Entry(heartbeat, tick);
     byName.put(heartbeat.worker().name(), entry);
-    departed.returned(heartbeat.worker());
+    silenceLimit.membershipChanged();
+    if (departed.returned(heartbeat.worker())) {
+      silenceLimit.heard(SilenceLimit.MAX_TICKS);
+    }
     return entry;
   }
 
@@ -257,6 +275,7 @@ public final class FailureDetector {
     for (Entry entry : leaving) {
       Member worker = entry.heartbeat.worker();
       byName.remove(worker.name());
+      silenceLimit.membershipChanged();
       departed.add(worker, entry.heartbeat.beat(), tick + ignoredTicks);
       for (Entry other : byName.values()) {
         if (other.paths.drop(worker.address())) {

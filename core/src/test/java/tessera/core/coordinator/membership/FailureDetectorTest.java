@@ -1,0 +1,115 @@
+package tessera.core.coordinator.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tessera.protocol.Identity;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
+import tessera.protocol.Processes;
+
+/** Times are in ticks, of which a second has ten. A heartbeat is due after two. */
+class FailureDetectorTest {
+  private static final int SETTLED = 150;
+  private static final int SHORTEST = 13;
+  private static final int LONGEST = 33;
+
+  private final FailureDetector detector = new FailureDetector();
+  private List<Member> workers = workers(20);
+  private long beat;
+
+  @Test
+  void loneSilenceInAPunctualClusterIsNoticedSoon() {
+    run(SETTLED);
+
+    assertThat(ticksUntilRemoved(0)).isEqualTo(SHORTEST);
+  }
+
+  @Test
+  void smallClusterWaitsThreeSeconds() {
+    workers = workers(15);
+    run(SETTLED);
+
+    assertThat(ticksUntilRemoved(0)).isEqualTo(LONGEST);
+  }
+
+  @Test
+  void silenceOfSeveralWorkersAtOnceIsGivenThreeSeconds() {
+    run(SETTLED);
+
+    assertThat(ticksUntilRemoved(0, 1, 2)).isEqualTo(LONGEST);
+  }
+
+  @Test
+  void silenceSoonAfterAnotherWorkerHasGoneIsGivenThreeSeconds() {
+    run(SETTLED);
+    ticksUntilRemoved(0);
+
+    assertThat(ticksUntilRemoved(1, 0)).isEqualTo(LONGEST);
+  }
+
+  @Test
+  void lateHeartbeatOfOneWorkerRaisesTheLimitForAllUntilItIsForgotten() {
+    run(SETTLED);
+    assertThat(run(9, 5)).isEmpty();
+    run(1);
+
+    assertThat(run(2 * 9, 0)).isEmpty();
+    run(600);
+    assertThat(ticksUntilRemoved(0)).isEqualTo(SHORTEST);
+  }
+
+  @Test
+  void workerThatWasWronglyTakenForDeadRestoresTheLongestLimit() {
+    run(SETTLED);
+    ticksUntilRemoved(0);
+    run(SETTLED);
+
+    assertThat(ticksUntilRemoved(1)).isEqualTo(LONGEST);
+  }
+
+  /** Silences these workers, and waits for the first of them to be removed. */
+  private int ticksUntilRemoved(int... silent) {
+    int ticks = 1;
+    while (!run(1, silent).contains(workers.get(silent[0]))) {
+      ticks++;
+    }
+    return ticks;
+  }
+
+  /** Returns the workers that were removed meanwhile. */
+  private List<Member> run(int ticks, int... silent) {
+    List<Member> removed = new ArrayList<>();
+    for (int tick = 0; tick < ticks; tick++) {
+      removed.addAll(detector.tick());
+      beat++;
+      IntStream.range(0, workers.size())
+          .filter(worker -> IntStream.of(silent).noneMatch(each -> each == worker))
+          .forEach(worker -> detector.heard(heartbeat(workers.get(worker))));
+    }
+    return removed;
+  }
+
+  private Message.Heartbeat heartbeat(Member worker) {
+    return new Message.Heartbeat(
+        worker,
+        Identity.ANY_NODE,
+        beat,
+        1,
+        "",
+        Processes.NONE,
+        new Message.MetadataVersion(1, 1, 1),
+        List.of(),
+        List.of(),
+        "");
+  }
+
+  private static List<Member> workers(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> new Member("w" + i, i, "h" + i + ":1", "", 1, 1 << 30))
+        .toList();
+  }
+}
