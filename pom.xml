@@ -5,6 +5,19 @@
   <artifactId>tessera</artifactId>
   <version>0.1.0</version>
   <packaging>pom</packaging>
+  <name>Tessera</name>
+  <description>Iterative cluster jobs on shared, partitioned, in-memory tables.</description>
+  <licenses>
+    <license>
+      <name>Apache-2.0</name>
+      <url>https://www.apache.org/licenses/LICENSE-2.0.txt</url>
+    </license>
+  </licenses>
+  <developers>
+    <developer>
+      <name>The Tessera authors</name>
+    </developer>
+  </developers>
 
   <modules>
     <module>api</module>
@@ -280,6 +293,69 @@
                   <includes>
                     <include>tessera.*</include>
                   </includes>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <!-- Jars with their licence, sources and Javadoc, and the Javadoc site. "./tessera release" turns it on. -->
+    <profile>
+      <id>release</id>
+      <properties>
+        <build.folder>target/release</build.folder>
+        <sources.phase>package</sources.phase>
+      </properties>
+      <build>
+        <resources>
+          <resource>
+            <directory>src/main/resources</directory>
+          </resource>
+          <resource>
+            <directory>${maven.multiModuleProjectDirectory}</directory>
+            <includes>
+              <include>LICENSE</include>
+              <include>NOTICE</include>
+            </includes>
+            <targetPath>META-INF</targetPath>
+          </resource>
+        </resources>
+        <plugins>
+          <plugin>
+            <artifactId>maven-deploy-plugin</artifactId>
+            <version>3.1.4</version>
+          </plugin>
+          <plugin>
+            <artifactId>maven-javadoc-plugin</artifactId>
+            <version>3.12.0</version>
+            <configuration>
+              <doclint>all,-missing</doclint>
+              <quiet>true</quiet>
+              <notimestamp>true</notimestamp>
+              <bottom>Licensed under the Apache License, Version 2.0.</bottom>
+              <additionalOptions>--add-modules=jdk.incubator.vector</additionalOptions>
+              <release combine.self="override"/>
+            </configuration>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar</goal>
+                </goals>
+              </execution>
+              <execution>
+                <!-- Only the packages that users call. -->
+                <id>site</id>
+                <configuration>
+                  <outputDirectory>${project.basedir}/target/release-extras/javadoc</outputDirectory>
+                  <sourceFileIncludes>
+                    <include>tessera/api/*.java</include>
+                    <include>tessera/graph/*.java</include>
+                    <include>tessera/client/*.java</include>
+                    <include>tessera/testkit/*.java</include>
+                    <include>tessera/protocol/*.java</include>
+                  </sourceFileIncludes>
+                  <doctitle>Tessera ${project.version}</doctitle>
                 </configuration>
               </execution>
             </executions>

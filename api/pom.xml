@@ -7,6 +7,8 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tessera-api</artifactId>
+  <name>Tessera API</name>
+  <description>What a job is written against: tables, kernels, merges, codecs and output.</description>
   <properties>
     <sources.phase>package</sources.phase>
     <!-- Applications on Java 17 depend on this module. -->

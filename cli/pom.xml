@@ -153,6 +153,29 @@
                   <targetPath>lib/testkit</targetPath>
                 </resource>
                 <resource>
+                  <directory>..</directory>
+                  <includes>
+                    <include>LICENSE</include>
+                    <include>NOTICE</include>
+                    <include>THIRD-PARTY.md</include>
+                  </includes>
+                </resource>
+                <!-- The parent of the POMs in our jars, for "tessera new". -->
+                <resource>
+                  <directory>..</directory>
+                  <includes>
+                    <include>pom.xml</include>
+                  </includes>
+                  <targetPath>lib/testkit</targetPath>
+                </resource>
+                <resource>
+                  <directory>../client/${build.folder}</directory>
+                  <includes>
+                    <include>tessera-client-${project.version}-sources.jar</include>
+                  </includes>
+                  <targetPath>lib/testkit</targetPath>
+                </resource>
+                <resource>
                   <directory>../graph/${build.folder}</directory>
                   <includes>
                     <include>tessera-graph-${project.version}-sources.jar</include>

@@ -7,7 +7,10 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tessera-client</artifactId>
+  <name>Tessera client</name>
+  <description>Runs jobs, and reads and updates tables, from a Java application.</description>
   <properties>
+    <sources.phase>package</sources.phase>
     <!-- Applications on Java 17 depend on this module. -->
     <maven.compiler.release>17</maven.compiler.release>
   </properties>

@@ -7,6 +7,8 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tessera-core</artifactId>
+  <name>Tessera core</name>
+  <description>The engine: rounds, tables, checkpoints and recovery.</description>
   <dependencies>
     <dependency>
       <groupId>dev.tessera</groupId>

@@ -1,7 +1,7 @@
 # Never built or run by us. In an unpacked release:
 #   docker build --file deploy/Dockerfile --tag tessera:0.1.0 .
 FROM eclipse-temurin:25-jdk
-COPY tessera /opt/tessera/tessera
+COPY tessera LICENSE NOTICE THIRD-PARTY.md /opt/tessera/
 COPY lib /opt/tessera/lib
 ENV PATH=/opt/tessera:$PATH
 RUN tessera train \

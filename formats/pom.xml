@@ -7,6 +7,8 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tessera-formats</artifactId>
+  <name>Tessera formats</name>
+  <description>Input and output formats, and access to HDFS and S3.</description>
   <properties>
     <aws.version>2.59.7</aws.version>
   </properties>

@@ -7,6 +7,8 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tessera-graph</artifactId>
+  <name>Tessera graph library</name>
+  <description>Edge tables and their loader, for jobs on graphs.</description>
   <properties>
     <sources.phase>package</sources.phase>
   </properties>

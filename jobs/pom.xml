@@ -7,6 +7,8 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tessera-jobs</artifactId>
+  <name>Tessera bundled jobs</name>
+  <description>PageRank, k-means and the other jobs that come with Tessera.</description>
   <dependencies>
     <dependency>
       <groupId>dev.tessera</groupId>

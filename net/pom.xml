@@ -7,6 +7,8 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tessera-net</artifactId>
+  <name>Tessera network</name>
+  <description>TLS connections, credentials and the cluster directory.</description>
   <properties>
     <!-- Applications on Java 17 depend on this module. -->
     <maven.compiler.release>17</maven.compiler.release>

@@ -7,6 +7,8 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tessera-protocol</artifactId>
+  <name>Tessera protocol</name>
+  <description>The messages that nodes and clients exchange, and their encoding.</description>
   <properties>
     <!-- Applications on Java 17 depend on this module. -->
     <maven.compiler.release>17</maven.compiler.release>

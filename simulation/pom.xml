@@ -7,6 +7,8 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tessera-simulation</artifactId>
+  <name>Tessera simulator</name>
+  <description>Runs a whole cluster deterministically in one process, with injected faults.</description>
   <dependencies>
     <dependency>
       <groupId>dev.tessera</groupId>

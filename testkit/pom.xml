@@ -7,6 +7,8 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tessera-testkit</artifactId>
+  <name>Tessera test kit</name>
+  <description>Tests a job on a simulated cluster, with crashes.</description>
   <properties>
     <sources.phase>package</sources.phase>
   </properties>

@@ -5,7 +5,6 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -24,21 +23,9 @@ final class NewCommand implements Action {
       Map.of(
           "pom.xml", "pom.xml",
           "README.md", "README.md",
+          "maven.config", ".mvn/maven.config",
           "Hops.java.txt", "src/main/java/org/example/Hops.java",
           "HopsTest.java.txt", "src/test/java/org/example/HopsTest.java");
-
-  private static final List<String> LIBRARIES =
-      List.of(
-          "tessera-api",
-          "tessera-api-sources",
-          "tessera-graph",
-          "tessera-graph-sources",
-          "tessera-testkit",
-          "tessera-testkit-sources",
-          "tessera-formats",
-          "tessera-core",
-          "tessera-protocol",
-          "slf4j-api");
 
   @Parameters(paramLabel = "DIR", description = "A new or empty directory. It names the project.")
   Path directory;
@@ -49,14 +36,15 @@ final class NewCommand implements Action {
     String name =
         String.valueOf(directory.toAbsolutePath().normalize().getFileName())
             .replaceAll("[^A-Za-z0-9_.-]", "-");
-    Path lib = Files.createDirectories(directory.resolve("lib"));
-    for (String library : LIBRARIES) {
-      Files.copy(installed(library), lib.resolve(library + ".jar"));
-    }
+    ProjectRepository repository =
+        new ProjectRepository(
+            Path.of(System.getProperty("tessera.home"), "lib"),
+            NewCommand.class.getPackage().getImplementationVersion());
+    repository.writeTo(directory.resolve("lib"));
     for (Map.Entry<String, String> entry : FILES_BY_TEMPLATE.entrySet()) {
       Path file = directory.resolve(entry.getValue());
       Files.createDirectories(file.toAbsolutePath().getParent());
-      Files.writeString(file, fill(entry.getKey(), name));
+      Files.writeString(file, fill(entry.getKey(), name, repository.version()));
     }
     Files.writeString(directory.resolve(".gitignore"), "target/\n");
     System.out.printf(
@@ -84,26 +72,11 @@ final class NewCommand implements Action {
         directory + " already holds something; name a new or empty directory");
   }
 
-  private static Path installed(String library) throws IOException {
-    Path lib = Path.of(System.getProperty("tessera.home"), "lib");
-    try (Stream<Path> files = Files.walk(lib, 2)) {
-      return files
-          .filter(file -> !file.startsWith(lib.resolve("optional")))
-          .filter(file -> withoutVersion(file).equals(library + ".jar"))
-          .findFirst()
-          .orElseThrow(() -> new IOException(lib + " lacks " + library + "; install it again"));
-    }
-  }
-
-  private static String withoutVersion(Path jar) {
-    return jar.getFileName().toString().replaceFirst("-\\d+(\\.\\d+)+(-SNAPSHOT)?", "");
-  }
-
-  private static String fill(String template, String name) throws IOException {
+  private static String fill(String template, String name, String version) throws IOException {
     try (InputStream text = NewCommand.class.getResourceAsStream("template/" + template)) {
       return new String(Objects.requireNonNull(text).readAllBytes(), StandardCharsets.UTF_8)
           .replace("@NAME@", name)
-          .replace("@VERSION@", NewCommand.class.getPackage().getImplementationVersion());
+          .replace("@VERSION@", version);
     }
   }
 }

@@ -2,11 +2,13 @@ package tessera.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -20,6 +22,11 @@ class IndependentCheckIT {
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
+
+  @BeforeEach
+  void requirePython() {
+    assumeTrue(Tools.hasPython(10), "needs Python 3.10 or newer");
+  }
 
   @Test
   void doctoredRecordsAreCaught() throws Exception {

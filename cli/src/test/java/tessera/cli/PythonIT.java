@@ -47,7 +47,7 @@ class PythonIT {
 
   @BeforeAll
   static void start() throws Exception {
-    if (Tools.isInstalled("python3")) {
+    if (Tools.hasPython(8)) {
       cluster = new TestCluster(work, 2, 3);
     }
   }
@@ -136,7 +136,7 @@ class PythonIT {
 
   /** Returns what it printed. */
   private static String python(String... arguments) throws IOException, InterruptedException {
-    assumeTrue(cluster != null, "needs python3");
+    assumeTrue(cluster != null, "needs Python 3.8 or newer");
     Path log = Files.createTempFile(work, "python", ".log");
     ProcessBuilder builder =
         new ProcessBuilder(Stream.concat(Stream.of("python3", "-B"), Stream.of(arguments)).toList())

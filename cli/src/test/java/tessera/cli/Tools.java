@@ -26,6 +26,16 @@ final class Tools {
         .anyMatch(folder -> Files.isExecutable(Path.of(folder, program)));
   }
 
+  /** Whether python3 is at least of this minor version. */
+  static boolean hasPython(int minor) {
+    try {
+      String check = "import ssl, sys; sys.exit(sys.version_info < (3, " + minor + "))";
+      return new ProcessBuilder("python3", "-c", check).start().onExit().join().exitValue() == 0;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   static void run(String name, Object... arguments) {
     String[] words = Stream.of(arguments).map(Object::toString).toArray(String[]::new);
     assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, words))

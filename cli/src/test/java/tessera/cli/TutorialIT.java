@@ -2,6 +2,7 @@ package tessera.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -28,6 +29,33 @@ class TutorialIT {
     Results.processesUsing(work).forEach(ProcessHandle::destroyForcibly);
   }
 
+  /** Keeps this build's artifacts out of the user's Maven cache, but takes plugins from there. */
+  private String privateMavenCache() throws IOException {
+    Path cache = Path.of(System.getProperty("localRepository"));
+    String repository =
+        "<id>cache</id><url>"
+            + cache.toUri()
+            + "</url><releases><checksumPolicy>ignore</checksumPolicy></releases>";
+    Path settings = Path.of(System.getProperty("user.home"), ".m2/settings.xml");
+    Path home = Files.createDirectories(work.resolve("home/.m2")).getParent();
+    if (Files.exists(settings)) {
+      // They may be what reaches a repository at all, through a proxy or a mirror.
+      Files.copy(settings, home.resolve(".m2/settings.xml"));
+    } else {
+      Files.writeString(
+          home.resolve(".m2/settings.xml"),
+          """
+          <settings><profiles><profile>
+            <activation><activeByDefault>true</activeByDefault></activation>
+            <repositories><repository>%1$s</repository></repositories>
+            <pluginRepositories><pluginRepository>%1$s</pluginRepository></pluginRepositories>
+          </profile></profiles></settings>
+          """
+              .formatted(repository));
+    }
+    return "-Duser.home=" + home + " -Dmaven.repo.local=" + home.resolve("cache");
+  }
+
   @Test
   void itsCommandsWorkAndItsCodeIsTheProjects() throws Exception {
     Markdown tutorial = Markdown.at("docs/tutorial.md");
@@ -41,12 +69,14 @@ class TutorialIT {
             .redirectOutput(log.toFile());
     shell.environment().put("TESSERA_HEAP", "384m");
     shell.environment().put("TMPDIR", work.toString());
+    shell.environment().merge("MAVEN_OPTS", privateMavenCache(), (old, added) -> old + " " + added);
     assertThat(shell.start().waitFor()).as(() -> Command.read(log)).isZero();
 
     Path project = work.resolve("hops");
     assertThat(project.resolve("target/surefire-reports/org.example.HopsTest.txt"))
         .content()
         .contains("Tests run: 1, Failures: 0");
+    assertThat(project.resolve("pom.xml")).content().doesNotContain("systemPath");
     assertThat(Results.lines(project.resolve("out")))
         .hasSizeGreaterThan(1000)
         .contains("0 0")

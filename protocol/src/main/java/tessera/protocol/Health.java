@@ -11,8 +11,7 @@ package tessera.protocol;
  * @param roundTripNanos the best of a few probes to other workers, or 0 if none was sent
  * @param linkBytes sent and received by the job
  * @param networkBytes sent and received by the machine, or 0 where that is not measured
- * @param throughput the {@linkplain tessera.core.step.Step#workDone measured work} of the whole
- *     epoch so far
+ * @param throughput the measured work of the whole epoch so far
  */
 public record Health(
     long sample,

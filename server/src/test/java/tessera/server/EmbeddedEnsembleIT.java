@@ -204,7 +204,7 @@ class EmbeddedEnsembleIT {
 
   @Test
   void singleControllerSurvivesAFullDiskAndBoundsItsDiskUse() throws IOException {
-    assumeTrue(Files.isExecutable(Path.of("/usr/bin/prlimit")));
+    assumeTrue(Files.isExecutable(Path.of("/usr/bin/prlimit")), "needs prlimit, from util-linux");
     try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 1)) {
       Member lone = ensemble.leader();
       lone.write("before", 10);

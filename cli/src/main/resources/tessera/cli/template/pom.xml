@@ -8,31 +8,42 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
-    <!-- Tessera is in no public repository, so its jars are kept with the project. -->
-    <tessera.lib>${project.basedir}/lib</tessera.lib>
+    <tessera.version>@VERSION@</tessera.version>
   </properties>
+
+  <!-- Tessera is in no public repository yet, so its artifacts are kept with the project. -->
+  <repositories>
+    <repository>
+      <id>tessera</id>
+      <url>${project.baseUri}lib</url>
+    </repository>
+  </repositories>
 
   <dependencies>
     <dependency>
       <groupId>dev.tessera</groupId>
       <artifactId>tessera-api</artifactId>
-      <version>@VERSION@</version>
-      <scope>system</scope>
-      <systemPath>${tessera.lib}/tessera-api.jar</systemPath>
+      <version>${tessera.version}</version>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>dev.tessera</groupId>
       <artifactId>tessera-graph</artifactId>
-      <version>@VERSION@</version>
-      <scope>system</scope>
-      <systemPath>${tessera.lib}/tessera-graph.jar</systemPath>
+      <version>${tessera.version}</version>
+      <scope>provided</scope>
+      <!-- So that a job cannot compile against the engine by accident. The test kit brings it. -->
+      <exclusions>
+        <exclusion>
+          <groupId>dev.tessera</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>dev.tessera</groupId>
       <artifactId>tessera-testkit</artifactId>
-      <version>@VERSION@</version>
-      <scope>system</scope>
-      <systemPath>${tessera.lib}/tessera-testkit.jar</systemPath>
+      <version>${tessera.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.junit.jupiter</groupId>
@@ -73,13 +84,6 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED -Dslf4j.internal.verbosity=ERROR</argLine>
-          <!-- The core that the test kit runs. A job cannot compile against it by accident. -->
-          <additionalClasspathElements>
-            <element>${tessera.lib}/tessera-formats.jar</element>
-            <element>${tessera.lib}/tessera-core.jar</element>
-            <element>${tessera.lib}/tessera-protocol.jar</element>
-            <element>${tessera.lib}/slf4j-api.jar</element>
-          </additionalClasspathElements>
         </configuration>
       </plugin>
       <plugin>

@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>Protocol state belongs to the <em>event loop</em>, which runs one action at a time and never
  * blocks. Whatever computes or blocks runs as a <em>task</em>. A task waits for other tasks and for
- * the event loop only through {@link #await}, and holds no lock while it waits or uses a {@link
- * tessera.core.spi.FileStore}, so that a simulator can run all of a cluster's tasks on one thread.
+ * the event loop only through {@link #await}, and holds no lock while it waits or uses a {@code
+ * FileStore}, so that a simulator can run all of a cluster's tasks on one thread.
  */
 public interface Scheduler {
   /** Monotonic time from an arbitrary origin. Callable from anywhere. */
