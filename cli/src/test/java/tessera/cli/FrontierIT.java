@@ -9,6 +9,7 @@ import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
 import crawlercommons.urlfrontier.Urlfrontier.DiscoveredURLItem;
 import crawlercommons.urlfrontier.Urlfrontier.GetParams;
 import crawlercommons.urlfrontier.Urlfrontier.KnownURLItem;
+import crawlercommons.urlfrontier.Urlfrontier.ListUrlParams;
 import crawlercommons.urlfrontier.Urlfrontier.QueueDelayParams;
 import crawlercommons.urlfrontier.Urlfrontier.QueueWithinCrawlParams;
 import crawlercommons.urlfrontier.Urlfrontier.Stats;
@@ -73,6 +74,14 @@ class FrontierIT {
       cluster.up();
 
       assertThat(stats(channel).getSize()).isEqualTo(2500);
+      cluster.start("backup", "frontier", "--to", "saved").succeeds();
+      cluster.start("cancel", "frontier").succeeds();
+      cluster.start("restore", "frontier", "--from", "saved").succeeds();
+      assertThat(stats(channel).getInProcess()).isEqualTo(500);
+      ListUrlParams everything = ListUrlParams.newBuilder().setSize(Integer.MAX_VALUE).build();
+      assertThat(URLFrontierGrpc.newBlockingStub(channel).listURLs(everything))
+          .toIterable()
+          .hasSize(3000);
       List<String> all = new ArrayList<>(lease(channel, 0));
       all.addAll(completed);
       all.addAll(held);

@@ -2,6 +2,7 @@ package tessera.frontier;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import tessera.api.Partition;
 import tessera.frontier.FrontierTables.Settings;
@@ -81,6 +82,7 @@ final class FrontierPartition {
           queues.canAdd(put.items().stream().map(item -> item.url().queue()).toList());
       case Command.Once(_, Change.Delay delay) -> queues.canAdd(List.of(delay.queue()));
       case Command.Once(_, Change.Block block) -> queues.canAdd(List.of(block.queue()));
+      case Command.Once(_, Change.Limit limit) -> queues.canAdd(List.of(limit.queue()));
       default -> true;
     };
   }
@@ -102,6 +104,9 @@ final class FrontierPartition {
       case Command.Total total -> QueueQueries.total(queues, total);
       case Command.ListQueues list -> ifRoom(() -> QueueQueries.list(queues, list));
       case Command.Search search -> QueueQueries.search(round, queues, search);
+      case Command.ListUrls list -> ifRoom(() -> QueueQueries.listUrls(round, queues, list));
+      case Command.Find find -> ifRoom(() -> QueueQueries.find(round, queues, find));
+      case Command.ListCrawls list -> ifRoom(() -> QueueQueries.crawls(queues, list, shareBytes));
       case Command.IsActive _ -> new Answer.Activity(settings.active());
     };
   }
@@ -162,18 +167,41 @@ final class FrontierPartition {
       }
       case Change.Activate(boolean active) ->
           set(round, new Settings(active, settings.delaySeconds()));
+      case Change.Limit(QueueName name, long urls) -> {
+        Queue queue = queues.findOrAdd(round, name);
+        setLimit(round, queue, urls);
+        changed(queue);
+      }
       case Change.Delete(QueueName name) -> {
-        return queues.find(name).map(queue -> delete(round, queue)).orElse(0);
+        return delete(round, queues.find(name).stream().toList());
+      }
+      case Change.DeleteCrawl(String crawl) -> {
+        return delete(round, queues.select(crawl, Optional.empty()).toList());
       }
     }
     return 0;
   }
 
-  private int delete(RoundWrites round, Queue queue) {
-    leases.endAll(round, queue);
-    queues.delete(queue);
-    queueScheduler.file(queue);
-    return queue.open();
+  private static void setLimit(RoundWrites round, Queue queue, long urls) {
+    if (urls > 0) {
+      round.limits().replace(queue.key(0), urls);
+    } else if (queue.limit > 0) {
+      round.limits().remove(queue.key(0));
+    }
+    queue.limit = Math.max(0, urls);
+  }
+
+  /** Returns how many of their URLs were still to be fetched. */
+  private long delete(RoundWrites round, List<Queue> deleted) {
+    for (Queue queue : deleted) {
+      setLimit(round, queue, 0);
+      queues.delete(queue);
+      queueScheduler.file(queue);
+    }
+    if (deleted.stream().anyMatch(queue -> queue.leased > 0)) {
+      leases.endDeleted(round);
+    }
+    return deleted.stream().mapToLong(Queue::open).sum();
   }
 
   private void set(RoundWrites round, Settings newSettings) {

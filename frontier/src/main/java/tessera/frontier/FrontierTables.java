@@ -17,6 +17,7 @@ import tessera.api.Tables;
  * @param queues by 0
  * @param settings by 0
  * @param receipts by a count that wraps round
+ * @param limits by 0: the limit of each queue that has one
  */
 record FrontierTables(
     ObjectTable<Long, StoredUrl> urls,
@@ -25,7 +26,8 @@ record FrontierTables(
     ObjectTable<Long, Leases.Saved> leases,
     ObjectTable<Long, Queue.Saved> queues,
     ObjectTable<Long, Settings> settings,
-    ObjectTable<Long, DeduplicationLog.Saved> receipts) {
+    ObjectTable<Long, DeduplicationLog.Saved> receipts,
+    ObjectTable<Long, Long> limits) {
 
   /** What holds for every queue. Each partition has a copy. */
   record Settings(boolean active, long delaySeconds) {
@@ -40,7 +42,8 @@ record FrontierTables(
         table(tables, "leases", Codec.ofRecord(Leases.Saved.class)),
         table(tables, "queues", Codec.ofRecord(Queue.Saved.class)),
         table(tables, "settings", Codec.ofRecord(Settings.class)),
-        table(tables, "receipts", Codec.ofRecord(DeduplicationLog.Saved.class)));
+        table(tables, "receipts", Codec.ofRecord(DeduplicationLog.Saved.class)),
+        table(tables, "limits", Codec.LONG));
   }
 
   static long key(int upper, int lower) {

@@ -98,13 +98,13 @@ final class LeaseBatch {
   }
 
   private boolean canGive(Queue queue) {
-    return queueScheduler.file(queue) && queue.leased < wanted.perQueue();
+    return queueScheduler.file(queue) && queue.leased < wanted.perQueue() && !queue.isAtLimit();
   }
 
   /** Returns how many URLs it leased. */
   private int takeFrom(Queue queue) {
     int taken = 0;
-    for (; taken < wanted.perQueue(); taken++) {
+    for (; taken < wanted.perQueue() && !queue.isAtLimit(); taken++) {
       Optional<Queue.Next> next = queue.next(round, asked.today(), order);
       if (next.isEmpty() || !include(next.get().url())) {
         break;

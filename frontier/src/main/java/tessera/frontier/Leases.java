@@ -90,11 +90,10 @@ final class Leases {
     return true;
   }
 
-  void endAll(RoundWrites round, Queue queue) {
-    if (queue.leased > 0) {
-      for (Held held : byEnd.stream().filter(held -> held.queue == queue).toList()) {
-        end(round, queue, held.slot);
-      }
+  /** Ends the leases of the queues that have been deleted. */
+  void endDeleted(RoundWrites round) {
+    for (Held held : byEnd.stream().filter(held -> held.queue.deleted).toList()) {
+      end(round, held.queue, held.slot);
     }
   }
 

@@ -50,6 +50,11 @@ final class Queue {
   long delaySeconds;
   long blockedUntil;
 
+  /**
+   * The most URLs that may be finished or leased; 0 for any number. Saved in a table of its own.
+   */
+  long limit;
+
   /** Until then it owes its host no politeness delay, not even after a recovery. */
   boolean everLeased;
 
@@ -117,20 +122,33 @@ final class Queue {
 
   /** The first date on which it may have a URL to give; {@link Long#MAX_VALUE} for none. */
   long firstDate() {
-    return deleted ? Long.MAX_VALUE : Math.max(blockedUntil, fresh > 0 ? 0 : scheduled.earliest());
+    boolean closed = deleted || (limit > 0 && finished >= limit);
+    return closed ? Long.MAX_VALUE : Math.max(blockedUntil, fresh > 0 ? 0 : scheduled.earliest());
+  }
+
+  /** Whether it is at its limit, or would be if all its leased URLs were finished. */
+  boolean isAtLimit() {
+    return limit > 0 && (long) finished + leased >= limit;
+  }
+
+  Optional<StoredUrl> find(RoundWrites round, Url url) {
+    StoredUrl wanted = StoredUrl.discovered(url);
+    for (int slot = firstSlot(url); ; slot++) {
+      Optional<StoredUrl> there = round.urls().get(key(slot));
+      if (there.isEmpty() || there.get().sameUrl(wanted)) {
+        return there;
+      }
+    }
   }
 
   StoredUrl stored(RoundWrites round, int slot) {
     return round.urls().get(key(slot)).orElseThrow();
   }
 
-  /**
-   * Finds a URL's slot, and first stores it as fresh if it is new. URLs whose hashes collide take
-   * consecutive slots, which is sound because a queue's URLs are only ever removed all together.
-   */
+  /** Finds a URL's slot, and first stores it as fresh if it is new. */
   int discover(RoundWrites round, Url url) {
     StoredUrl wanted = StoredUrl.discovered(url);
-    for (int slot = (int) QueueName.hash(number, url.text()); ; slot++) {
+    for (int slot = firstSlot(url); ; slot++) {
       Optional<StoredUrl> there = round.urls().get(key(slot));
       if (there.isEmpty()) {
         round.urls().add(key(slot), wanted);
@@ -142,6 +160,14 @@ final class Queue {
         return slot;
       }
     }
+  }
+
+  /**
+   * URLs whose hashes collide take consecutive slots from here. That is sound because a queue's
+   * URLs are only ever removed all together.
+   */
+  private int firstSlot(Url url) {
+    return (int) QueueName.hash(number, url.text());
   }
 
   /** Moves a URL to waiting or finished. Its lease, if it had one, has just been ended. */

@@ -44,6 +44,7 @@ final class Queues {
         unswept.add(queue);
       }
     }
+    round.limits().forEachSaved((key, limit) -> owning(key).limit = limit);
     round.dates().forEachSaved((key, date) -> owning(key).scheduled.index(key.intValue(), date));
   }
 

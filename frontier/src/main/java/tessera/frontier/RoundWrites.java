@@ -15,7 +15,8 @@ record RoundWrites(
     WriteOverlay<Leases.Saved> leases,
     WriteOverlay<Queue.Saved> queues,
     WriteOverlay<FrontierTables.Settings> settings,
-    WriteOverlay<DeduplicationLog.Saved> receipts) {
+    WriteOverlay<DeduplicationLog.Saved> receipts,
+    WriteOverlay<Long> limits) {
 
   static RoundWrites of(FrontierTables tables, Partition partition) {
     return new RoundWrites(
@@ -26,10 +27,12 @@ record RoundWrites(
         new WriteOverlay<>(partition.of(tables.leases())),
         new WriteOverlay<>(partition.of(tables.queues())),
         new WriteOverlay<>(partition.of(tables.settings())),
-        new WriteOverlay<>(partition.of(tables.receipts())));
+        new WriteOverlay<>(partition.of(tables.receipts())),
+        new WriteOverlay<>(partition.of(tables.limits())));
   }
 
   void flush() {
-    List.of(urls, pages, dates, leases, queues, settings, receipts).forEach(WriteOverlay::flush);
+    List.of(urls, pages, dates, leases, queues, settings, receipts, limits)
+        .forEach(WriteOverlay::flush);
   }
 }

@@ -1,6 +1,7 @@
 package tessera.frontier;
 
 import java.util.List;
+import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Command.Completion;
 import tessera.frontier.protocol.QueueName;
 import tessera.frontier.protocol.Url;
@@ -32,6 +33,10 @@ record StoredUrl(int scheme, String rest, byte[] metadata, long date, Completion
   Url in(QueueName queue) {
     return new Url(
         queue, scheme == WHOLE ? rest : SCHEMES.get(scheme) + queue.key() + rest, metadata);
+  }
+
+  Answer.Listed listedIn(QueueName queue) {
+    return new Answer.Listed(in(queue), neverCompleted() ? Answer.Listed.NEVER_FETCHED : date);
   }
 
   boolean sameUrl(StoredUrl other) {

@@ -9,16 +9,23 @@ import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
 import crawlercommons.urlfrontier.Urlfrontier.Active;
 import crawlercommons.urlfrontier.Urlfrontier.BlockQueueParams;
 import crawlercommons.urlfrontier.Urlfrontier.CountUrlParams;
+import crawlercommons.urlfrontier.Urlfrontier.CrawlLimitParams;
+import crawlercommons.urlfrontier.Urlfrontier.DeleteCrawlMessage;
+import crawlercommons.urlfrontier.Urlfrontier.DiscoveredURLItem;
 import crawlercommons.urlfrontier.Urlfrontier.Empty;
 import crawlercommons.urlfrontier.Urlfrontier.GetParams;
+import crawlercommons.urlfrontier.Urlfrontier.ListUrlParams;
 import crawlercommons.urlfrontier.Urlfrontier.Local;
+import crawlercommons.urlfrontier.Urlfrontier.LogLevelParams;
 import crawlercommons.urlfrontier.Urlfrontier.Pagination;
 import crawlercommons.urlfrontier.Urlfrontier.QueueDelayParams;
 import crawlercommons.urlfrontier.Urlfrontier.QueueList;
 import crawlercommons.urlfrontier.Urlfrontier.QueueWithinCrawlParams;
 import crawlercommons.urlfrontier.Urlfrontier.Stats;
+import crawlercommons.urlfrontier.Urlfrontier.StringList;
 import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
+import crawlercommons.urlfrontier.Urlfrontier.URLStatusRequest;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -28,14 +35,16 @@ import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Change;
 import tessera.frontier.protocol.Command;
 import tessera.frontier.protocol.QueueName;
 
 /**
- * The calls of the URLFrontier API; those not here answer UNIMPLEMENTED. Every gateway speaks for
- * the whole frontier, so the API's {@code local} flags change nothing.
+ * The calls of the URLFrontier API. Every gateway speaks for the whole frontier, so the API's
+ * {@code local} flags change nothing.
  */
 final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
   private static final int USUAL_TERM_SECONDS = 30;
@@ -44,6 +53,12 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
 
   /** A question is copied for each partition, and needs its room before their number is known. */
   private static final long ASSUMED_PARTITIONS = 4096;
+
+  /** So many of the longest ids fit in the 4 MiB that a gRPC client takes by default. */
+  private static final int MAX_LISTED_CRAWLS = 5_000;
+
+  /** Held here because the JDK holds loggers weakly, and would forget the level. */
+  private static final Logger FRONTIER_LOG = Logger.getLogger("tessera.frontier");
 
   private final SecureRandom tokens = new SecureRandom();
   private final AtomicLong unacknowledgedBytes = new AtomicLong();
@@ -143,6 +158,116 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
   }
 
   @Override
+  public void listURLs(ListUrlParams asked, StreamObserver<URLItem> out) {
+    Command.Search search;
+    try {
+      search =
+          new Command.Search(
+              crawl(asked.getCrawlID()),
+              optionalKey(asked.getKey()),
+              bounded("filter", asked.getFilter()),
+              asked.getIgnoreCase(),
+              0);
+    } catch (StatusRuntimeException e) {
+      out.onError(e);
+      return;
+    }
+    // Tools ask for everything with the greatest number that they have, and a crawl may be larger.
+    int size = unsigned(asked.getSize(), USUAL_PAGE);
+    new UrlListing(
+            partitions,
+            search,
+            Integer.toUnsignedLong(asked.getStart()),
+            size == Integer.MAX_VALUE ? Long.MAX_VALUE : size,
+            (ServerCallStreamObserver<URLItem>) out)
+        .start();
+  }
+
+  @Override
+  public void getURLStatus(URLStatusRequest asked, StreamObserver<URLItem> out) {
+    URLInfo.Builder info =
+        URLInfo.newBuilder()
+            .setUrl(asked.getUrl())
+            .setKey(asked.getKey())
+            .setCrawlID(asked.getCrawlID());
+    URLItem item =
+        URLItem.newBuilder().setDiscovered(DiscoveredURLItem.newBuilder().setInfo(info)).build();
+    answer(
+        asked,
+        out,
+        () ->
+            Items.parse(item)
+                .map(Command.Item::url)
+                .map(
+                    url ->
+                        partitions.ask(
+                            partitions.of(url.queue()), new Command.Find(url), Answer.Page.class))
+                .flatMap(page -> page.urls().stream().findFirst())
+                .map(Items::known)
+                .orElseThrow(
+                    () ->
+                        Status.NOT_FOUND
+                            .withDescription("the URL is not in that crawl and queue")
+                            .asRuntimeException()));
+  }
+
+  @Override
+  public void listCrawls(Local asked, StreamObserver<StringList> out) {
+    answer(
+        asked,
+        out,
+        () ->
+            StringList.newBuilder().addAllValues(scatterGather.crawls(MAX_LISTED_CRAWLS)).build());
+  }
+
+  /**
+   * A client that is given several nodes asks each for its share, and would get all URLs from each.
+   */
+  @Override
+  public void listNodes(Empty asked, StreamObserver<StringList> out) {
+    out.onNext(StringList.newBuilder().addValues(OpenCall.current().authority()).build());
+    out.onCompleted();
+  }
+
+  @Override
+  public void deleteCrawl(DeleteCrawlMessage asked, StreamObserver<Urlfrontier.Long> out) {
+    answer(asked, out, () -> number(changeAll(new Change.DeleteCrawl(crawl(asked.getValue())))));
+  }
+
+  @Override
+  public void setCrawlLimit(CrawlLimitParams asked, StreamObserver<Empty> out) {
+    confirm(
+        asked,
+        out,
+        () -> {
+          QueueName queue = queue(asked.getCrawlID(), asked.getKey());
+          change(queue, new Change.Limit(queue, Integer.toUnsignedLong(asked.getLimit())));
+        });
+  }
+
+  /** Only for the frontier's own log, in this process: a crawler must not reach any other. */
+  @Override
+  public void setLogLevel(LogLevelParams asked, StreamObserver<Empty> out) {
+    confirm(
+        asked,
+        out,
+        () -> {
+          if (!asked.getPackage().matches("|tessera(\\.frontier)?|crawlercommons(\\..*)?")) {
+            throw Status.INVALID_ARGUMENT
+                .withDescription("only the level of the package tessera.frontier can be set")
+                .asRuntimeException();
+          }
+          FRONTIER_LOG.setLevel(
+              switch (asked.getLevel()) {
+                case TRACE, DEBUG -> Level.FINE;
+                case INFO, UNRECOGNIZED -> Level.INFO;
+                case WARN -> Level.WARNING;
+                case ERROR -> Level.SEVERE;
+              });
+        });
+  }
+
+  @Override
   public void deleteQueue(QueueWithinCrawlParams asked, StreamObserver<Urlfrontier.Long> out) {
     answer(
         asked,
@@ -201,8 +326,11 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
     return partitions.ask(partitions.of(queue), once, Answer.Done.class).count();
   }
 
-  private void changeAll(Change change) {
-    partitions.askAll(new Command.Once(tokens.nextLong(), change), Answer.Done.class);
+  private long changeAll(Change change) {
+    Command once = new Command.Once(tokens.nextLong(), change);
+    return partitions.askAll(once, Answer.Done.class).values().stream()
+        .mapToLong(Answer.Done::count)
+        .sum();
   }
 
   private static QueueName queue(String crawl, String key) {

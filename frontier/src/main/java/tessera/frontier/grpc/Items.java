@@ -2,6 +2,7 @@ package tessera.frontier.grpc;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import crawlercommons.urlfrontier.CrawlID;
+import crawlercommons.urlfrontier.Urlfrontier.KnownURLItem;
 import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
 import java.io.UncheckedIOException;
@@ -10,6 +11,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import tessera.api.Partitioner;
+import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Command.Completion;
 import tessera.frontier.protocol.Command.Item;
 import tessera.frontier.protocol.QueueName;
@@ -68,6 +70,16 @@ final class Items {
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** In the form that {@code PutURLs} takes, so that a listing can be loaded into any frontier. */
+  static URLItem known(Answer.Listed listed) {
+    return URLItem.newBuilder()
+        .setKnown(
+            KnownURLItem.newBuilder()
+                .setInfo(info(listed.url()))
+                .setRefetchableFromDate(listed.date()))
+        .build();
   }
 
   private static URLInfo info(URLItem item) {

@@ -8,7 +8,10 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One gRPC call, from its headers until its last answer is on the socket or it is cancelled. It
@@ -16,6 +19,7 @@ import java.util.concurrent.Semaphore;
  * requests to the cluster wait their turn.
  */
 final class OpenCall {
+  private static final Logger LOG = LoggerFactory.getLogger(OpenCall.class);
   private static final Context.Key<OpenCall> CURRENT = Context.key("call");
 
   /** Headers, gRPC's own state, and the stack of a waiting thread. */
@@ -31,13 +35,15 @@ final class OpenCall {
 
   private final CrawlerConnection connection;
   private final Semaphore clusterBytes;
+  private final String authority;
   private final Context context = Context.current();
   private long heldBytes;
   private long queuedBytes;
   private boolean ended;
 
-  private OpenCall(CrawlerConnection connection, Semaphore clusterBytes) {
+  private OpenCall(CrawlerConnection connection, Semaphore clusterBytes, String authority) {
     this.connection = connection;
+    this.authority = authority;
     this.clusterBytes = clusterBytes;
     hold(CALL_BYTES);
   }
@@ -66,7 +72,9 @@ final class OpenCall {
       ServerCall<Q, A> call,
       Metadata headers,
       ServerCallHandler<Q, A> handler) {
-    OpenCall open = new OpenCall(connection, clusterBytes);
+    LOG.debug("{} calls {}", connection.client(), call.getMethodDescriptor().getBareMethodName());
+    OpenCall open =
+        new OpenCall(connection, clusterBytes, Objects.requireNonNullElse(call.getAuthority(), ""));
     Context.current().addListener(_ -> open.end(), Runnable::run);
     ServerCall<Q, A> counted =
         new SimpleForwardingServerCall<>(call) {
@@ -94,6 +102,11 @@ final class OpenCall {
         super.onReady();
       }
     };
+  }
+
+  /** The host and port by which the client knows this frontier. */
+  String authority() {
+    return authority;
   }
 
   /** Counts more bytes, or fewer if the number is negative. */

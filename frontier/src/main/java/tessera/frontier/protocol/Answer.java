@@ -56,4 +56,24 @@ public sealed interface Answer {
 
   /** The command was not run, because it could not be decoded. */
   record Unreadable() implements Answer {}
+
+  /**
+   * A URL and when it is next to be fetched.
+   *
+   * @param date that of its last completion, or {@link #NEVER_FETCHED}
+   */
+  record Listed(Url url, long date) {
+    /** A date that is long past, and yet not the 0 which means "never again". */
+    public static final long NEVER_FETCHED = 1;
+
+    /** About what it takes in memory, which is no less than in a message. */
+    public long roughBytes() {
+      int characters =
+          url.text().length() + url.queue().key().length() + url.queue().crawl().length();
+      return 64 + 3L * characters + url.metadata().length;
+    }
+  }
+
+  /** URLs, how many were passed over before them, and where to go on from unless it is finished. */
+  record Page(List<Listed> urls, long skipped, boolean finished, long next) implements Answer {}
 }

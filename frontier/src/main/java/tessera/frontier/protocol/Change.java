@@ -16,4 +16,10 @@ public sealed interface Change {
 
   /** Stops or restarts all leasing. */
   record Activate(boolean active) implements Change {}
+
+  /** Stops leases from a queue once it has so many finished URLs; 0 for no limit. */
+  record Limit(QueueName queue, long urls) implements Change {}
+
+  /** Forgets every queue of a crawl. The answer counts as that of {@link Delete} does. */
+  record DeleteCrawl(String crawl) implements Change {}
 }

@@ -72,8 +72,32 @@ public sealed interface Command {
    * @param from 0, or where the last answer stopped
    */
   record Search(String crawl, Optional<String> key, String text, boolean ignoreCase, long from)
-      implements Command {}
+      implements Command {
+    public Search from(long position) {
+      return new Search(crawl, key, text, ignoreCase, position);
+    }
+  }
 
   /** Answered by {@link Answer.Activity}. */
   record IsActive() implements Command {}
+
+  /**
+   * Lists the URLs that a search finds, a bounded page at a time. Answered by {@link Answer.Page}.
+   *
+   * @param skip how many to pass over first
+   * @param take the most to list
+   */
+  record ListUrls(Search search, long skip, long take) implements Command {
+    /** A page ends with the URL that takes it past this size. */
+    public static final int PAGE_BYTES = 1 << 20;
+  }
+
+  /** Looks up one URL. Answered by {@link Answer.Page}, which is empty if the URL is unknown. */
+  record Find(Url url) implements Command {}
+
+  /**
+   * Names the crawls that come after one in the alphabet. Answered by {@link Answer.Keys}, with at
+   * least one if there is any.
+   */
+  record ListCrawls(Optional<String> after) implements Command {}
 }

@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.frontier.grpc.Stubs.discovered;
 import static tessera.frontier.grpc.Stubs.known;
 
+import crawlercommons.urlfrontier.URLFrontierGrpc;
 import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
 import crawlercommons.urlfrontier.Urlfrontier.Active;
 import crawlercommons.urlfrontier.Urlfrontier.BlockQueueParams;
 import crawlercommons.urlfrontier.Urlfrontier.CountUrlParams;
+import crawlercommons.urlfrontier.Urlfrontier.CrawlLimitParams;
+import crawlercommons.urlfrontier.Urlfrontier.DeleteCrawlMessage;
 import crawlercommons.urlfrontier.Urlfrontier.Empty;
 import crawlercommons.urlfrontier.Urlfrontier.GetParams;
+import crawlercommons.urlfrontier.Urlfrontier.ListUrlParams;
 import crawlercommons.urlfrontier.Urlfrontier.Local;
+import crawlercommons.urlfrontier.Urlfrontier.LogLevelParams;
 import crawlercommons.urlfrontier.Urlfrontier.Pagination;
 import crawlercommons.urlfrontier.Urlfrontier.QueueDelayParams;
 import crawlercommons.urlfrontier.Urlfrontier.QueueWithinCrawlParams;
@@ -19,11 +24,16 @@ import crawlercommons.urlfrontier.Urlfrontier.Stats;
 import crawlercommons.urlfrontier.Urlfrontier.StringList;
 import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
+import crawlercommons.urlfrontier.Urlfrontier.URLStatusRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -186,9 +196,117 @@ class FrontierServiceTest {
   }
 
   @Test
-  void otherCallsAreUnimplemented() {
-    assertThatThrownBy(() -> stubs.api.listNodes(Empty.getDefaultInstance()))
-        .hasMessageStartingWith("UNIMPLEMENTED");
+  void everyCallOfTheApiIsServed() {
+    assertThat(FrontierService.class.getDeclaredMethods())
+        .extracting(method -> method.getName().toLowerCase(Locale.ROOT))
+        .containsAll(
+            URLFrontierGrpc.getServiceDescriptor().getMethods().stream()
+                .map(method -> method.getBareMethodName().toLowerCase(Locale.ROOT))
+                .toList());
+    assertThat(stubs.api.listNodes(Empty.getDefaultInstance()).getValuesList())
+        .containsExactly(stubs.address);
+    LogLevelParams.Builder level = LogLevelParams.newBuilder().setLevel(LogLevelParams.Level.INFO);
+    stubs.api.setLogLevel(level.setPackage("crawlercommons.urlfrontier").build());
+    assertThatThrownBy(() -> stubs.api.setLogLevel(level.setPackage("io.grpc").build()))
+        .hasMessageStartingWith("INVALID_ARGUMENT");
+  }
+
+  @Test
+  void listingCanBeLoadedIntoAnotherFrontier() throws Exception {
+    putHosts(2, 5000);
+    URLInfo labelled =
+        URLInfo.newBuilder()
+            .setUrl("http://a/")
+            .setKey("own key")
+            .putMetadata("depth", StringList.newBuilder().addValues("2").build())
+            .build();
+    stubs.put(
+        known("http://host0/0", 0),
+        known("http://host1/0", 4_000_000_000L),
+        Stubs.discovered(labelled));
+    ListUrlParams all = ListUrlParams.newBuilder().setSize(Integer.MAX_VALUE).build();
+    List<URLItem> listed = list(stubs, all);
+
+    assertThat(listed).hasSize(10_001);
+    assertThat(list(stubs, all.toBuilder().setStart(9_000).setSize(0).build()))
+        .isEqualTo(listed.subList(9_000, 9_100));
+    assertThat(
+            list(
+                stubs, all.toBuilder().setFilter("T1/29").setIgnoreCase(true).setStart(11).build()))
+        .hasSize(100);
+    assertThat(list(stubs, all.toBuilder().setKey("own key").build()))
+        .singleElement()
+        .matches(
+            item -> item.getKnown().getInfo().getMetadataMap().equals(labelled.getMetadataMap()));
+    try (Stubs other = new Stubs(new FakeFrontier(3))) {
+      for (int from = 0; from < listed.size(); from += 1000) {
+        other.put(
+            listed.subList(from, Math.min(from + 1000, listed.size())).toArray(URLItem[]::new));
+      }
+      assertThat(Set.copyOf(list(other, all))).isEqualTo(Set.copyOf(listed));
+      assertThat(other.get()).hasSize(10_001 - 2);
+    }
+  }
+
+  @Test
+  void listingThatIsNotReadHoldsAboutOnePage() throws Exception {
+    String padding = "x".repeat(10_000);
+    // In small streams: put() reads acknowledgements last, and each one repeats its long URL.
+    for (int from = 0; from < 3000; from += 20) {
+      stubs.put(
+          IntStream.range(from, from + 20)
+              .mapToObj(i -> Stubs.discovered("http://a/" + i + padding))
+              .toArray(URLItem[]::new));
+    }
+    Iterator<URLItem> listing =
+        stubs.api.listURLs(ListUrlParams.newBuilder().setSize(Integer.MAX_VALUE).build());
+    listing.next();
+
+    // Other calls are served meanwhile, and give the listing time to run ahead if it were able to.
+    for (int call = 0; call < 200; call++) {
+      assertThat(stubs.api.countURLs(CountUrlParams.getDefaultInstance()).getValue())
+          .isEqualTo(3000);
+      assertThat(stubs.server.heldBytes()).isLessThan(8 << 20);
+    }
+    assertThat(listing).toIterable().hasSize(2999);
+  }
+
+  @Test
+  void statusOfAUrlIsItsDateOrNotFound() throws Exception {
+    stubs.put(
+        Stubs.discovered("http://A/new"), known("http://a/done", 0), known("http://a/later", 77));
+    assertThat(Stream.of("http://A/new", "http://a/done", "http://a/later"))
+        .map(url -> status(url).getKnown().getRefetchableFromDate())
+        .containsExactly(1L, 0L, 77L);
+    assertThatThrownBy(() -> status("http://a/other")).hasMessageStartingWith("NOT_FOUND");
+    assertThatThrownBy(() -> status("no URL")).hasMessageStartingWith("NOT_FOUND");
+  }
+
+  @Test
+  void crawlsAreListedLimitedAndDeleted() throws Exception {
+    putHosts(9, 4);
+    stubs.put(
+        Stubs.discovered(URLInfo.newBuilder().setUrl("http://host0/0").setCrawlID("news").build()));
+    stubs.api.setCrawlLimit(CrawlLimitParams.newBuilder().setKey("host0").setLimit(3).build());
+    assertThat(stubs.get(GetParams.newBuilder().setKey("host0"))).hasSize(3);
+    assertThat(stubs.api.listCrawls(Local.getDefaultInstance()).getValuesList())
+        .containsExactly("DEFAULT", "news");
+
+    DeleteCrawlMessage delete = DeleteCrawlMessage.newBuilder().setValue("DEFAULT").build();
+    assertThat(stubs.api.deleteCrawl(delete).getValue()).isEqualTo(36);
+    assertThat(stubs.api.listCrawls(Local.getDefaultInstance()).getValuesList())
+        .containsExactly("news");
+    assertThat(stubs.get()).containsExactly("http://host0/0");
+  }
+
+  private URLItem status(String url) {
+    return stubs.api.getURLStatus(URLStatusRequest.newBuilder().setUrl(url).build());
+  }
+
+  private static List<URLItem> list(Stubs frontier, ListUrlParams wanted) {
+    List<URLItem> items = new ArrayList<>();
+    frontier.api.listURLs(wanted).forEachRemaining(items::add);
+    return items;
   }
 
   private void putHosts(int hosts, int each) throws Exception {

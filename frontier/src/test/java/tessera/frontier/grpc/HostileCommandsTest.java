@@ -90,7 +90,7 @@ class HostileCommandsTest {
     Optional<String> key = sometimes(queue.key());
     Command.Wanted wanted = new Command.Wanted(sometimes(queue.crawl()), key, (int) any(), any());
     Completion completion = new Completion(any(), (int) any(), (int) any());
-    return switch (random.nextInt(12)) {
+    return switch (random.nextInt(17)) {
       case 0, 1, 2 -> new Command.Put(List.of(new Command.Item(url, sometimes(completion))), any());
       case 3, 4, 5 ->
           new Command.Lease(random.nextInt(99), wanted, (int) any(), any(), any(), (int) any());
@@ -99,6 +99,17 @@ class HostileCommandsTest {
       case 8 -> new Command.Once(++tokens, new Change.DefaultDelay(any()));
       case 9 -> new Command.Once(++tokens, new Change.Delete(queue));
       case 10 -> new Command.ListQueues(queue.crawl(), false, any(), (int) any(), any());
+      case 11 -> new Command.Once(++tokens, new Change.Limit(queue, any()));
+      case 12 ->
+          new Command.Once(
+              ++tokens, new Change.DeleteCrawl(random.nextInt(9) == 0 ? queue.crawl() : ""));
+      case 13 ->
+          new Command.ListUrls(
+              new Command.Search(queue.crawl(), key, random.nextBoolean() ? "" : "1", true, any()),
+              any(),
+              any());
+      case 14 -> new Command.Find(url);
+      case 15 -> new Command.ListCrawls(sometimes(queue.crawl()));
       default -> new Command.Search(queue.crawl(), key, "", true, any());
     };
   }

@@ -1,0 +1,112 @@
+package tessera.frontier.grpc;
+
+import crawlercommons.urlfrontier.Urlfrontier.URLItem;
+import io.grpc.Context;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ServerCallStreamObserver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import tessera.frontier.protocol.Answer;
+import tessera.frontier.protocol.Command;
+
+/**
+ * One {@code ListURLs} call. It reads one partition after another, a page at a time, and asks for
+ * the next page only when the client has taken the last. So a listing of any length holds one page,
+ * and adds a few milliseconds to the rounds that it is part of.
+ */
+final class UrlListing {
+  private final Partitions partitions;
+  private final Command.Search search;
+  private final ServerCallStreamObserver<URLItem> out;
+  private final OpenCall call = OpenCall.current();
+  private final Semaphore wakeUps = new Semaphore(0);
+  private long toSkip;
+  private long toSend;
+
+  UrlListing(
+      Partitions partitions,
+      Command.Search search,
+      long start,
+      long size,
+      ServerCallStreamObserver<URLItem> out) {
+    this.partitions = partitions;
+    this.search = search;
+    this.out = out;
+    toSkip = start;
+    toSend = size;
+  }
+
+  /** On a thread of its own: gRPC says that the client is ready only after the handler returns. */
+  void start() {
+    out.setOnReadyHandler(wakeUps::release);
+    out.setOnCancelHandler(wakeUps::release);
+    Thread.startVirtualThread(Context.current().wrap(this::run));
+  }
+
+  private void run() {
+    try {
+      List<Map.Entry<Integer, Answer.Totals>> sizes = new ArrayList<>();
+      call.askCluster(
+          Long.MAX_VALUE,
+          () ->
+              sizes.addAll(
+                  new ScatterGather(partitions)
+                      .totalsOfEach(search.crawl(), search.key())
+                      .entrySet()));
+      for (Map.Entry<Integer, Answer.Totals> partition : sizes) {
+        long urls = partition.getValue().open() + partition.getValue().completed();
+        if (urls == 0 || (search.text().isEmpty() && urls <= toSkip)) {
+          toSkip -= urls;
+        } else {
+          list(partition.getKey());
+        }
+      }
+      out.onCompleted();
+    } catch (StatusRuntimeException e) {
+      out.onError(e);
+    } catch (RuntimeException e) {
+      out.onError(Status.INTERNAL.withCause(e).asRuntimeException());
+    }
+  }
+
+  private void list(int partition) {
+    long position = 0;
+    for (boolean finished = false; !finished && toSend > 0; ) {
+      awaitClient();
+      Answer.Page page = fetch(partition, position);
+      long bytes = page.urls().stream().mapToLong(Answer.Listed::roughBytes).sum();
+      call.hold(bytes);
+      for (Answer.Listed url : page.urls()) {
+        awaitClient();
+        out.onNext(Items.known(url));
+      }
+      call.hold(-bytes);
+      toSkip -= page.skipped();
+      toSend -= page.urls().size();
+      finished = page.finished();
+      position = page.next();
+    }
+  }
+
+  private Answer.Page fetch(int partition, long position) {
+    Command command = new Command.ListUrls(search.from(position), toSkip, toSend);
+    List<Answer.Page> page = new ArrayList<>();
+    call.askCluster(
+        Command.ListUrls.PAGE_BYTES,
+        () -> page.add(partitions.ask(partition, command, Answer.Page.class)));
+    return page.getFirst();
+  }
+
+  private void awaitClient() {
+    while (!out.isReady() && !out.isCancelled()) {
+      wakeUps.acquireUninterruptibly();
+      wakeUps.drainPermits();
+    }
+    if (out.isCancelled()) {
+      throw Status.CANCELLED.asRuntimeException();
+    }
+  }
+}
