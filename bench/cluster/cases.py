@@ -9,7 +9,7 @@ KNOWN_SEED = "9"
 LEDGER_ROUNDS = 60
 LEDGER = [str(LEDGER_ROUNDS), "1000", "500", "100000"]
 # The workloads that read a web graph from files, with the generator's options for each.
-WEB = {"warm": [], "web": [], "zstd": ["--compression", "zstd"], "zstdout": ["--compression", "zstd"],
+WEB = {"warm": [], "web": [], "unsaved": [], "zstd": ["--compression", "zstd"], "zstdout": ["--compression", "zstd"],
        "hashed": ["--ids", "hashed", "--shuffle"]}
 # URL files hold fewer lines, so that they are about as large as the compressed files of numbers.
 URLS = ["--ids", "urls", "--compression", "zstd", "--files", "32"]
@@ -49,11 +49,12 @@ class Case:
         each = (dict.fromkeys(WEB, 67) | {"warm": 4, "kmeans": 1.5}).get(self.workload)
         self.size = words[2] or (f"{int(each * len(machine.workers))}M" if each else "500M")
         self.partitions = ["--partitions", str(int(words[3]) * len(machine.workers))] if words[3] else []
+        self.checkpoint_every = "0" if self.workload == "unsaved" else "5"
         self.deadline = int(words[5] or 200)
         self.table, self.number = table, number
         self.name = "-".join(filter(None, (table, str(number), self.workload, self.fault)))
         self.data = self.workload if self.workload in ("ledger", "empty") else f"{self.workload}-{self.size}"
-        self.data = self.data.replace("zstdout", "zstd")
+        self.data = self.data.replace("zstdout", "zstd").replace("unsaved", "web")
         if machine.seed != KNOWN_SEED and self.workload != "ledger":
             self.data += f"-seed{machine.seed}"
         self.answer = re.sub(f"^({'|'.join(SAME_AS_WEB)})-", "web-", self.data)
@@ -81,7 +82,7 @@ class Case:
             "hubs": ["pagerank", "--input", rmat + "&hubs=3"],
             "kmeans": ["kmeans", "--input", self.input, "--k", "256", "--iterations", "20"],
             "ledger": ["ledger", *map("=".join, zip(("--rounds", "--senders", "--updates", "--keys"), LEDGER))],
-        })[self.workload] + ["--output", self.output, "--checkpoint-every", "5", *self.partitions]
+        })[self.workload] + ["--output", self.output, "--checkpoint-every", self.checkpoint_every, *self.partitions]
 
     def strikes(self):
         """Every machine draws the same victims. Within a table they differ, as far as there are workers."""
