@@ -4,6 +4,10 @@ import java.io.IOException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InaccessibleObjectException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -40,12 +44,21 @@ public abstract class RecordSerializer<O, I> {
   /** How one type is written and read. */
   public record Format<O, I>(Writer<O> writer, Reader<I> reader) {}
 
+  private interface Getter {
+    Object get(Object record) throws Throwable;
+  }
+
+  private interface Factory {
+    Object create(Object[] components) throws Throwable;
+  }
+
   private final Map<Type, Format<O, I>> formats = new ConcurrentHashMap<>();
   private final boolean lazy;
 
   /**
    * If {@code lazy}, each subtype of a sealed interface is inspected only when a value of it is
-   * first met. That shortens start-up, but reports an unsupported field late.
+   * first met, and records are accessed by reflection: method handles are faster, but the JVM
+   * generates classes for each. That shortens start-up, but reports an unsupported field late.
    */
   protected RecordSerializer(boolean lazy) {
     this.lazy = lazy;
@@ -205,33 +218,56 @@ public abstract class RecordSerializer<O, I> {
     Class<?>[] types =
         Arrays.stream(components).map(RecordComponent::getType).toArray(Class[]::new);
     List<Format<O, I>> fields = new ArrayList<>();
-    List<MethodHandle> getters = new ArrayList<>();
+    List<Getter> getters = new ArrayList<>();
     try {
-      MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
       for (RecordComponent component : components) {
         fields.add(formatOf(component.getGenericType(), path));
-        getters.add(
-            lookup.unreflect(component.getAccessor()).asType(MethodType.genericMethodType(1)));
+        getters.add(getterOf(component.getAccessor()));
       }
-      MethodHandle constructor =
-          lookup
-              .unreflectConstructor(type.getDeclaredConstructor(types))
-              .asType(MethodType.genericMethodType(types.length))
-              .asSpreader(Object[].class, types.length);
+      Factory factory = factoryOf(type.getDeclaredConstructor(types));
       return new Format<>(
           (value, out) -> writeFields(fields, getters, value, out),
-          in -> readFields(fields, constructor, in));
-    } catch (ReflectiveOperationException e) {
+          in -> readFields(fields, factory, in));
+    } catch (ReflectiveOperationException | InaccessibleObjectException e) {
       throw new IllegalArgumentException("cannot reach the fields of " + type, e);
     }
   }
 
-  private void writeFields(
-      List<Format<O, I>> fields, List<MethodHandle> getters, Object value, O out)
+  private Getter getterOf(Method accessor) throws IllegalAccessException {
+    accessor.setAccessible(true);
+    if (lazy) {
+      return accessor::invoke;
+    }
+    MethodHandle handle =
+        MethodHandles.lookup().unreflect(accessor).asType(MethodType.genericMethodType(1));
+    return value -> (Object) handle.invokeExact(value);
+  }
+
+  private Factory factoryOf(Constructor<?> constructor) throws IllegalAccessException {
+    constructor.setAccessible(true);
+    if (lazy) {
+      return values -> {
+        try {
+          return constructor.newInstance(values);
+        } catch (InvocationTargetException e) {
+          throw e.getCause();
+        }
+      };
+    }
+    int arity = constructor.getParameterCount();
+    MethodHandle handle =
+        MethodHandles.lookup()
+            .unreflectConstructor(constructor)
+            .asType(MethodType.genericMethodType(arity))
+            .asSpreader(Object[].class, arity);
+    return values -> (Object) handle.invokeExact(values);
+  }
+
+  private void writeFields(List<Format<O, I>> fields, List<Getter> getters, Object value, O out)
       throws IOException {
     try {
       for (int field = 0; field < fields.size(); field++) {
-        fields.get(field).writer.write((Object) getters.get(field).invokeExact(value), out);
+        fields.get(field).writer.write(getters.get(field).get(value), out);
       }
     } catch (IOException | RuntimeException | Error e) {
       throw e;
@@ -240,14 +276,13 @@ public abstract class RecordSerializer<O, I> {
     }
   }
 
-  private Object readFields(List<Format<O, I>> fields, MethodHandle constructor, I in)
-      throws IOException {
+  private Object readFields(List<Format<O, I>> fields, Factory factory, I in) throws IOException {
     Object[] values = new Object[fields.size()];
     for (int field = 0; field < values.length; field++) {
       values[field] = fields.get(field).reader.read(in);
     }
     try {
-      return (Object) constructor.invokeExact(values);
+      return factory.create(values);
     } catch (Error e) {
       throw e;
     } catch (Throwable refused) {
