@@ -52,15 +52,18 @@ public final class Simulation {
   /** In the billion seeds from this one, serving jobs and tables are backed up and restored. */
   public static final long FIRST_BACKUP_SEED = 6_000_000_000L;
 
+  /** In the billion seeds from this one, served tables forget their clients' update ids. */
+  public static final long FIRST_EXPIRING_ID_SEED = 8_000_000_000L;
+
+  private static final long SEEDS_IN_A_RANGE = 1_000_000_000;
+
   /** Longer than any run's faults. */
   private static final long FAULT_PERIOD = 2000 * SECOND;
 
   private final World world;
   private final SeededRandom random;
   private final Cluster cluster;
-  private final boolean textIds;
-  private final boolean publishing;
-  private final boolean backingUp;
+  private final long firstSeedOfRange;
 
   /** Whether the only faults are pauses of the leader or of everyone. */
   private final boolean harmless;
@@ -102,9 +105,7 @@ public final class Simulation {
 
   private Simulation(World world, long seed) {
     this.world = world;
-    textIds = seed / 1_000_000_000 == FIRST_TEXT_ID_SEED / 1_000_000_000;
-    publishing = seed / 1_000_000_000 == FIRST_PUBLISHING_SEED / 1_000_000_000;
-    backingUp = seed / 1_000_000_000 == FIRST_BACKUP_SEED / 1_000_000_000;
+    firstSeedOfRange = seed - seed % SEEDS_IN_A_RANGE;
     random = world.random();
     int kind = random.below(13);
     oneSlowMachine = kind == 12;
@@ -223,7 +224,7 @@ public final class Simulation {
   }
 
   private Workload anyWorkload(String name) {
-    if (backingUp) {
+    if (firstSeedOfRange == FIRST_BACKUP_SEED) {
       Restorable workload =
           random.oneIn(3)
               ? new PublishingWorkload(cluster, name)
@@ -231,10 +232,13 @@ public final class Simulation {
       operators.put(workload, new BackupOperator(cluster, workload));
       return workload;
     }
-    if (publishing) {
+    if (firstSeedOfRange == FIRST_PUBLISHING_SEED) {
       return new PublishingWorkload(cluster, name);
     }
-    if (textIds) {
+    if (firstSeedOfRange == FIRST_EXPIRING_ID_SEED) {
+      return CountersWorkload.withExpiringIds(cluster, name);
+    }
+    if (firstSeedOfRange == FIRST_TEXT_ID_SEED) {
       return ComparedWorkload.withTextIds(cluster, name);
     }
     return switch (random.below(8)) {

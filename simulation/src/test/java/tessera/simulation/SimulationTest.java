@@ -93,6 +93,16 @@ class SimulationTest {
   }
 
   @Test
+  void updatesCountOnceWhileTheirIdsExpireWhateverFails() {
+    long first = Simulation.FIRST_EXPIRING_ID_SEED;
+    Seeds seeds = Seeds.run(first, first + 149, 5);
+
+    assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
+    assertThat(seeds.reached())
+        .containsKeys("event: recovery", "an update's id had expired", "a forged stamp was sent");
+  }
+
+  @Test
   void repairPassesOverAWorkerThatCannotReachTheOnlyCopy() {
     assertThat(Simulation.run(Simulation.FIRST_PUBLISHING_SEED + 848).failure()).isEmpty();
   }

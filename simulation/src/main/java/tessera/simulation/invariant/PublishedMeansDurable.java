@@ -25,6 +25,7 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
   private final Cluster cluster;
   private final Damage damage;
   private final DurableCopies copies;
+  private final RepairCheck repairs;
   private final Map<Long, Manifest> versions = new TreeMap<>();
 
   /** Versions that at some time had a checkpoint file with no intact copy. */
@@ -35,6 +36,7 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
     this.cluster = cluster;
     this.damage = damage;
     copies = new DurableCopies(cluster, damage);
+    repairs = new RepairCheck(cluster, damage, copies);
     world.addObserver(this);
     world.addObserver(copies);
   }
@@ -84,7 +86,7 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
     puts.forEach(
         (key, value) -> {
           if (key.startsWith(MANIFEST)) {
-            check(
+            check(leader,
                 Long.parseLong(key.substring(MANIFEST.length())),
                 Wire.decode(Manifest.class, value));
           }
@@ -100,7 +102,7 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
     return Wire.decode(Contents.class, contents).info;
   }
 
-  private void check(long version, Manifest manifest) {
+  private void check(Machine leader, long version, Manifest manifest) {
     // Each member of the job's epoch wrote one shard.
     int published = Math.min(SavedMeansDurable.COPIES, manifest.chains().size());
     TableInfo info = infoOf(version);
@@ -109,8 +111,14 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
       published = info.copies();
     }
     int due = published;
-    if (versions.put(version, manifest) != null) {
+    Manifest before = versions.put(version, manifest);
+    if (before != null) {
       world.reach("a published table was repaired");
+      repairs
+          .violations(leader, before, manifest, SavedMeansDurable.COPIES,
+              file -> new SavedCheckpointFile(placesOf(manifest, file), file.cellBytes()))
+          .forEach(violation -> broken("version %d: %s", version, violation));
+      // The least for any file, however few workers are left.
       due = published == SavedMeansDurable.COPIES ? 2 : 1;
     }
     for (Manifest.CheckpointFile checkpointFile : manifest.checkpointFiles()) {

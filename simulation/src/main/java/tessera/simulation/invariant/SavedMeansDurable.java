@@ -32,9 +32,8 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   private static final String CHECKPOINT = "checkpoint-";
 
   private final Cluster cluster;
-  private final Damage damage;
   private final DurableCopies copies;
-  private final LeaderContacts contacts;
+  private final RepairCheck repairs;
   private final Map<String, Saved> byJob = new TreeMap<>();
   private final Map<String, Set<Long>> roundsRecorded = new HashMap<>();
   private final Map<String, Long> roundsAnnounced = new HashMap<>();
@@ -55,10 +54,8 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   public SavedMeansDurable(Cluster cluster, Damage damage) {
     super(cluster.world());
     this.cluster = cluster;
-    this.damage = damage;
     copies = new DurableCopies(cluster, damage);
-    contacts = new LeaderContacts(cluster);
-    world.addObserver(contacts);
+    repairs = new RepairCheck(cluster, damage, copies);
     world.addObserver(this);
     world.addObserver(copies);
   }
@@ -135,13 +132,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     JobSpec spec = read(JobMetadata.Submitted.class, "job-" + job).spec();
     int workers = read(JobMetadata.Owners.class, "owners-" + job).members().size();
     List<SavedCheckpointFile> checkpointFiles =
-        manifest.checkpointFiles().stream()
-            .map(
-                checkpointFile ->
-                    new SavedCheckpointFile(
-                        DurableCopies.placesOf(job, spec, checkpointFile),
-                        checkpointFile.cellBytes()))
-            .toList();
+        manifest.checkpointFiles().stream().map(file -> locate(job, spec, file)).toList();
     Saved before = byJob.put(spec.name(), new Saved(job, spec, manifest, checkpointFiles));
     int due = Math.min(COPIES, workers);
     if (before != null && before.manifest.id() == manifest.id()) {
@@ -203,61 +194,20 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     }
   }
 
-  /**
-   * A re-replicated checkpoint file has a copy for each available worker, up to three. Some disks
-   * may refuse writes, so it may have fewer if that is more than the available workers had before.
-   */
-  private void checkRelocatedCopies(Machine leader, Saved before, Manifest after) {
-    for (int i = 0; i < after.chains().size(); i++) {
-      List<Manifest.Segment> old = before.manifest.chains().get(i).segments();
-      List<Manifest.Segment> moved = after.chains().get(i).segments();
-      for (int j = 0; j < moved.size(); j++) {
-        if (!old.get(j).checkpointFile().equals(moved.get(j).checkpointFile())) {
-          checkMove(
-              leader,
-              before,
-              checkpointFileOf(before, before.manifest, old.get(j).checkpointFile()),
-              checkpointFileOf(before, after, moved.get(j).checkpointFile()));
-        }
-      }
-    }
-  }
-
-  private void checkMove(
-      Machine leader, Saved saved, SavedCheckpointFile from, SavedCheckpointFile to) {
-    long durableNanos = to.places().stream().mapToLong(copies::committedNanos).max().orElse(0);
-    List<String> available =
-        cluster.workers().stream()
-            .filter(damage::isUsable)
-            .filter(worker -> contacts.isUnbrokenSince(durableNanos, leader, worker))
-            .map(cluster::nameOf)
-            .toList();
-    int due = Math.min(COPIES, available.size());
+  private void checkRelocatedCopies(Machine leader, Saved saved, Manifest after) {
+    int most = COPIES;
     if (read(JobMetadata.Submitted.class, "job-" + saved.job).serves()
         && !cluster.ensemble().metadata().containsKey("ending-" + saved.job)) {
       // While it runs, its copies stay on its own workers.
-      due = Math.min(due, read(JobMetadata.Owners.class, "owners-" + saved.job).members().size());
+      most = Math.min(most, read(JobMetadata.Owners.class, "owners-" + saved.job).members().size());
     }
-    int had =
-        from.lossesThatDestroyIt(
-            place -> available.contains(place.holder()) && copies.isIntact(place));
-    int has = to.lossesThatDestroyIt(_ -> true);
-    if (has < due && has <= had) {
-      broken(
-          "re-replication moved a checkpoint file from %s to %s, though %s were available",
-          from.places(), to.places(), available);
-    }
+    repairs
+        .violations(leader, saved.manifest, after, most, file -> locate(saved.job, saved.spec, file))
+        .forEach(violation -> broken("%s", violation));
   }
 
-  private static SavedCheckpointFile checkpointFileOf(
-      Saved saved, Manifest manifest, CheckpointFileName name) {
-    Manifest.CheckpointFile checkpointFile =
-        manifest.checkpointFiles().stream()
-            .filter(each -> each.name().equals(name))
-            .findAny()
-            .orElseThrow();
-    return new SavedCheckpointFile(
-        DurableCopies.placesOf(saved.job, saved.spec, checkpointFile), checkpointFile.cellBytes());
+  private static SavedCheckpointFile locate(long job, JobSpec spec, Manifest.CheckpointFile file) {
+    return new SavedCheckpointFile(DurableCopies.placesOf(job, spec, file), file.cellBytes());
   }
 
   private static List<String> contentsOf(Manifest manifest) {

@@ -7,10 +7,17 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import tessera.api.Controller;
+import tessera.api.Job;
+import tessera.api.LongTable;
+import tessera.api.Merge;
+import tessera.api.Partitioner;
 import tessera.api.ServedTable;
 import tessera.api.TableReply;
 import tessera.api.TableRequest;
@@ -20,6 +27,7 @@ import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.simulation.invariant.BackupsAreExact;
 import tessera.simulation.invariant.NeverServedStale;
+import tessera.simulation.invariant.OnlyForgottenIdsExpire;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.SimulatedClient;
 import tessera.testkit.cluster.Submission;
@@ -29,11 +37,14 @@ import tessera.testkit.world.World;
 /**
  * The bundled counters, with outside clients that read and update a few of them at once. When the
  * faults are over and every update has been answered, all are read once more.
+ *
+ * <p>{@link #withExpiringIds} serves a table that remembers only a few update ids instead.
  */
 public final class CountersWorkload implements Restorable {
   private static final int NEVER = Integer.MIN_VALUE;
 
-  private final BreakableService counters = new BreakableService(Counters::new);
+  private final BreakableService counters;
+  private final Optional<ExpiringIds> expiringIds;
   private final int callsLeftAtFailure;
   private final World world;
   private final SeededRandom random;
@@ -51,15 +62,28 @@ public final class CountersWorkload implements Restorable {
   private record Operation(TableRequest request, Consumer<TableReply> check) {}
 
   public CountersWorkload(Cluster cluster, String name) {
+    this(cluster, name, OptionalInt.empty());
+  }
+
+  /** Its clients ask for stamps, use old and forged ones, and repeat updates long afterwards. */
+  public static CountersWorkload withExpiringIds(Cluster cluster, String name) {
+    return new CountersWorkload(cluster, name, OptionalInt.of(cluster.world().random().between(1, 6)));
+  }
+
+  private CountersWorkload(Cluster cluster, String name, OptionalInt rememberedIds) {
     world = cluster.world();
     random = world.random();
+    expiringIds = rememberedIds.stream().mapToObj(ExpiringIds::new).findAny();
+    counters = new BreakableService(() -> expiringIds.map(ExpiringIds::job).orElseGet(Counters::new));
     history = new NeverServedStale(world);
     updates = new int[random.between(1, 6)];
     thinkingNanos = random.span(MILLISECOND, SECOND);
     callsLeft = random.between(10, 50);
     cluster.offer(name, counters);
     callsLeftAtFailure = random.oneIn(2) ? random.below(callsLeft) : NEVER;
-    submission = Workload.submissionOf(cluster, name, List.of(), Workload.anyPartitions(cluster));
+    // Each partition forgets for itself, so with many of them few ids would expire.
+    int partitions = expiringIds.isPresent() ? random.between(1, 3) : Workload.anyPartitions(cluster);
+    submission = Workload.submissionOf(cluster, name, List.of(), partitions);
     for (busyClients = 0;
         busyClients == 0 || (busyClients < 4 && !random.oneIn(3));
         busyClients++) {
@@ -85,7 +109,13 @@ public final class CountersWorkload implements Restorable {
       for (int left = random.between(1, 3); left > 0; left--) {
         int key = random.below(updates.length);
         boolean updating = random.oneIn(2) && updates[key] < NeverServedStale.MOST_UPDATES;
-        operations.add(updating ? update(key) : read(key));
+        if (!updating) {
+          operations.add(read(key));
+        } else if (expiringIds.isPresent()) {
+          operations.addAll(expiringIds.get().operationsOn(key));
+        } else {
+          operations.add(update(key));
+        }
       }
       call(client, operations, () -> think(client));
     } else {
@@ -237,5 +267,70 @@ public final class CountersWorkload implements Restorable {
     List<byte[]> encoded = requests.stream().map(TableRequest.CODEC::encode).toList();
     Reply reply = cluster.apply(new Request.Call(job, ServedTable.serviceName("counts"), encoded));
     return ((Reply.Served) reply).replies().stream().map(TableReply.CODEC::decode).toList();
+  }
+
+  /** The job and the updates of {@link #withExpiringIds}. */
+  private final class ExpiringIds {
+    private final int rememberedIds;
+    private final OnlyForgottenIdsExpire invariant;
+    private final List<TableReply.Stamp> stamps = new ArrayList<>();
+    private final List<Operation> earlier = new ArrayList<>();
+
+    ExpiringIds(int rememberedIds) {
+      this.rememberedIds = rememberedIds;
+      invariant = new OnlyForgottenIdsExpire(world, rememberedIds);
+    }
+
+    Job job() {
+      return (tables, _) -> {
+        LongTable counts = tables.longs("counts", Partitioner.hash(), Merge.sum());
+        ServedTable.declare(tables, counts, rememberedIds);
+        return Controller::serveForever;
+      };
+    }
+
+    List<Operation> operationsOn(int key) {
+      List<Operation> operations = new ArrayList<>();
+      if (stamps.isEmpty() || random.oneIn(2)) {
+        operations.add(
+            new Operation(new TableRequest.GetStamp(), reply -> stamps.add((TableReply.Stamp) reply)));
+      }
+      if (!earlier.isEmpty() && random.oneIn(2)) {
+        operations.add(random.among(earlier));
+      }
+      if (!stamps.isEmpty()) {
+        operations.add(random.oneIn(10) ? forgedUpdate(key) : stampedUpdate(key));
+      }
+      return operations;
+    }
+
+    private Operation stampedUpdate(int key) {
+      updates[key]++;
+      long amount = history.beginUpdate(key);
+      TableReply.Stamp given = random.oneIn(5) ? random.among(stamps) : stamps.getLast();
+      long stamp = given.after(random.below(3));
+      invariant.sending(stamp);
+      TableRequest.Id id = new TableRequest.StampedId(stamp, random.bits());
+      earlier.add(
+          new Operation(
+              new TableRequest.Update(key, amount, id),
+              reply -> {
+                if (reply instanceof TableReply.Saved) {
+                  world.reach("outside updates acknowledged");
+                  history.acknowledged(key, amount);
+                } else {
+                  invariant.checkExpiry(stamp);
+                }
+              }));
+      return earlier.getLast();
+    }
+
+    /** Its amount is in no history, so a later read would show it if it counted. */
+    private Operation forgedUpdate(int key) {
+      TableRequest.Id id = new TableRequest.StampedId(Long.MAX_VALUE, random.bits());
+      return new Operation(
+          new TableRequest.Update(key, 1L << 61, id),
+          reply -> invariant.checkForgedStamp(reply instanceof TableReply.Expired));
+    }
   }
 }
