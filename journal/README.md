@@ -9,17 +9,17 @@ are those of the day it was written, often from a busy machine.
 - [input-tables](input-tables.md): the three interfaces on which graphs are a library, and how the engine finds them.
 - [first-use](first-use.md): what got in the way of someone who had only the guides, and what was changed.
 - [table-stores](table-stores.md): how tables are laid out, so that a checkpoint costs what changed and stops no round.
-- [plain-updates](plain-updates.md): combining, packing and merging updates that have no prepared route; `put`, `fetch` and `keep`.
+- [plain-updates](plain-updates.md): combining, packing and merging updates that do not follow edges; `put`, `fetch` and `keep`.
 
 ## The main job
 
 - [baseline](baseline.md): the commit that later speed is measured against, and the gain since.
 - [text-parser](text-parser.md): parsing links at about a gigabyte a second, and why without the Vector API.
 - [input-formats](input-formats.md): one reader for text, CSV and Parquet; splitting CSV exactly; libraries that lose the end of a file.
-- [links-loading](links-loading.md): parse first and cut afterwards, and what is loaded again after a death.
+- [graph-loading](graph-loading.md): parse first and cut afterwards, and what is loaded again after a death.
 - [uneven-machines](uneven-machines.md): sharing work by speed, reading where the data lies, and moves that do not pay.
 - [text-ids](text-ids.md): an exact, distributed dictionary in front of the loader, and what it keeps so that a death is cheap.
-- [links-speed](links-speed.md): PageRank's bottlenecks in the order found, and those that are left.
+- [pagerank-bottlenecks](pagerank-bottlenecks.md): PageRank's bottlenecks in the order found, and those that are left.
 - [edge-layout](edge-layout.md): 16-bit slots, rows grouped by length and propagation blocking; loading in little memory.
 - [relays](relays.md): combining at the relay without a cost to recovery, and choosing between one hop and two.
 - [output-format](output-format.md): formatting and compressing ranks, where bytes cost more than digits.
@@ -28,12 +28,12 @@ are those of the day it was written, often from a busy machine.
 - [performance-first-results](performance-first-results.md): the first figures on one machine, beside Spark and under faults.
 - [hundred-machines](hundred-machines.md): the main job on 100 machines, the aims that it missed, and where its time goes.
 - [scale-first-results](scale-first-results.md): the first figures on 8 to 600 machines, against the aims of the time.
-- [cluster-rig](cluster-rig.md): unattended tables of faults on many machines, and the run beside Spark on eight.
+- [cluster-benchmarks](cluster-benchmarks.md): unattended tables of faults on many machines, and the run beside Spark on eight.
 
 ## Faults
 
 - [snapshot-cut](snapshot-cut.md): why a checkpoint cuts at a barrier, and is written behind later rounds.
-- [publishing](publishing.md): why a deposed leader can change nothing in an output, even on S3.
+- [output-commit](output-commit.md): why a deposed leader can change nothing in an output, even on S3.
 - [output-ownership](output-ownership.md): one job at a time in an output, under any name and from any cluster.
 - [misuse-and-limits](misuse-and-limits.md): calls from other threads, values larger than a frame, and inputs that change.
 - [stripes](stripes.md): what a checkpoint costs on one core, and which ways of making it cheaper paid.
@@ -43,12 +43,12 @@ are those of the day it was written, often from a busy machine.
 - [re-replication](re-replication.md): repairing and moving saved data with no job running; a controller with a full disk.
 - [slow-machines](slow-machines.md): one detector for slow processors, disks and links, and what a job does about them.
 - [membership](membership.md): who is dead, slow or out of reach, and one remedy for all three.
-- [go-betweens](heartbeat-relays.md): how controllers hear 1,000 workers on 66 connections, and how an empty round ends.
-- [record-on-zookeeper](record-on-zookeeper.md): who leads, and how a former leader is fenced.
+- [heartbeat-relays](heartbeat-relays.md): how controllers hear 1,000 workers on 66 connections, and how an empty round ends.
+- [leadership](leadership.md): who leads, and how a former leader is fenced.
 - [old-disks](old-disks.md): keeping a controller with an old or empty disk from voting.
 - [silent-datanode](silent-datanode.md): getting past a dead DataNode in seconds, where Hadoop takes a minute.
 - [hdfs-output](hdfs-output.md): keeping HDFS to paths that are in use, and writing only the parts that are missing.
-- [edges-of-splits](edges-of-splits.md): why a split that is read where it lies still opened new paths.
+- [split-boundaries](split-boundaries.md): why a split that is read where it lies still opened new paths.
 - [full-heap](full-heap.md): why no JVM could be protected from a kernel that fills its heap.
 - [isolation](isolation.md): a job's code in drivers and executors of its own, their memory, and what they cost.
 - [light-rounds](light-rounds.md): thread wake-ups and messages in a round that does little.
@@ -76,4 +76,4 @@ are those of the day it was written, often from a busy machine.
 
 ## The code
 
-- [rereading](rereading.md): what reading the whole tree again found, what it broke, and what it cost.
+- [code-review](code-review.md): what reading the whole tree again found, what it broke, and what it cost.

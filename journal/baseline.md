@@ -1,13 +1,13 @@
 # The baseline
 
 The tag `baseline` is commit b1c18ac: the first that passed the real-process tests, before the speed work of
-[links-speed.md](links-speed.md) and [start-up.md](start-up.md). It was not slowed for the purpose. It already had
-the parallel loader and prepared routes, which is why it is 15 times faster than Spark.
+[pagerank-bottlenecks.md](pagerank-bottlenecks.md) and [start-up.md](start-up.md). It was not slowed for the purpose. It already had
+the parallel loader and the precomputed edge layout, which is why it is 15 times faster than Spark.
 
 The main job on 500M `rmat` links and 16 cores, from `bench/pagerank/run WORK SEED main baseline spark`, in
 seconds. The baseline's runs lay between those of the later commit, and their outputs have the same bits.
 
-| Sitting | Commit | Runs | Whole job | Load | Round | MB sent a round |
+| Benchmark run | Commit | Runs | Whole job | Load | Round | MB sent a round |
 |---|---|--:|--:|--:|--:|--:|
 | B | b1c18ac | 2 | 22.6 (22.3 to 22.9) | 6.4 | 0.425 | 206 |
 | B | b8d0595 | 6 | 12.4 (11.3 to 14.3) | 4.9 | 0.183 | 121 |
@@ -16,9 +16,9 @@ seconds. The baseline's runs lay between those of the later commit, and their ou
 | A | 7e151eb | 4 | 20.0 (12.4 to 20.4) | 7.4 | 0.320 | 121 |
 | A | Spark | 1 | 363 | 113 | 6.98 | |
 
-The gain is 1.8x for the job and 2.3x for a round in both sittings, though the times differ by 1.6x.
+The gain is 1.8x for the job and 2.3x for a round in both benchmark runs, though the times differ by 1.6x.
 
-**A wrong guess.** Sitting A slowed down after Spark's run, so we suspected that Spark had left memory too
-fragmented for huge pages. Sitting B therefore ran the job on both sides of Spark, and after every case read the
+**A wrong guess.** Benchmark run A slowed down after Spark's run, so we suspected that Spark had left memory too
+fragmented for huge pages. Benchmark run B therefore ran the job on both sides of Spark, and after every case read the
 kernel's count of failed huge pages and timed a fixed loop on the 16 cores. No huge page failed, the loop stayed
 between 0.63 and 0.77 s, and the job did not slow down. The cause in A remains unknown.

@@ -33,15 +33,15 @@ service as an update, since it cannot know what that does. Asking for a job's sp
 
 ## Revocation
 
-Only the leader reads the record, but workers, standbys and ZooKeeper's ports must refuse a revoked node too. Three designs, of which only the last was built:
+Only the leader reads the metadata store, but workers, standbys and ZooKeeper's ports must refuse a revoked node too. Three designs, of which only the last was built:
 
 - **A signed revocation list in the cluster directory.** It is the standard, but an operator must copy it to every machine, and it needs the authority's key, which should be offline.
 - **The list in the leader's answer to each heartbeat.** It reaches workers only, and only while there is a leader. Each other kind of process would need its own path.
 - **Flooding in the transport.** The list is a set that only grows, so nodes can exchange it on each new connection, and pass on additions, in any order. The engine's
-  protocols do not change, and any process that uses the network gets it. The record still holds the list, so that `revoke` has a moment at which it is durable and
+  protocols do not change, and any process that uses the network gets it. The metadata store still holds the list, so that `revoke` has a moment at which it is durable and
   a new leader has it before its first request.
 
-With the reading of the record taken out, the test that restarts a cluster without the nodes' own copies fails, as it should.
+With the reading of the metadata store taken out, the test that restarts a cluster without the nodes' own copies fails, as it should.
 
 ## What was not obvious
 
@@ -49,7 +49,7 @@ With the reading of the record taken out, the test that restarts a cluster witho
   per-context switch for tickets, but issues none if the session timeout is over seven days. Netty's connections are checked again after each handshake instead.
 - **Refusing a revoked client in the handshake tells it nothing**, and it would report a minute later that no controller leads. So the handshake completes, the client is sent its own
   serial, and the connection closes. Before a client gives up, it looks for replaced files once more.
-- **Two things were derived from the shared key:** the dashboard's token, and the password of the record in an external ZooKeeper. Replacing the key would have locked the controllers
+- **Two things were derived from the shared key:** the dashboard's token, and the password of the metadata store in an external ZooKeeper. Replacing the key would have locked the controllers
   out of their own record. Both now come from a secret that does not change.
 - **A key and its certificate are two files**, so a process can see one new and one old. It signs and verifies with the pair before it uses them.
 

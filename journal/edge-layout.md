@@ -1,7 +1,7 @@
 # The edge layout
 
 **The problem.** Memory set the number of machines: 15 bytes an edge in rounds, so Larkspur's graph needed 179 machines of
-4 GiB. The [earlier layout](links-speed.md) kept a 4-byte source for every edge, sorted by target, and 40 bytes for each
+4 GiB. The [earlier layout](pagerank-bottlenecks.md) kept a 4-byte source for every edge, sorted by target, and 40 bytes for each
 vertex. A round made five passes over the vertices, and sent even a worker's own totals through a table of keys.
 
 ## What was built
@@ -64,7 +64,7 @@ is about 100 MB on such a worker, and that the merging no longer overlaps with w
 
 ## Loading
 
-The steps are [as they were](links-loading.md): read and sample, cut ranges, shuffle, exchange keys. What changed:
+The steps are [as they were](graph-loading.md): read and sample, cut ranges, shuffle, exchange keys. What changed:
 
 - **Packing.** Each batch of 256 edges takes the shorter of two forms. Differences make a crawl 3.1 bytes an edge.
 - **No sort of the whole.** A batch whose sources lie in one bucket is copied there as it is. A bucket is read twice, to count and

@@ -25,14 +25,14 @@ second were also leased and completed, 9 of the 16 cores were busy, and 112M URL
 **A recovery saved everything again before it answered.** Each epoch began with empty chains, which
 at 100M URLs means writing 17 GB while crawlers wait, and holding both old and new on disk. That was
 not run at full size, for want of disk. Now an object table restores each segment as a stretch of its
-log and so goes on with the same chain. The old pieces may have lost a copy, so the leader has them
+log and so goes on with the same chain. The old checkpoint files may have lost a copy, so the leader has them
 written again, 3 MiB a worker in each checkpoint, fewest copies first (`checkpoint.Renewals`). The
 price: for that while, over 40 s in run 1, the checkpoint survives one more lost disk and not two, and
 its events say so. The simulator caught the first version building on a checkpoint that had just been
 given up as corrupt (seed 1474).
 
-**One live segment kept a whole piece.** At 11M URLs the disks held 3.9 GB, about 2.5 times what is
-live. The same renewals now empty mostly dead pieces, until waste is an eighth.
+**One live segment kept a whole checkpoint file.** At 11M URLs the disks held 3.9 GB, about 2.5 times what is
+live. The same renewals now empty mostly dead checkpoint files, until waste is an eighth.
 
 **The controller's heap.** Its collections paused for up to 205 ms. A young generation of 512 MB was
 the wrong guess: batches in flight were promoted and the process grew to 21 GB (run 2). Capping the
@@ -56,7 +56,7 @@ share, and puts off further leases to the next round.
 One completion a round, 9 to 12 ms each, with a worker killed after each 20,000. The measuring of each
 stall adds 13,250 URLs and some rounds of its own.
 
-| Round | URLs | Controller's live heap | A worker's | Pieces on disk | Controller's disk | Stall |
+| Round | URLs | Controller's live heap | A worker's | Checkpoint files on disk | Controller's disk | Stall |
 |---|---|---|---|---|---|---|
 | 20,016 | 100,000 | 99 MB | 26 MB | 40 MB | 178 MB | 483 ms |
 | 45,600 | 113,250 | 109 MB | 34 MB | 41 MB | 159 MB | 273 ms |

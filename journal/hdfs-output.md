@@ -11,7 +11,7 @@ A worker names its favourites to the NameNode: its own machine, then others of i
 each other already. The row was the first idea, but the last row can have one member, and a row is likely to share a
 rack. `generate --part` has no grid, so it steps through the DataNodes in name order by 1, -3, -1 and 3. That is four
 peers each, and eight holders to read again what a dead machine wrote; a fixed pair would have left that to two.
-At first the stride changed with every block. [It now changes with every file](edges-of-splits.md).
+At first the stride changed with every block. [It now changes with every file](split-boundaries.md).
 
 HDFS obeys: `fsck` showed 128 of 128 generated blocks and 64 of 64 parts exactly where they were asked for. By its
 source, it ignores load for a favourite but not racks, and if the favourites lie on one rack it may put all three copies
@@ -40,7 +40,7 @@ after a minute. Each block is now judged alone, and the read fails after 10.5 s.
 |---|---|
 | Skip the kernels of finished partitions | A kernel may also send updates, and those would be lost |
 | Keep a part if the pass starts from the same checkpoint | With automatic checkpoints it seldom does |
-| Rename the old file to the new epoch's name | A stale worker could take away a file that the record counts on |
+| Rename the old file to the new epoch's name | A stale worker could take away a file that the metadata store counts on |
 | Run every kernel, and compare (kept) | |
 
 A worker remembers a hash of each part's fields. When the round runs again it holds the fields back unformatted, and

@@ -32,12 +32,12 @@ direct path does. Eviction remains for a machine that no detour reaches.
 
 **A detour should use only paths that exist.** The first detours went through a neighbour chosen at random, and
 then through one in the same row or column. Neither reaches a machine that can open no new path and has just taken a
-dead one's seat, since all its neighbours are new. So a worker whose dial is unanswered after half a second asks everyone
+dead one's rank, since all its neighbours are new. So a worker whose dial is unanswered after half a second asks everyone
 it is connected to whether they have a connection to that address, and goes through one who has. In a grid somebody
 always has. `PathsTest` forbids every new path between 100 workers and kills one: that costs one epoch, where without the
 asking it cost more. On 600 machines, two of the three runs in fresh processes met broken paths before they had loaded, and neither
 of the two that found their connections open did. So workers now keep their connections in use between jobs, and a
-new job takes the seats of the last.
+new job takes the ranks of the last.
 
 **One class repairs paths.** At first three did: `Peers` saw dials, a stream saw missing acknowledgements, and a restore
 tried four routes of its own, five seconds each. Only the *noticing* differs. So whoever waits for an answer now reports
@@ -52,7 +52,7 @@ slow machines, a machine's Tessera processes had connections to at most 39 other
 
 **Heartbeats go to every controller, and not up the tree**, where a dead inner worker would silence all
 beneath it. So a standby already knows every worker when it takes over. On a large cluster they go through
-[go-betweens](heartbeat-relays.md).
+[heartbeat relays](heartbeat-relays.md).
 
 **Stragglers** have [an entry of their own](slow-machines.md).
 

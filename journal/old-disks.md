@@ -27,13 +27,13 @@ tell this case from one where the other two went on without it.
 
 - *Trust a refused connection as proof that the third was dead.* Rejected on paper: a firewall can
   refuse connections to a live process.
-- *A pledge.* Chosen. While the third is away, each of the two tells the other "from here on I join no
+- *A quorum constraint.* Chosen. While the third is away, each of the two tells the other "from here on I join no
   quorum without you". The partner can then vouch for all that the third could know, and hands the
-  pledge back to the restarted member. It lives in memory only, since a disk proves nothing.
+  constraint back to the restarted member. It lives in memory only, since a disk proves nothing.
 
-A pledge has a price: if the partner now dies and the third returns, the two that are up must wait for
+A constraint has a price: if the partner now dies and the third returns, the two that are up must wait for
 the partner. That is free when the third's process has ended, because it would have to hear from the
-partner anyway, so a refused connection brings a pledge at once. A member that is merely paused could
+partner anyway, so a refused connection brings a constraint at once. A member that is merely paused could
 have stepped in, so silence must last a minute. Time picks which case stays live, never what is safe.
 
 **What waits**, and says so in its log: first boot, or a restart of all three, until all three answer;

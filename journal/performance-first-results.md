@@ -7,7 +7,7 @@ checkpoint every 5 rounds: `run pagerank --workers 4 --threads 4 --checkpoint-ev
 
 ## On one machine
 
-**It takes 14.0 s where tuned Spark GraphX takes 388 s: 28 times faster.** Spark varies, though, and two other sittings on nearly the
+**It takes 14.0 s where tuned Spark GraphX takes 388 s: 28 times faster.** Spark varies, though, and two other benchmark runs on nearly the
 same code gave 21 and 24.7, so the target of 25 is not met reliably. A round takes 0.21 s, 39 times faster than Spark's, which misses the
 target of 50. That is at d74cf5e, in turn with `baseline`, on a fresh seed and 16 cores of an AMD EPYC
 VM. All of Tessera's outputs had the same bits.
@@ -26,7 +26,7 @@ VM. All of Tessera's outputs had the same bits.
 quarter speed (`slow`) are within their limit of 27.2 s, and a kill within its 20.2 s. Steady memory is 12.9 bytes a link, which
 misses the target of 12.
 
-These are all the sittings since the work for large clusters, each on a fresh VM and seed, with three runs of ours and one of Spark:
+These are all the benchmark runs since the work for large clusters, each on a fresh VM and seed, with three runs of ours and one of Spark:
 
 | Commit | Whole job, s | Spark | Ratio | Ratio of a round | A silent death, s | A straggler, s |
 |---|--:|--:|--:|--:|--:|--:|
@@ -38,21 +38,21 @@ These are all the sittings since the work for large clusters, each on a fresh VM
 One more, at 217e1e0, gave 24.6; it also held 19 bytes a link, which was then fixed.
 
 **The work for large clusters cost this job 4%.** In turn on another VM, six runs each, it took 14.7 s (14.4 to 15.1) at d754b89 and
-15.3 s (14.9 to 15.7) at 848acbe. The tidying that followed [cost nothing](rereading.md).
+15.3 s (14.9 to 15.7) at 848acbe. The tidying that followed [cost nothing](code-review.md).
 
 ```sh
 bench/pagerank/run WORK SEED main baseline clean silent slow spark killed
 ```
 
-### Earlier sittings
+### Earlier benchmark runs
 
 The other cases were measured before the work for large clusters, and not since. The slow worker's miss below has been cured.
 
-![Whole-job times of sitting B](../docs/performance.svg)
+![Whole-job times of benchmark run B](../docs/performance.svg)
 
-There were two sittings, each with a fresh seed on a fresh 32-core AMD EPYC VM, pinned to 16 cores, with the
-input in the page cache: **A** at commit 7e151eb and **B** at b8d0595. Every ratio is within one sitting.
-The main job ran 4 times in A and 6 in B. **Spark and nearly every other case ran once a sitting**, and equal runs
+There were two benchmark runs, each with a fresh seed on a fresh 32-core AMD EPYC VM, pinned to 16 cores, with the
+input in the page cache: **A** at commit 7e151eb and **B** at b8d0595. Every ratio is within one benchmark run.
+The main job ran 4 times in A and 6 in B. **Spark and nearly every other case ran once a benchmark run**, and equal runs
 in B differ by up to 16% from their median, so a ratio that close to its limit is not settled. A dash is not measured.
 
 ```sh
@@ -107,7 +107,7 @@ All passed. The worst error on `rmat` is 1.2e-10, but **on `web` it is 8.3e-8**,
 [the bound](../docs/pagerank.md#how-exact-the-ranks-are) says why it depends on the graph. GraphX lets the rank of pages
 without links leak and rescales at the end, so it was compared with the same loop under that rule.
 
-#### Sitting B
+#### Benchmark run B
 
 | Case | Right | Whole job, s | Load, s | Median round, s | Slowest first round | Slowest later round | MB sent a round | Worst error |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -127,7 +127,7 @@ without links leak and rescales at the end, so it was compared with the same loo
 | default-saves | 1 of 1 | 12.9 | 5.23 | 0.189 | 0.452 | 0.296 | 121 | 1.2e-10 |
 | 16x1 | 1 of 1 | 18.3 | 6.38 | 0.293 | 0.678 | 0.478 | 318 | 1.2e-10 |
 
-#### Sitting A
+#### Benchmark run A
 
 The first run of the main job took 12.4 s, and the three after Spark's run about 20 s, as did its variants. We did
 not find out why. It did not recur in B, which ran the job before and after Spark too; other tenants of the host

@@ -105,7 +105,7 @@ of 64 bins when that has tripled, and at the commit. No decoded value outlives i
 
 ## Earlier: blocks of nearby keys
 
-`update(key, value)` knows nothing of links, so it cannot use prepared routes. PageRank
+`update(key, value)` knows nothing of links, so it cannot use a graph's edge layout. PageRank
 written with it (`bench/updates/`) must take under 1.3 s a round on 500M links and 16 cores, and aims at
 0.53 s: 42 and 17 ns a link, both ends included.
 
@@ -116,7 +116,7 @@ others were using: one build gave 35 to 40 in different runs. A quiet machine ha
 
 | ns a link | R-MAT | web | R-MAT, random 64-bit ids |
 |---|--:|--:|--:|
-| One hash map a lane (the parent of 372699a) | 65 | 56 | 68 |
+| One hash map a task thread (the parent of 372699a) | 65 | 56 | 68 |
 | With blocks of nearby keys, and pages found in batches | 40 to 51 | 37 | |
 | With a loop that warms the cache first | 35 to 40 | 39 | 69 |
 
@@ -131,14 +131,14 @@ did. Blocks leave in key order, which makes the owner's work sequential too. Ran
 
 **Wrong guesses.**
 - That R-MAT's 16.8M pages span 2^24 ids. They span 2^25, and with a 6 GB heap the blocks did not fit and
-  did not help. They need 256 MB a lane, which the default heap of that machine gives.
+  did not help. They need 256 MB a task thread, which the default heap of that machine gives.
 - That the merging loop would overlap its own misses. Alone in a microbenchmark it does (12 to 14 ns, and 12
   with a warming loop). In the engine the warming loop took 49 to 37.
-- That a key leaves a lane once. Its first misses go to the map and the rest to the block: 7% more bytes,
+- That a key leaves a task thread once. Its first misses go to the map and the rest to the block: 7% more bytes,
   found by a test. The map now drains through the blocks.
 
 **Not kept.** Binning updates by key range before merging, in the microbenchmark only: 11 to 12 ns with 1 or
-8 MB of bins and 10 to 14 with 64 MB, against 12. Not tried: packing parcels, which carry 16 bytes an entry.
+8 MB of bins and 10 to 14 with 64 MB, against 12. Not tried: packing messages, which carry 16 bytes an entry.
 
 **Output lines.** `StringBuilder` in JDK 25 formats a double in place, shortest form, without allocating:
 65 to 76 ns for a line of id and rank when warm, 124 over the first million. That is 0.3 s for 5M lines, so

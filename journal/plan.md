@@ -14,7 +14,7 @@ much as the load; I did not build that.
 - I packed links by bits, where loading packs whole bytes. The planned heap for 500M `rmat` links ran out.
 - I took the greater of the local pages and the extrapolated far targets. Local pages seen once looked like endless
   novelty: `web` had 45% too many pages. Sorted input now uses each stretch's range of sources, and is within 1%.
-- I counted every link of unordered input as ferried. The busiest sources are not: 12M `rmat` links were 40% too high.
+- I counted every link of unordered input as binned. The busiest sources are not: 12M `rmat` links were 40% too high.
 - The live heap of `web` seemed 19% above the plan. Nearly all of that was filler at the end of the collector's regions.
 
 **Results**, on a seed not used for the fitting, with 2 threads a worker. "Needed" is the heap that `plan` names.

@@ -21,7 +21,7 @@ table has to outlive its job and be served by workers, which run no job's code a
 A block's checksum covers its number and offsets as well. With a checksum of the rows alone, an index entry of zeros is a valid empty block, and
 a damaged file would say "absent".
 
-A shard is one piece, written and repaired by the code that does so for checkpoints. It is never striped, since a lookup should need one disk.
+A shard is one checkpoint file, written and repaired by the code that does so for checkpoints. It is never striped, since a lookup should need one disk.
 
 ## Rows and checkpoints
 
@@ -31,7 +31,7 @@ has rows. Bundled jobs write in their last pass, so they lose nothing.
 
 ## Never a stale version
 
-A read that names its version cannot be stale, whoever answers. Only "this is the latest" needs proof of leadership: a write to the record, shared by all
+A read that names its version cannot be stale, whoever answers. Only "this is the latest" needs proof of leadership: a write to the metadata store, shared by all
 requests that arrive during the one before (Raft's ReadIndex). A leader lease would avoid the write, but nothing else in Tessera trusts a clock for safety.
 So the client offers both kinds of read.
 
@@ -45,11 +45,11 @@ two clients ran alternately, three times each, and every answer was checked. Sin
 | Whenever fewer than four are unanswered | 336, 20, 18 | 17, 14, 13 | 1.8, 1.3, 1.4 |
 | **Whenever fewer than two are, or 64 keys are waiting** | 27, 14, 14 | 7.9, 9.1, 10.0 | 1.4, 1.8, 1.5 |
 
-Batches that share a write to the record are answered together. The first then took all waiting keys, three tiny ones used up the limit, and later keys waited a whole
+Batches that share a write to the metadata store are answered together. The first then took all waiting keys, three tiny ones used up the limit, and later keys waited a whole
 round trip. Publishing the 4M rows took 3.1 and 3.7 s on a cluster that had just started.
 
 **The target is missed as measured:** 99% within 10 ms holds only for snapshots, and the table was a tenth of the 40M keys that it asks for. The rest of the delay is
-presumably the record's write on a disk shared with other work; that was not measured apart, nor was a quiet machine.
+presumably the metadata store's write on a disk shared with other work; that was not measured apart, nor was a quiet machine.
 
 Later, one run on a quiet 32-core machine with 40M keys met it: 99% within 7.0 ms for the latest version (12.3 while warming up) and 3.2 ms in a snapshot,
 and 3.2M keys a second in batches. Publishing took 6.5 s.
@@ -63,7 +63,7 @@ Four planted bugs are caught within 76 seeds. Random seeds and the directed test
 - A client that was retrying a read of a destroyed version kept that version from being removed. Only reads that succeed count as use now.
 - Each partition waited its own 20 s for a destroyed table. After one gives up, the others get one attempt.
 - Re-replication chose the same targets again after one of them could not reach the only copy, for ever (1 seed in 1,500). Checkpoints share that code. Such a
-  target is now passed over for that piece.
+  target is now passed over for that checkpoint file.
 - **A wrong guess:** that lookups would find lost copies. They go to the first holder, so when files vanished under running workers, one after another, the
   second and third copies went unnoticed and the table was lost. A worker's periodic sweep now also reports the files that it should have and does not.
 

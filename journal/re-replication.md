@@ -7,7 +7,7 @@ in turn. Every `drain` succeeded, because it did not ask failed jobs, and `resum
 The same fault had relatives, each of which is a case in `SavedDataTest` that failed before the change:
 
 - Disks that were replaced, erased or corrupted one at a time under a failed job, with no drain.
-- A job that waited for the holders of one piece repaired none of the others, and blocked every drain for ever.
+- A job that waited for the holders of one checkpoint file repaired none of the others, and blocked every drain for ever.
 - A new leader gave partitions to a drained worker, which its operator had been told could be switched off.
 
 ## Options
@@ -15,13 +15,13 @@ The same fault had relatives, each of which is a case in `SavedDataTest` that fa
 | Option | Verdict |
 |---|---|
 | Start an epoch that only restores and saves | It runs the job's codecs and needs its memory, and the job may have failed for either. Not built |
-| Give the lost copy to another worker under the piece's own name, as HDFS does | It writes one copy instead of three. But workers remove files by "of the names before S, keep only these", and a directive that arrives late would remove the new copy. `faults/model/repair.pml` shows this as `SAME_NAME`. Not built |
-| **Copy the live segments to a piece with a new name, on three workers** | The rule for removal stays as it is. Holders that remain copy from their own disks, so one lost disk still sends one copy over the network. Dead segments are dropped on the way, and a striped piece becomes three copies |
+| Give the lost copy to another worker under the checkpoint file's own name, as HDFS does | It writes one copy instead of three. But workers remove files by "of the names before S, keep only these", and a directive that arrives late would remove the new copy. `faults/model/repair.pml` shows this as `SAME_NAME`. Not built |
+| **Copy the live segments to a checkpoint file with a new name, on three workers** | The rule for removal stays as it is. Holders that remain copy from their own disks, so one lost disk still sends one copy over the network. Dead segments are dropped on the way, and a striped checkpoint file becomes three copies |
 
 Tasks travel in the answers to heartbeats, and results in heartbeats. Both are repeated until they are acted on. So there
 is no new connection, timer or retry on a large cluster, where the leader has no path to most workers.
 
-The record can change while an epoch restores from it. The pieces that the epoch was told of stay until its restore is
+The metadata store can change while an epoch restores from it. The checkpoint files that the epoch was told of stay until its restore is
 over, and a restore that fails on them is repeated with the new ones. A batch job's epoch is left to itself: it saves
 everything again as soon as it is set up.
 
@@ -42,7 +42,7 @@ joins an election, and stops if it cannot write an epoch. It still reports its l
 ## A gap in the simulator
 
 `SavedMeansDurable` remembered by job that faults had once destroyed a checkpoint, and then excused every later loss in
-that job. It now remembers the destroyed pieces, which excuse only a checkpoint that needs them. That found no new bug.
+that job. It now remembers the destroyed checkpoint files, which excuse only a checkpoint that needs them. That found no new bug.
 
 An independent check then found two more invariants too loose, and each hid a fault in the system:
 
@@ -52,5 +52,5 @@ An independent check then found two more invariants too loose, and each hid a fa
   restart is how an operator ends one.
 - `SavedMeansDurable` accepted two copies after any re-replication. It now wants one for each worker whose heartbeats the
   leader has been answering, up to three, or else more than those workers had before. Reading the code against this rule showed that a
-  piece which was being copied to the only two live workers was recorded even if its other holders had returned meanwhile.
+  checkpoint file which was being copied to the only two live workers was recorded even if its other holders had returned meanwhile.
   The count is now checked again before it is recorded.

@@ -5,23 +5,23 @@ of 16. [At first](scale.md) a relay only forwarded.
 
 Unless a line says otherwise, figures are from 16 one-core VMs in a grid of 4 by 4, with two hops forced, TLS, warm JVMs,
 generated input and no checkpoints. Processor time is the whole machine's, tunnel included, averaged over the 16.
-Jobs were stopped before their output: what was compared is the exact sum `stranded`, which had the same bits in all.
+Jobs were stopped before their output: what was compared is the exact sum of dangling rank, which had the same bits in all.
 
 ## Combining
 
-The problem is that prepared routes send values without their keys, so a relay cannot see which belong together. It
+The problem is that a graph sends values without their keys, so a relay cannot see which belong together. It
 has to be told, and one death must not make that necessary again everywhere.
 
 | Option | |
 |---|---|
 | A step of its own in each epoch, that sends keys to relays | Not built: every recovery would send all keys again |
-| The relay sends owners the merged keys, as if it were a bundle | Not built: owners would depend on relays' state, which a new seating changes |
-| The relay reads the keys that pass it anyway, and names the bundles that it has merged | **Kept** |
+| The relay sends owners the merged keys, as if it were a partition group | Not built: owners would depend on relays' state, which changes with their ranks |
+| The relay reads the keys that pass it anyway, and names the partition groups that it has merged | **Kept** |
 
-An owner already has each bundle's pages, so it can work out those of any set of bundles, and remembers the last.
+An owner already has each partition group's pages, so it can work out those of any set of partition groups, and remembers the last.
 Nothing has to be agreed. What a relay knows depends only on keys, and so is never wrong, only incomplete: it forwards
-bundles that it does not know, and leaves out those that did not come. After a death, the worker that changes its seat
-and the newly built bundles are forwarded, and the rest go on as before. Totals belong to the epoch, and go with it.
+partition groups that it does not know, and leaves out those that did not come. After a death, the worker that changes its rank
+and the newly built partition groups are forwarded, and the rest go on as before. Totals belong to the epoch, and go with it.
 
 | Input | Processor ms a round: forwarding | Combining | Median round, ms: forwarding | Combining |
 |---|--:|--:|--:|--:|
@@ -43,7 +43,7 @@ everything if combining would take over a twelfth of its heap. By arithmetic it 
 `tessera plan` [makes its own estimate](plan.md). **Plain updates and the links of the shuffle are only forwarded.** Links have
 nothing to merge, and updates would need a hash table at the relay, at 20 to 40 ns each; that was not tried.
 
-**Wrong guess: that cheaper forwarding would be worth more.** With 100 processes and the 400-byte parcels that 1,000
+**Wrong guess: that cheaper forwarding would be worth more.** With 100 processes and the 400-byte messages that 1,000
 machines have, taking batches apart and forwarding was under 3% of a worker's processor time. The profile is flat:
 TLS and sockets about a quarter, the compiler 18%, sending along links 11%, merging 13%.
 
@@ -75,10 +75,10 @@ relay there has seen no keys, and only forwards.
 
 ## What a round is made of
 
-At Larkspur's load on the 16 VMs, of a worker's own time: the scan 38%, the kernel 19%, ferries 7%, TLS and sockets 10%,
+At Larkspur's load on the 16 VMs, of a worker's own time: the scan 38%, the kernel 19%, binning 7%, TLS and sockets 10%,
 merging 7%, packing 4%, combining 3%.
 
-*Kept:* a ferry now reads its near sources in order before its strips are scanned, as it does its landing. On `web` they
+*Kept:* the near sources are now read in order before their edges are scanned, as a bin is. On `web` they
 are one site's pages, and were cold. Alternating within one process, sending went from 116 to 107 ms, and on `rmat`
 nothing changed. On the VMs a round took 795 and 752 ms, against 841 and 792 without.
 

@@ -37,7 +37,7 @@ machines': only old and new, run in turn on the same machines, can be compared.
 The rows on 600 are single runs, in that order. From the second one's rounds on, 392 more VMs were being added to the same
 network. Each that finished has 3,075,742,231 lines, ranks that sum to 0.999999999911, and the hash that an earlier commit
 gave. The death itself cost about 20 s: 3.6 to notice it, 9.4 to recover, and four rounds again. "Load" is the last attempt's.
-The likely cause of the slow and failed loads [has since been removed](edges-of-splits.md) for generated inputs. That has
+The likely cause of the slow and failed loads [has since been removed](split-boundaries.md) for generated inputs. That has
 not been run at this size, so these figures stand.
 
 **These are slower than our first runs**, which took 59 s on 64 machines and once 129 s on 583, with rounds of 1.08 and
@@ -45,7 +45,7 @@ not been run at this size, so these figures stand.
 faster, though on other VMs, and on one machine, in turn, its rounds are within 2% of the old, so we suspect the hosts; but old and new were not run in turn at these sizes.
 
 On 8 machines, 500M links took 51 s in fresh JVMs and 33 to 45 s in warm ones, with rounds of 0.43 to 0.60 s and the bits of a
-run on one worker. Spark GraphX took 860 s on the same machines and files ([details](cluster-rig.md#beside-spark)).
+run on one worker. Spark GraphX took 860 s on the same machines and files ([details](cluster-benchmarks.md#beside-spark)).
 
 ## Faults on 64 machines
 

@@ -37,7 +37,7 @@ changes within a job. It is not clear that this move pays at that size.
 | 2 | Loaded in 24 s and had done 30 rounds by 88 s; then writing took 68 s, where a writer had used up its tries and sat out Hadoop's minute. 154 s | |
 | 3 | Loading took 200 s: one machine could not reach the DataNodes of three blocks, a minute each. Stopped | Hadoop's socket timeout is 4 s |
 | 4 | Five epochs again, in spite of detours; two machines could not write. Stopped at 200 s | |
-| 5 | A machine destroyed in round 14. Recovery took 29 s, because each new epoch met further broken paths; two machines could not write. Stopped at 170 s | Seats are kept across epochs; every path is tried at an epoch's start; detours prefer common neighbours; a worker that cannot reach the store is left out; exclusions last longer on large clusters |
+| 5 | A machine destroyed in round 14. Recovery took 29 s, because each new epoch met further broken paths; two machines could not write. Stopped at 170 s | Ranks are kept across epochs; every path is tried at an epoch's start; detours prefer common neighbours; a worker that cannot reach the store is left out; exclusions last longer on large clusters |
 | 6 | With 16 machines drained by hand: no fault, and 40 s of writing. 129 s | |
 
 **Wrong guess: that broken paths are scattered.** A few machines, more as the hour went on, could use the paths that
@@ -54,8 +54,8 @@ to a DataNode that is only busy, where waiting costs only time. Run 3's stall ca
 ## 1,000 machines: blame
 
 One machine was left with an older build by a failed copy. It sent heartbeats but could not read an epoch's plan. Its
-parent in the tree reported the path, both ends were equally to blame, and the tie went to the parent. With seats now
-kept, the last worker took the parent's seat and was blamed in its turn: twelve healthy machines in 100 s. The ledger's
+parent in the tree reported the path, both ends were equally to blame, and the tie went to the parent. With ranks now
+kept, the last worker took the parent's rank and was blamed in its turn: twelve healthy machines in 100 s. The ledger's
 run shows the same procession of names. The tie now goes to the end that does not answer (a92bd1b), which has not been
 run at this size. The simulator had not found it: its broken paths are between two given machines, so leaving out
 either one cures them.
@@ -65,7 +65,7 @@ worker could not reach HDFS and was left out, and each time all wrote again.
 
 ## The second time
 
-Between the two, we built [detours over existing paths](membership.md), [go-betweens](heartbeat-relays.md),
+Between the two, we built [detours over existing paths](membership.md), [heartbeat relays](heartbeat-relays.md),
 [steered pipelines and kept parts](hdfs-output.md), [shares by speed](uneven-machines.md), [stripes](stripes.md) and
 [combining at relays](relays.md). One cluster of VMs then grew from 204 to 264, 608 and 1,000 machines, at 217e1e0.
 
@@ -76,7 +76,7 @@ epoch. A death cost one epoch and 7 to 9 s of recovery, where it had cost three 
 **What broke first on 600: loading.** It took 66, 43, 153 and 32 s, against 20 on 64 machines. In the second, `status` showed most
 workers parsing for 15 to 19 s and the last until about 23, and then over 13 s of shuffling and building. The third and
 fourth lost five epochs of 25 s each to a worker that could reach none of a block's three DataNodes. So something was still read
-from afar, over new paths. It was not whole splits, as we first thought, but [a few bytes at their edges](edges-of-splits.md). The
+from afar, over new paths. It was not whole splits, as we first thought, but [a few bytes at their edges](split-boundaries.md). The
 loads of 66 and 153 s fit the same cause, but that is a guess. **Wrong guess: that reading where the data lies was settled**, on
 the evidence of 19 machines whose paths all opened.
 
@@ -92,11 +92,11 @@ there was no case for 1,000 machines that needed no HDFS; one improvised for a l
 
 ## What to try next
 
-1. Run the night again, now that a generated file lies whole on its holders. Generate eight files a part, so that eight machines
+1. Run the main job again, now that a generated file lies whole on its holders. Generate eight files a part, so that eight machines
    share a dead one's evenly. If loads still stall, hand a split that cannot be read to another worker within the epoch.
 2. Log each loading step's slowest worker in the events. Two of four loads on 600 are unexplained for lack of it.
 3. Time d754b89 and the present code in turn on the same 64 machines.
 4. For 1,000 machines, start DataNodes a few at a time, keep the client off the NameNode's machine, and have a case without HDFS.
 
-With the best load that we saw (32 s), these rounds and this output, a night with a death would still take about 130 s. Two minutes also
+With the best load that we saw (32 s), these rounds and this output, a run with a death would still take about 130 s. Two minutes also
 needs the rounds of the first runs.

@@ -1,12 +1,12 @@
 # A simulator that runs the real engine
 
 **The problem.** The protocols' bugs sit in windows of microseconds: a leader that dies between a
-write and its tidying, a worker that wakes in the middle of a piece. Real processes give a few faults
+write and its tidying, a worker that wakes in the middle of a checkpoint file. Real processes give a few faults
 a minute and never the same one twice.
 
     simulation/simulate 1 100000        # seeds, on every core
     simulation/simulate --trace 1708    # one seed's faults and events; --messages adds every frame
-    simulation/simulate --rehearse 1000
+    simulation/simulate --workers 1000
 
 One seed picks a cluster (1 to 11 workers, 1 or 3 controllers, relays, tree, windows), the speeds of
 its parts, up to three jobs, up to 30 faults of 32 kinds, and every race. ZooKeeper, Netty, TLS and the
@@ -19,7 +19,7 @@ Tasks give way only where they wait, compute or use a file, so it finds no data 
 |---|---|---|
 | Tasks that block | The JDK's internal continuations where exported, otherwise virtual threads that take turns | The test kit then needs no JVM flag. The two were not timed against each other |
 | When faults strike | After a random count of tasks, files or record writes, often on the machine that set them off | A job takes a second and a timeout three, so faults at random times would mostly hit an idle cluster |
-| How promise 3 is checked | Against the disks, at the instant of each write to the record | A record before the fsync shows at once, without waiting for a power cut in that window |
+| How promise 3 is checked | Against the disks, at the instant of each write to the metadata store | A record before the fsync shows at once, without waiting for a power cut in that window |
 | How promise 5 is checked | The n-th update adds 1 to the n-th octal digit | A value names the updates in it, so no search over orders is needed |
 | Planted bugs | A patched copy of one source file, compiled into a class loader of its own | No switches in the engine. A patch that no longer applies fails the test |
 
@@ -33,7 +33,7 @@ No seed ever gave a wrong answer, a stale read or a lost update. I had expected 
 | Seen | Cause | Fixed in |
 |---|---|---|
 | A watcher was told that its running job did not exist | A deposed leader answered from its old state. Final replies now wait for a fenced write | `ca1c210` |
-| Pieces stayed in shared storage for good | The leader died between recording the end and tidying; later, the store was down just then | `4bf4521`, `0cb521d` |
+| Checkpoint files stayed in shared storage for good | The leader died between recording the end and tidying; later, the store was down just then | `4bf4521`, `0cb521d` |
 | A serving job retried one restore for ever | The only good copy lay beyond a path that never healed. Another worker now fetches it | `fe8fc0c` |
 | A pause of everyone evicted a worker | The median counted workers with no partitions, and one stretched round counted as time lost | `4a43531` |
 | A resumed job failed, twice in 100,000 seeds | A deposed leader's late removal took its staging directory. I had seen the risk and left it | `628fd10` |
@@ -43,15 +43,15 @@ Following those up by reading, with no seed to show for them: a late removal by 
 take a resumed job's checkpoints (`4bf4521`) or a later job's staging directory, and it could call a job
 done because an earlier one of that name was (`0cb521d`). One was left: a leader paused just before it
 repairs a missing `_SUCCESS`, and waking in the middle of a later job's publication to the same
-directory, would write that file early. [That has since been cured](publishing.md).
+directory, would write that file early. [That has since been cured](output-commit.md).
 
 **Mistakes of the simulator's own.** Its client never gave up on a silent connection; its clients did not
-retry once a failed job was resumed; it took a piece that was
+retry once a failed job was resumed; it took a checkpoint file that was
 corrupted before its commit for intact; and it drained workers that a job's `--min-workers` still needed.
 The runs that check that pauses evict nobody also had random slow kernels, and 2 of some 15,000 made a
 real straggler. I first blamed remote reads, which counted as computing, and changed that; they were 23 of
 that worker's 747 ms. Those runs now have steady kernels and equal workers, with the same pauses, and a
-planted bug shows that the check still bites. A review found that this left workers of several lanes, and
+planted bug shows that the check still bites. A review found that this left workers of several task threads, and
 uneven kernels, unchecked under pauses. As many runs again now have both, and there only a move at a
 barrier is allowed (`NobodyIsGivenUp`).
 
@@ -70,7 +70,7 @@ vectors of up to 56 KB. The test also requires 20 rare situations, and every kin
 - **14 planted bugs** are each caught by the invariant that they name, the slowest at seed 110.
 - **1,000 workers**, the ledger, one silent death: exact, with one recovery. No worker had more than 112
   connections, and a round with its checkpoint cost the controller 5 messages. But the controller had
-  1,001 connections, until heartbeats were given [go-betweens](heartbeat-relays.md).
+  1,001 connections, until heartbeats were given [heartbeat relays](heartbeat-relays.md).
 - **Fuzzing**, a minute each, found nothing: 2.5M frames, 0.8M recorded values, 0.8M segments.
 
 ## Later seeds
@@ -84,10 +84,16 @@ went down just after `_SUCCESS` was written, and a finished job failed over its 
 ## What the invariants excuse
 
 Reading them all again showed that no planted bug broke `NobodyIsGivenUp`. The one that counts a node's own pause now has to.
-These limits were left:
+Three more gaps have since been closed:
 
-- Once faults have destroyed some checkpoint of a job, `SavedMeansDurable` lets that job, and a later one of its name, give up any other.
-- No planted bug breaks the half of `OldPiecesAreRemoved` that looks for staged output. It knows that output only by its name.
+- `SavedMeansDurable` excused any later loss once faults had destroyed one checkpoint of a job. It now excuses only a checkpoint that needs a destroyed file.
+- No run made a table forget update ids, since that takes 262,144 of them. Seeds from 8000000000 serve a table that remembers one to six. Their clients
+  ask for stamps, use old and forged ones, and repeat updates much later. Three planted bugs show that the checks can fail.
+- `PublishedMeansDurable` accepted two copies after any repair. It now applies the same rule as `SavedMeansDurable` (`RepairCheck`).
+
+These limits are left:
+
+- No planted bug breaks the half of `OldCheckpointFilesAreRemoved` that looks for staged output. It knows that output only by its name.
 - One planted bug shows that an invariant can fail, and not that each of its clauses can.
 
 The planted bugs took turns on one core, 127 s of the tests' 18 minutes. Side by side they take 34 s on the same 32 busy cores,

@@ -1,6 +1,6 @@
 # Checkpoints that wait for no single disk
 
-**The problem.** A piece was saved only when every one of its three to six holders had synced. One full disk among six
+**The problem.** A checkpoint file was saved only when every one of its three to six holders had synced. One full disk among six
 workers stopped a serving job for the 186 s until that worker was killed. On 90 machines, one disk at 5 MiB/s made a
 checkpoint take 7.2 s instead of 0.8. Besides, a checkpoint kept a third array of values for the rest of the job: 240 MB at
 30M vertices a worker. [stripes](stripes.md) has the earlier work on what a checkpoint costs.
@@ -25,11 +25,11 @@ checkpoints add, so the last two columns say little. Machines with a disk each h
 |---|---|
 | Take the worker out of the job | It costs an epoch, a full disk does not slow its rounds, and it cannot help when several disks fill. The detector of slow machines may still do it |
 | A quorum write: one more stripe, and wait for all but one | Every healthy checkpoint sends a fifth more, and bytes are its main cost. It needs Reed-Solomon, and a further full copy to cover the writer's own disk. Not built |
-| Start the piece again without the slow holder | A false alarm doubles the time, and among 600 writers there is one in every checkpoint. Kept only for when there is no spare holder |
+| Start the checkpoint file again without the slow holder | A false alarm doubles the time, and among 600 writers there is one in every checkpoint. Kept only for when there is no spare holder |
 | **A backup write of that one stripe or copy, racing the first** | Nothing extra is sent while all is well. The first checkpoint after a fault pays for noticing, and later ones avoid the holder |
 
 A backup needs the stripe's bytes again. The writer makes a second pass over the snapshots, which give the same bytes, and
-checks that by their checksums. A spare must keep the piece on as many racks, unless a copy would otherwise not be written.
+checks that by their checksums. A spare must keep the checkpoint file on as many racks, unless a copy would otherwise not be written.
 With three workers there is no spare, and a checkpoint waits: it is not confirmed on fewer disks than the documents say.
 
 **Wrong guess: that a holder which doubles a write's time is sick.** The first version (0e964ce) sent a backup once a holder
@@ -59,17 +59,17 @@ idle until the end. Both forms were built, and took turns within one PageRank jo
 | Through the page cache (0e964ce) | 255 ms, 399 | about 350 ms |
 | **`O_DIRECT`, in blocks of 1 MiB** | **167 ms, 262** | about 60 ms |
 
-The cost is that a survivor restores its own piece from the disk, not from memory. A file's last block, and so all of a small piece,
+The cost is that a survivor restores its own checkpoint file from the disk, not from memory. A file's last block, and so all of a small checkpoint file,
 still goes through the cache. So does everything on a file system that refuses direct I/O.
 
 ## What a checkpoint pins
 
 A dense table is now packed straight from its live array, by whoever needs that first: the saver, one of several packing
 tasks, or a round that is about to overwrite the array. Only the packed bytes are kept, under 4 bytes a rank instead of 8, in
-the pool of message buffers, and only until the piece is durable. Packing and unpacking no longer branch on whether a word is
+the pool of message buffers, and only until the checkpoint file is durable. Packing and unpacking no longer branch on whether a word is
 full. The stored bytes are the same.
 
-## The record
+## The manifest
 
 For 1,000 workers the root of the tree decoded and encoded every report, the leader did so again, and the manifest of 166 KB went
 to ZooKeeper in three requests, one after another. Reports now travel as opaque bytes and leave out chains that did not change.
@@ -77,11 +77,11 @@ The index by holder is made when a worker asks for it, and a value of up to 256 
 busy core for 1,000 made-up reports, the root's and the leader's steps took 31 ms instead of 48, and 200 instead of 350 in a fresh JVM.
 
 **The leader's work still grows with the number of workers.** A record of constant size would name an index on the workers' disks.
-That index must be durable before the record is written, which adds a round of syncs to save about 30 ms. It was not built.
+That index must be durable before the manifest is written, which adds a round of syncs to save about 30 ms. It was not built.
 
 ## Not built
 
 - **Differences from the last checkpoint** need its values in memory again, for a gain that [stripes](stripes.md) measured at a tenth.
-- **Holding the next round** until the piece is sent would improve the ratio, and make nothing cheaper.
-- **Repairing instead of saving again after a recovery.** [Re-replication](re-replication.md) could copy only the dead worker's pieces.
+- **Holding the next round** until the checkpoint file is sent would improve the ratio, and make nothing cheaper.
+- **Repairing instead of saving again after a recovery.** [Re-replication](re-replication.md) could copy only the dead worker's checkpoint files.
   It would first have to check every survivor's copies, which a new checkpoint makes unnecessary.

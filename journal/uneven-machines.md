@@ -28,7 +28,7 @@ What foretells a worker's rounds, in three jobs (correlation):
 
 Replaying those jobs with shares by the geometric mean of the second and third promised rounds shorter by 15, 5 and 11%,
 more than either gave alone; adding the job before did not help. So loading now begins with that 0.1 s (`Gauge`, from
-10M links a lane), which shares out the reading, and the ranges are cut by both. Machines within 1.4 times of each other
+10M links a task thread), which shares out the reading, and the ranges are cut by both. Machines within 1.4 times of each other
 count as equal. None is believed faster than 1.25 times the median, and shares are drawn back to even where memory is short.
 
 **Larger partitions, not more of them.** A worker on a large cluster has four, too coarse to deal by speed. The cut is

@@ -33,7 +33,7 @@ class Head:
 
     def run(self, table):
         machine, started = self.machine, time.monotonic()
-        absent = self.muster()
+        absent = self.await_start_up()
         self.fit = self.wait_for_workers(len(machine.workers) - len(absent), 30)
         say(machine, f"{self.points.table}: {(KIT / 'commit').read_text().strip()}, {self.fit} of {len(machine.workers)}"
                      f" workers after {time.monotonic() - started:.0f} s; absent: {','.join(absent[:8]) or 'none'}")
@@ -47,7 +47,7 @@ class Head:
         for case in self.unchecked:
             say(machine, f"{case.name} {self.check(case)}")
 
-    def muster(self):
+    def await_start_up(self):
         """Waits for nine in ten workers' machines and DataNodes, and a little for the rest, whom it returns."""
         workers = self.machine.workers
         deadline = time.monotonic() + 75

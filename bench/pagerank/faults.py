@@ -1,4 +1,4 @@
-"""What can go wrong on a night. Each fault gets the cluster's status, and an Event for the job's end."""
+"""What can go wrong in a run. Each fault gets the cluster's status, and an Event for the job's end."""
 import os
 from contextlib import suppress
 from signal import SIGCONT, SIGKILL, SIGSTOP

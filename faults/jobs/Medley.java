@@ -61,7 +61,7 @@ public final class Medley implements Job {
             return new Progress(before.round() + 1, mix(before.salt() + all.summary(controller)));
           };
       controller.pass(start);
-      // A recovery replays the first half from the record, and skips into the second.
+      // A recovery replays the first half from the history, and skips into the second.
       var progress = new Progress(1, 0);
       while (progress.round() <= ROUNDS / 2) {
         progress = step.apply(progress);

@@ -4,7 +4,7 @@
  *
  * ZooKeeper's broadcast is modelled step by step: promise an epoch, synchronise, acknowledge. Any
  * member may believe that any other has won an election, and may give up its leader at any time.
- * What a member acknowledged stays on its way after it crashes. Witnesses' answers may be stale.
+ * What a member acknowledged stays on its way after it crashes. Responders' answers may be stale.
  *
  * Only member 0 is given a guard. A guard only ever holds its member back, so the others can do
  * all that they could with one, and for them a crash is the same as giving up their leader.
@@ -34,8 +34,8 @@ typedef Member {
   mtype role;
   byte leader;
   bool caughtUp;
-  byte reported;     /* the promise that its witness reports */
-  byte partner, from; /* the pledge that it has given */
+  byte reported;     /* the promise that its responder reports */
+  byte partner, from; /* the constraint that it has given */
   byte heldBy, heldFrom; /* and what the partner remembers of it */
   Answer answer[3];
   byte promiseHeard;
@@ -60,7 +60,7 @@ byte confirmed, writes, latestEpoch, latestWrites;
 #endif
 
 /* The guard. */
-#ifdef ONE_WITNESS
+#ifdef ONE_RESPONDER
 #define HEARD_ENOUGH (SELF.answer[other].heard || SELF.answer[third].heard)
 #else
 #define HEARD_ENOUGH ((SELF.answer[other].heard && SELF.answer[third].heard) \
@@ -78,7 +78,7 @@ byte confirmed, writes, latestEpoch, latestWrites;
 #else
 #define CONSENTS(leader, holds) (SELF.caughtUp || (HEARD_ENOUGH && HAS_ALL(leader, holds)))
 #endif
-#ifdef BROKEN_PLEDGE
+#ifdef BROKEN_CONSTRAINT
 #define MAY_JOIN_WITH(m) true
 #else
 #define MAY_JOIN_WITH(m) (SELF.partner == NOBODY || SELF.partner == m)
@@ -126,7 +126,7 @@ proctype pair(byte me, other) {
   byte third = THIRD(me, other), i;
 end:
   do
-  /* Asking a witness, which also returns the pledge that it holds. */
+  /* Asking a responder, which also returns the constraint that it holds. */
   :: d_step {
        !SELF.caughtUp && SELF.role == looking ->
        SELF.answer[other].heard = true;
@@ -139,12 +139,12 @@ end:
        fi
      }
 
-  /* Pledges. */
+  /* Quorum constraints. */
   :: d_step {
        me == 0 && SELF.partner == NOBODY && SERVES(me) &&
            (SELF.leader == other || SELF.leader == me) ->
        SELF.partner = other;
-#ifdef PLEDGE_WITHOUT_POSITION
+#ifdef CONSTRAINT_WITHOUT_POSITION
        SELF.from = 0;
 #else
        SELF.from = (SELF.leader == me -> POSITION(me) : disk[me].epoch * 32);

@@ -3,13 +3,13 @@ import java.util.Random;
 import java.util.function.BooleanSupplier;
 
 /**
- * Kills or pauses a process every ten seconds or so. The witnesses are only ever paused: a restart
+ * Kills or pauses a process every ten seconds or so. The measured ones are only ever paused: a restart
  * would hide their leaks.
  */
 record Faults(Cluster cluster, Random random) {
   static final int CONTROLLERS = 3;
   static final int WORKERS = 4;
-  static final List<String> WITNESSES = List.of("controller-0", "worker-0");
+  static final List<String> MEASURED = List.of("controller-0", "worker-0");
 
   int injectWhile(BooleanSupplier going) throws Exception {
     int faults = 0;
@@ -19,7 +19,7 @@ record Faults(Cluster cluster, Random random) {
       String name = choice < WORKERS ? "worker-" + choice : "controller-" + (choice - WORKERS);
       ProcessHandle victim = cluster.process(name);
       int millis = random.nextInt(200, 8_000);
-      if (WITNESSES.contains(name) || random.nextInt(3) == 0) {
+      if (MEASURED.contains(name) || random.nextInt(3) == 0) {
         Soak.say("pausing %s for %d ms", name, millis);
         cluster.signal("STOP", victim);
         try {

@@ -27,12 +27,12 @@ final class Growth {
 
   void sample() throws IOException {
     add("disk MB", bytes(cluster.directory().toFile()) >> 20);
-    for (String witness : Faults.WITNESSES) {
-      Path process = Path.of("/proc/" + cluster.process(witness).pid());
+    for (String name : Faults.MEASURED) {
+      Path process = Path.of("/proc/" + cluster.process(name).pid());
       try (Stream<Path> threads = Files.list(process.resolve("task"));
           Stream<Path> files = Files.list(process.resolve("fd"))) {
-        add(witness + " threads", threads.count());
-        add(witness + " sockets", files.filter(Growth::isSocket).count());
+        add(name + " threads", threads.count());
+        add(name + " sockets", files.filter(Growth::isSocket).count());
       }
     }
   }

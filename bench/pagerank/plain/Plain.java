@@ -64,13 +64,13 @@ public final class Plain {
     sumAlongLinks(shares, 1, degrees);
     Arrays.fill(ranks, 1.0 / count);
     for (int round = 0; round < ROUNDS; round++) {
-      double stranded = 0;
+      double dangling = 0;
       for (int page = 0; page < count; page++) {
-        stranded += degrees[page] == 0 && !graphx ? ranks[page] : 0;
+        dangling += degrees[page] == 0 && !graphx ? ranks[page] : 0;
         shares[page] = ranks[page] / degrees[page];
       }
       sumAlongLinks(shares, 0, ranks);
-      double base = (1 - DAMPING + DAMPING * stranded) / count;
+      double base = (1 - DAMPING + DAMPING * dangling) / count;
       for (int page = 0; page < count; page++) {
         ranks[page] = base + DAMPING * ranks[page];
       }

@@ -37,9 +37,9 @@ class PageRank(Values):
         degrees = Counter(source for source, _ in self.links)
         ranks = self._first_ranks(pages)
         for _ in range(iterations):
-            stranded = sum(ranks[page] for page in pages if page not in degrees)
+            dangling = sum(ranks[page] for page in pages if page not in degrees)
             shares = {page: self.DAMPING * ranks[page] / n for page, n in degrees.items()}
-            ranks = dict.fromkeys(pages, (1 - self.DAMPING + self.DAMPING * stranded) / len(pages))
+            ranks = dict.fromkeys(pages, (1 - self.DAMPING + self.DAMPING * dangling) / len(pages))
             for source, target in self.links:
                 ranks[target] += shares[source]
         return ranks

@@ -50,7 +50,7 @@ class CredentialsIT {
             .isEqualTo(OptionalLong.of(acknowledged));
       }
 
-      // With the nodes' own lists gone, only the record can say what was revoked.
+      // With the nodes' own lists gone, only the metadata store can say what was revoked.
       Status nodes = cluster.client().status();
       // This one has a node's credentials, and would tell the restarted nodes.
       cluster.client().close();

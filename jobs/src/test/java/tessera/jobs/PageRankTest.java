@@ -161,12 +161,12 @@ class PageRankTest {
     Map<Long, Double> ranks = new HashMap<>(start);
     for (int done = 0; done < iterations; done++) {
       Map<Long, Double> before = new HashMap<>(ranks);
-      double stranded =
+      double dangling =
           graph.vertexSet().stream()
               .filter(page -> graph.outDegreeOf(page) == 0)
               .mapToDouble(before::get)
               .sum();
-      ranks.replaceAll((_, _) -> (1 - damping + damping * stranded) / pages);
+      ranks.replaceAll((_, _) -> (1 - damping + damping * dangling) / pages);
       for (DefaultEdge link : graph.edgeSet()) {
         long source = graph.getEdgeSource(link);
         ranks.merge(

@@ -40,7 +40,7 @@ final class EnsembleProcesses implements AutoCloseable {
             awake.stream().filter(Member::leads).count() == 1
                 && awake.stream()
                     .allMatch(
-                        member -> member.seat().equals(member.leads() ? "MINE" : "ANOTHERS")));
+                        member -> member.role().equals(member.leads() ? "MINE" : "ANOTHERS")));
     return awake.stream().filter(Member::leads).findFirst().orElseThrow();
   }
 
@@ -96,7 +96,7 @@ final class EnsembleProcesses implements AutoCloseable {
         output.forEach(
             line -> {
               lines.add(line);
-              if (!line.startsWith("seat ")) {
+              if (!line.startsWith("role ")) {
                 transcript.add(id + ": " + line);
               }
             });
@@ -158,8 +158,8 @@ final class EnsembleProcesses implements AutoCloseable {
       }
     }
 
-    private String seat() {
-      String prefix = "seat " + System.nanoTime() + " ";
+    private String role() {
+      String prefix = "role " + System.nanoTime() + " ";
       tell(prefix);
       await(() -> !last(prefix).isEmpty());
       return last(prefix).substring(prefix.length());

@@ -39,7 +39,7 @@ final class MetadataWriter implements Leadership.Candidate {
       String[] words = line.split(" ");
       switch (words[0]) {
         case "write" -> scheduler.post(() -> member.write(words[1], Integer.parseInt(words[2])));
-        case "seat" -> System.out.println("seat " + words[1] + " " + ensemble.role());
+        case "role" -> System.out.println("role " + words[1] + " " + ensemble.role());
         default -> throw new IllegalArgumentException(line);
       }
     }

@@ -19,17 +19,17 @@ record RareTraffic(Cluster cluster) implements Observer {
       return;
     }
     switch (Frames.decode(frame).message()) {
-      case Message.Heartbeats bundle when !bundle.refusing().isEmpty() ->
+      case Message.Heartbeats batch when !batch.refusing().isEmpty() ->
           cluster.world().reach("a heartbeat relay reported a refusal");
       case Message.Directives(var all) when all.stream().anyMatch(one -> !one.route().direct()) ->
           cluster.world().reach("a worker relied on heartbeat relays alone");
-      case Message.HeartbeatProbe _ -> cluster.world().reach("a worker was summoned");
+      case Message.HeartbeatProbe _ -> cluster.world().reach("a worker was probed");
       case Message.Envelope envelope
           when envelope.body().orElse(null) instanceof EpochMessage.Verdict(boolean sent) ->
           cluster
               .world()
               .reach(
-                  sent ? "a quiet round had messages after all" : "a quiet round ended by a poll");
+                  sent ? "a quiet round had messages after all" : "a quiet round ended by a vote");
       default -> {}
     }
   }

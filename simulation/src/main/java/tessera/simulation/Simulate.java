@@ -11,7 +11,7 @@ public final class Simulate {
       usage: simulation/simulate FIRST LAST         runs those seeds on every core
              simulation/simulate --trace SEED       replays one, with its faults and events
              simulation/simulate --messages SEED    the same, with every message and file
-             simulation/simulate --rehearse WORKERS the ledger on that many, one of which dies""";
+             simulation/simulate --workers COUNT    runs the ledger on that many, one of which dies""";
 
   private static final String NUMBER = "\\d{1,18}";
   private static final int MOST_WORKERS = 10_000;
@@ -33,7 +33,7 @@ public final class Simulate {
     return switch (arguments[0]) {
       case "--trace" -> replay(number, false);
       case "--messages" -> replay(number, true);
-      case "--rehearse" -> runLargeCluster(number);
+      case "--workers" -> runLargeCluster(number);
       case String first when first.matches(NUMBER) -> runAll(Long.parseLong(first), number);
       default -> refuse(USAGE);
     };
@@ -46,7 +46,7 @@ public final class Simulate {
 
   private static int runLargeCluster(long workers) {
     if (workers < 2 || workers > MOST_WORKERS) {
-      return refuse("--rehearse takes 2 to " + MOST_WORKERS + " workers, not " + workers);
+      return refuse("--workers takes 2 to " + MOST_WORKERS + " workers, not " + workers);
     }
     LargeClusterRun result = LargeClusterRun.run((int) workers);
     System.out.println(result);

@@ -31,7 +31,7 @@ final class EventRecorder implements Observer {
   private final Set<Machine> nodes;
   private final SimulatedClient client;
   private final Map<Set<Machine>, Long> lastUsed = new HashMap<>();
-  private final Map<Machine, Long> lastBundles = new HashMap<>();
+  private final Map<Machine, Long> lastBatches = new HashMap<>();
   private final Map<Machine, Long> missed = new HashMap<>();
   private final Set<Machine> returned = new HashSet<>();
   private final Set<Set<Machine>> allowed = new HashSet<>();
@@ -57,7 +57,7 @@ final class EventRecorder implements Observer {
 
   List<Machine> heartbeatRelays() {
     return cluster.workers().stream()
-        .filter(worker -> lastBundles.getOrDefault(worker, 0L) > eventQueue.now() - SECOND)
+        .filter(worker -> lastBatches.getOrDefault(worker, 0L) > eventQueue.now() - SECOND)
         .toList();
   }
 
@@ -104,7 +104,7 @@ final class EventRecorder implements Observer {
       forbiddenAttempts.add(Set.of(from, to));
     }
     if (!cluster.isWorker(to) && Frames.decode(frame).message() instanceof Message.Heartbeats) {
-      lastBundles.put(from, eventQueue.now());
+      lastBatches.put(from, eventQueue.now());
     }
   }
 

@@ -117,15 +117,15 @@ class HeartbeatRelaysTest {
 
   @Test
   void heartbeatsKeepToTheRowsAndColumnsOfTheFirstJob() {
-    List<Machine> seats =
+    List<Machine> ranked =
         cluster.workers().stream().sorted(Comparator.comparing(cluster::nameOf)).toList();
 
     assertThat(recorder.pathsBetweenWorkers())
         .hasSize(3 * (WORKERS - recorder.heartbeatRelays().size()))
         .allMatch(
             pair -> {
-              int one = seats.indexOf(pair.getFirst());
-              int other = seats.indexOf(pair.getLast());
+              int one = ranked.indexOf(pair.getFirst());
+              int other = ranked.indexOf(pair.getLast());
               return one / 10 == other / 10 || one % 10 == other % 10;
             });
   }

@@ -39,7 +39,7 @@ public final class BundledJobs {
               "pagerank",
               PageRank::new,
               "--input IN --output OUT [--iterations 30] [--damping 0.85] [--tolerance T] [--start RANKS | --start-table NAME]",
-              "Ranks pages, with the same bits on any number of workers."),
+              "Ranks pages, with bit-identical results on any number of workers."),
           new Entry(
               "components",
               Components::new,
@@ -74,7 +74,7 @@ public final class BundledJobs {
               "kmeans",
               KMeans::new,
               "--input IN --output OUT (--k K [--seed 1] | --centroids FILE) [--columns ID,VECTOR] [--iterations 10] [--tolerance 0]",
-              "Clusters .fvecs, .npy or Parquet vectors by Lloyd's algorithm, with the same bits on any workers."),
+              "Clusters .fvecs, .npy or Parquet vectors by Lloyd's algorithm, with bit-identical results on any workers."),
           new Entry(
               "wordcount",
               WordCount::new,

@@ -164,14 +164,14 @@ public final class ControllerNode {
     Peers.reply(from, directive.isPresent() ? directive.get() : controllerHeartbeat());
   }
 
-  private void heard(Connection from, Message.Heartbeats bundle) {
+  private void heard(Connection from, Message.Heartbeats batch) {
     List<Message.Directive> directives = new ArrayList<>();
-    for (Message.Heartbeat heartbeat : bundle.heartbeats()) {
-      if (failureDetector.heardThrough(bundle.heartbeatRelay(), heartbeat) && leader != null) {
+    for (Message.Heartbeat heartbeat : batch.heartbeats()) {
+      if (failureDetector.heardThrough(batch.heartbeatRelay(), heartbeat) && leader != null) {
         leader.heard(heartbeat).ifPresent(directives::add);
       }
     }
-    bundle.refusing().forEach(worker -> failureDetector.refused(bundle.heartbeatRelay(), worker));
+    batch.refusing().forEach(worker -> failureDetector.refused(batch.heartbeatRelay(), worker));
     if (!directives.isEmpty()) {
       Peers.reply(from, new Message.Directives(directives));
     }
@@ -203,7 +203,7 @@ public final class ControllerNode {
     public void received(Connection from, Message message, Payload payload) {
       switch (message) {
         case Message.Heartbeat heartbeat -> heard(from, heartbeat);
-        case Message.Heartbeats bundle -> heard(from, bundle);
+        case Message.Heartbeats batch -> heard(from, batch);
         case Message.ClientRequest ask -> from.peer().ifPresent(asker -> asked(from, asker, ask));
         case Message.ForwardedRequest forwarded ->
             asked(from, forwarded.client(), forwarded.request());

@@ -146,7 +146,7 @@ class GraphTableTest {
     assertThat(steps.releasedBytes).isPositive().isLessThan(steps.heldBytes * 4 / 5);
     RelayTable known = workers.getFirst().local().relayTables().get(4);
 
-    // The last worker takes the seat of the dead one, and its partition as well.
+    // The last worker takes the rank of the dead one, and its partition as well.
     workers.set(1, workers.removeLast());
     owners[15] = 1;
     steps = new FakeSteps(workers, owners, random);

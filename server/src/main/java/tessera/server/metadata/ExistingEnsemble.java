@@ -75,7 +75,7 @@ public final class ExistingEnsemble implements Ensemble {
     if (cluster.ports().size() > 1) {
       Thread.ofPlatform()
           .daemon()
-          .name("seat")
+          .name("leader-election")
           .uncaughtExceptionHandler((_, failure) -> broken.accept(failure))
           .start(ensemble::contend);
     }

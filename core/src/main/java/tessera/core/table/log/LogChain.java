@@ -8,7 +8,7 @@ import tessera.core.table.partition.Segment;
 import tessera.core.table.primitive.LongList;
 
 /**
- * The saved form of a {@link LogMap}: each segment is a stretch of its log. A segment goes when the
+ * The saved form of a {@link LogMap}: each segment is a range of its log. A segment goes when the
  * log's tail has passed it, and a run of small recent ones is written again as one. If that still
  * leaves too many, as in a table that only grows, the chain asks for the tail to be moved on.
  */
@@ -23,10 +23,10 @@ final class LogChain {
 
   private static final int LEAST_RUN_LIMIT_BYTES = 64 << 10;
 
-  private record Stretch(long from, long to, long bytes) {}
+  private record Range(long from, long to, long bytes) {}
 
   private final LogMap map;
-  private final List<Stretch> stretches = new ArrayList<>();
+  private final List<Range> ranges = new ArrayList<>();
   private long savedTo;
   private long savedBytes;
 
@@ -39,30 +39,30 @@ final class LogChain {
 
   /** Where the tail should get to, for the chain to be short enough. */
   long wantedTail() {
-    int excess = stretches.size() - WANTED_SEGMENTS;
-    return excess > 0 ? stretches.get(excess - 1).to() : 0;
+    int excess = ranges.size() - WANTED_SEGMENTS;
+    return excess > 0 ? ranges.get(excess - 1).to() : 0;
   }
 
   /**
-   * Applies a saved segment as a stretch of its own, so that the chain goes on from the saved one.
-   * Nothing is cleaned meanwhile: a record that moved would be in a stretch whose segment lacks it.
+   * Applies a saved segment as a range of its own, so that the chain goes on from the saved one.
+   * Nothing is cleaned meanwhile: a record that moved would be in a range whose segment lacks it.
    */
   void restore(InputStream segment) throws IOException {
     LogSegment.read(segment, 0, map, new LongList(), () -> {});
     map.seal();
     map.forgetWork();
-    stretches.add(new Stretch(savedTo, map.log().head(), map.appendedBytes() - savedBytes));
+    ranges.add(new Range(savedTo, map.log().head(), map.appendedBytes() - savedBytes));
     savedTo = map.log().head();
     savedBytes = map.appendedBytes();
   }
 
-  /** A saved stretch once more, less what has been replaced since. */
+  /** A saved range once more, less what has been replaced since. */
   Segment again(int position) {
-    Stretch stretch = stretches.get(position);
+    Range range = ranges.get(position);
     Log log = map.log();
-    Log pinned = log.pin(Math.max(stretch.from(), log.tail()), Math.max(stretch.to(), log.tail()));
+    Log pinned = log.pin(Math.max(range.from(), log.tail()), Math.max(range.to(), log.tail()));
     return new Segment(
-        0, 0, out -> LogSegment.write(pinned, stretch.bytes(), new long[0], out), log::unpin);
+        0, 0, out -> LogSegment.write(pinned, range.bytes(), new long[0], out), log::unpin);
   }
 
   /** The next segment, which also lists the keys that the last round changed. */
@@ -70,8 +70,8 @@ final class LogChain {
     Log log = map.log();
     map.seal();
     int dropsOldest = 0;
-    while (!stretches.isEmpty() && stretches.getFirst().to() <= log.tail()) {
-      stretches.removeFirst();
+    while (!ranges.isEmpty() && ranges.getFirst().to() <= log.tail()) {
+      ranges.removeFirst();
       dropsOldest++;
     }
     long from = Math.max(savedTo, log.tail());
@@ -84,11 +84,11 @@ final class LogChain {
     savedChanges = changed.length > 0;
     int dropsNewest = runToReplace(bytes);
     for (int i = 0; i < dropsNewest; i++) {
-      Stretch replaced = stretches.removeLast();
+      Range replaced = ranges.removeLast();
       from = Math.max(replaced.from(), log.tail());
       bytes += replaced.bytes();
     }
-    stretches.add(new Stretch(from, log.head(), bytes));
+    ranges.add(new Range(from, log.head(), bytes));
     Log pinned = log.pin(from, log.head());
     long expectedBytes = bytes;
     return new Segment(
@@ -105,8 +105,8 @@ final class LogChain {
     long limit = Math.max(LEAST_RUN_LIMIT_BYTES, map.log().recordBytes() / RUN_FRACTION);
     long total = newBytes;
     int longest = 0;
-    for (int run = 1; run <= stretches.size(); run++) {
-      long oldest = stretches.get(stretches.size() - run).bytes();
+    for (int run = 1; run <= ranges.size(); run++) {
+      long oldest = ranges.get(ranges.size() - run).bytes();
       total += oldest;
       if (total > limit) {
         break;

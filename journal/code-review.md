@@ -24,8 +24,8 @@ And these could stop a job, or its clients:
 | Outside calls whose replies outgrew a round [failed a serving job](frontier-retries.md#answers-that-outgrow-a-round) | ffd07d1, 790d8d7 |
 | One client whose clock was ahead could have [everybody's updates refused](table-stores.md) | a4ddaee |
 | A read across two HDFS blocks never gave up on the one that was out of reach | 00664e9 |
-| After four reads that met a full heap, a worker served no more checkpoint pieces | fc66a15 |
-| Many lanes, each taking a slab at once, had a small graph refused for want of memory | adf2ebb |
+| After four reads that met a full heap, a worker served no more checkpoint files | fc66a15 |
+| Many task threads, each taking a slab at once, had a small graph refused for want of memory | adf2ebb |
 
 **What the tidying itself broke.** Splitting `Peers` made one tick walk every unanswered connection. The counts were the same, but a
 planted bug took 450 s to catch in place of 25, which several of us put down to a busy machine (06c52a8). Accepting `hdfs:/x` opened one
@@ -44,9 +44,9 @@ the noise. Bad paths are [handled in three places](membership.md), each of which
 | Its stall when a worker is killed, s | 2.07 (1.99 to 2.18) | 2.08 (2.05 to 2.32) |
 
 So nothing got slower. We did nothing to make the main job faster, do not know why it was here, and claim no gain: in
-[its own sittings](../docs/performance.md) it takes what it took before.
+[its own benchmark runs](../docs/performance.md) it takes what it took before.
 
 **And the check found more, each time that it was repeated.** One run showed [an interval that starved a job](snapshot-cut.md). The next
-broke the promise of progress, with [a leader that reached only its ZooKeeper](record-on-zookeeper.md) and
+broke the promise of progress, with [a leader that reached only its ZooKeeper](leadership.md) and
 [a grace that only doubled](frontier-retries.md#a-grace-that-only-doubled). None came from the tidying: a fresh seed had drawn a fault that no earlier one had, or
 met slower machines. We should expect further seeds to find further things.

@@ -8,7 +8,7 @@ figures here are processor seconds from async-profiler, summed over the workers,
 
 ## 1. The scan missed the cache
 
-The first whole job took 19 to 20 s, 11 s of it in rounds. The scan of the route was 5 to 13 ns a link.
+The first whole job took 19 to 20 s, 11 s of it in rounds. The scan of the edges was 5 to 13 ns a link.
 
 *Wrong guess:* with the busiest sources first, three links in four read the hottest megabyte, so we expected
 2 ns. But the other quarter evicts that megabyte, and a miss is dear here. A loop of random reads cost:
@@ -18,26 +18,26 @@ The first whole job took 19 to 20 s, 11 s of it in rounds. The scan of the route
 | ns, one core busy | 1.2 | 2.7 | 4.3 | 5.3 | 10.7 |
 | ns, 16 cores busy | 1.8 | 3.0 | 4.5 | 9.4 | 21.5 |
 
-*Fix:* two-pass binning, for only those links that would miss (`Ferry`). It adapts to the graph: the near
+*Fix:* propagation blocking (copy the values to bins, then scan each bin), for only those links that would miss. It adapts to the graph: the near
 sources are the busy ones in `rmat`, and those of the same site in `web`.
 
-| Variant, 20 rounds in one process | Scan | Carrying |
+| Variant, 20 rounds in one process | Scan | Binning |
 |---|--:|--:|
-| Plain route, busiest sources first (the `baseline` commit) | 58 s | |
-| Ferries, near sources up to 1 MB | 50 s | 12 s |
+| Plain CSC, busiest sources first (the `baseline` commit) | 58 s | |
+| Bins, near sources up to 1 MB | 50 s | 12 s |
 
 That gained nothing. Masking the slots to 1 MB took the scan from about 150 to 65 ms a round, so it still
-missed: the hardware does not follow a landing's 50 streams. Reading each landing in order just before its
-strips, and halving the near set and the ferry, took a round from 325 to 185 ms at the same load. A near set
-of 256 KB was no better. Reading each segment in order first took carrying from 17.4 to 13.5 s for 30 rounds.
-Longer legs did as much (13.3 s) and the two do not add up; legs of 4 landed values a source were kept, since
-they also halve the waits between lanes. Source segments alone were not built: for cold sources they combine
+missed: the hardware does not follow a bin's 50 streams. Reading each bin in order just before its
+edges, and halving the near set and the bin, took a round from 325 to 185 ms at the same load. A near set
+of 256 KB was no better. Reading each segment in order first took binning from 17.4 to 13.5 s for 30 rounds.
+Longer passes did as much (13.3 s) and the two do not add up; passes of 4 binned values a source were kept, since
+they also halve the waits between task threads. Source segments alone were not built: for cold sources they combine
 almost nothing, and are then this scheme with more bookkeeping.
 
 ## 2. Bytes
 
 On one-core VMs a byte cost about 7 ns at each end. A share of an exact sum has about half of its 64 bits, so
-values travel in groups of eight at the width of the widest (`Octets`): 196 to 114 MB a round for `rmat`, and
+values travel in groups of eight at the width of the widest (bit packing): 196 to 114 MB a round for `rmat`, and
 118 to 64 MB for `web`, for 2.5 s of packing and unpacking in 30 rounds.
 
 ## 3. The compiler
@@ -58,7 +58,7 @@ Later the main job held 9.6 to 10.5 GB in rounds. Collection logs showed that th
 that on 6 workers of 16 it found loading's 1 GB of slabs still live. We found nothing that kept them. Our reading,
 not proved with a heap dump: concurrent marking starts from all young survivors, dead objects in the old
 generation keep young ones surviving, and any one that leads to the pool keeps every slab. The pool now lets go
-of its slabs when the bundle is built (`Blocks.discard`), and 12 logged workers of 12 shrank.
+of its slabs when the partition group is built (`Blocks.discard`), and 12 logged workers of 12 shrank.
 
 | 500M links, one seed, same answer | Resident in round 20 | Seconds |
 |---|---|---|
@@ -75,7 +75,7 @@ picking out the targets' afterwards, needs one bounds check and no mask: 18 s, f
 
 ## 6. Smaller things
 
-The sort wrote at random into a part of the route that was not in the cache; clearing it first, in order, took
+The sort wrote at random into a part of the edge array that was not in the cache; clearing it first, in order, took
 that loop from 3.7 to 1.8 s. *Failed:* a `web` graph has 38M pages, and its kernels take about 12 s. Running
 the job's function in one loop and converting its values in another, without a branch, took 14 s, and was dropped.
 
@@ -96,9 +96,9 @@ These are no benchmark: they show that no shape falls off a cliff.
 
 ## What is left
 
-Of about 150 processor seconds: scan 18, carrying and fetching 15, JIT 13, TLS and sockets 10, page faults 9,
+Of about 150 processor seconds: scan 18, binning and fetching 15, JIT 13, TLS and sockets 10, page faults 9,
 parsing 8, unpacking runs 6, and a long tail. A round now moves about 15 bytes a link through memory, most of
-it for ferries. A weighted scan takes twice as long as a plain one, and its round about 1.3x.
+it for the bins. A weighted scan takes twice as long as a plain one, and its round about 1.3x.
 
 The `web` graph held 15 to 19 bytes a link in rounds, not 11: it has a page for every 13 links, and in one
 run of two the heap did not shrink after loading. Section 4 has the likely cause; `web` was not measured again.

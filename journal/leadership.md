@@ -1,4 +1,4 @@
-# Leadership and the record on ZooKeeper
+# Leadership and the metadata store on ZooKeeper
 
 Figures are from `bench/server/run`, on a 32-core machine whose load average was about 30.
 
@@ -43,6 +43,6 @@ started again. Not handled: a lone controller whose last log entry is torn in a 
 checksum keeps refusing to start, because that cannot be told from damage to a confirmed write.
 
 **A leader that reaches only the user's ensemble.** The independent check cut a leader off from every node, but not from an outside
-ZooKeeper. It kept its seat, and nothing moved until the cut was mended. Inside the controllers this cannot happen, since the vote takes the
-same paths. Standing aside whenever no worker is heard would pass the seat round for ever in a cluster without workers. So a leader stands
-aside only once it has heard from no worker and no other controller for 5 s after giving them up, and takes the seat again if it is still free 2 s later.
+ZooKeeper. It stayed leader, and nothing moved until the cut was mended. Inside the controllers this cannot happen, since the vote takes the
+same paths. Standing aside whenever no worker is heard would pass the leadership round for ever in a cluster without workers. So a leader stands
+aside only once it has heard from no worker and no other controller for 5 s after giving them up, and takes the leadership again if it is still free 2 s later.

@@ -1,6 +1,6 @@
 # Loading links, and keeping them through a death
 
-The steps are still these. The formats, the sorting and the names have [changed](edge-layout.md): a bundle is now a partition group.
+The steps are still these. The formats and the sorting have [changed](edge-layout.md).
 
 **The problem.** In every native engine that we measured, loading takes several times as long as 30 rounds.
 Ids are any 64-bit numbers in any order, a one-core machine must load 67M links in 4 GiB, and one death
@@ -21,19 +21,19 @@ buckets of 256K and counting within each. `IdCounts` indexes by offset where ids
 are not; nothing else knows which. With random 64-bit ids the whole job took 23 and 28 s, between runs of 17 and
 18 s with dense ones. Their text is also more than twice as long.
 
-**Bundles.** A route for each partition would make recovery simple, but would combine an eighth as many links
-before sending. A route for each worker would have to be rebuilt whenever the worker gained a partition. So a
-route belongs to a *bundle*, the partitions that a worker loaded together. Lost partitions become new bundles,
+**Partition groups.** An edge layout for each partition would make recovery simple, but would combine an eighth as many links
+before sending. An edge layout for each worker would have to be rebuilt whenever the worker gained a partition. So a
+layout belongs to a *partition group*, the partitions that a worker loaded together. Lost partitions become new partition groups,
 and a partition that leaves a living worker just goes silent in its old one. After a death 3 workers send
 129 MB a round where 4 sent 121.
 
-A bundle is named by a hash of its partitions, not by a counter. A counter was the first idea: but a worker
-that was cut off can come back with a number that has since been given to another bundle, and receivers would
+A partition group is named by a hash of its partitions, not by a counter. A counter was the first idea: but a worker
+that was cut off can come back with a number that has since been given to another partition group, and receivers would
 add its values to the wrong pages. Keys are distinct and sorted, so the partitions alone decide them.
 
-**A page with 35M links** would make its owner send 35M equal values. From 262,144 links a page is a *fan*: it
+**A page with 35M links** would make its owner send 35M equal values. From 262,144 links a page is *mirrored*: it
 sends one value to each partition, whose owner adds it to all the targets. With `--fan-out 35M` a round took
-0.226 s against 0.220 s without, and sent less. Weighted links have no fans, since their values differ.
+0.226 s against 0.220 s without, and sent less. Weighted links are not mirrored, since their values differ.
 
 **Measured**, on 16 cores of a machine that was busy with other work (load average 30 to 90):
 
