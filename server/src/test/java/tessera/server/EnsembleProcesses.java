@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionTimeoutException;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.server.metadata.Ensemble.Role;
 
 /** A cluster of {@link MetadataWriter} processes, and the faults that can befall them. */
 final class EnsembleProcesses implements AutoCloseable {
@@ -40,7 +41,7 @@ final class EnsembleProcesses implements AutoCloseable {
             awake.stream().filter(Member::leads).count() == 1
                 && awake.stream()
                     .allMatch(
-                        member -> member.role().equals(member.leads() ? "MINE" : "ANOTHERS")));
+                        member -> member.role() == (member.leads() ? Role.LEADER : Role.FOLLOWER)));
     return awake.stream().filter(Member::leads).findFirst().orElseThrow();
   }
 
@@ -158,11 +159,11 @@ final class EnsembleProcesses implements AutoCloseable {
       }
     }
 
-    private String role() {
+    private Role role() {
       String prefix = "role " + System.nanoTime() + " ";
       tell(prefix);
       await(() -> !last(prefix).isEmpty());
-      return last(prefix).substring(prefix.length());
+      return Role.valueOf(last(prefix).substring(prefix.length()));
     }
 
     void write(String key, int bytes) {
