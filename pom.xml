@@ -49,7 +49,7 @@
     <slf4j.version>2.0.17</slf4j.version>
     <build.folder>target</build.folder>
     <!-- The export lets simulated tasks be continuations. Without it they are threads, and slower. -->
-    <test.jvm.options>--enable-native-access=ALL-UNNAMED --add-modules=jdk.incubator.vector --add-exports=java.base/jdk.internal.vm=ALL-UNNAMED</test.jvm.options>
+    <test.jvm.options>-Dslf4j.internal.verbosity=ERROR --enable-native-access=ALL-UNNAMED --add-modules=jdk.incubator.vector --add-exports=java.base/jdk.internal.vm=ALL-UNNAMED</test.jvm.options>
     <!-- How many test classes with real processes run at once. "./tessera test" fits it to the machine. -->
     <it.forks>1</it.forks>
     <coverage.agent/>

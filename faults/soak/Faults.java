@@ -3,8 +3,8 @@ import java.util.Random;
 import java.util.function.BooleanSupplier;
 
 /**
- * Kills or pauses a process every ten seconds or so. The measured ones are only ever paused: a restart
- * would hide their leaks.
+ * Kills or pauses a process every ten seconds or so. The measured ones are only ever paused: a
+ * restart would hide their leaks.
  */
 record Faults(Cluster cluster, Random random) {
   static final int CONTROLLERS = 3;

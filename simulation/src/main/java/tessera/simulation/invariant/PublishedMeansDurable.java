@@ -86,7 +86,8 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
     puts.forEach(
         (key, value) -> {
           if (key.startsWith(MANIFEST)) {
-            check(leader,
+            check(
+                leader,
                 Long.parseLong(key.substring(MANIFEST.length())),
                 Wire.decode(Manifest.class, value));
           }
@@ -115,7 +116,11 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
     if (before != null) {
       world.reach("a published table was repaired");
       repairs
-          .violations(leader, before, manifest, SavedMeansDurable.COPIES,
+          .violations(
+              leader,
+              before,
+              manifest,
+              SavedMeansDurable.COPIES,
               file -> new SavedCheckpointFile(placesOf(manifest, file), file.cellBytes()))
           .forEach(violation -> broken("version %d: %s", version, violation));
       // The least for any file, however few workers are left.

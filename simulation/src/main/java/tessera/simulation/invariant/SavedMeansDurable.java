@@ -202,7 +202,8 @@ public final class SavedMeansDurable extends Invariant implements Observer {
       most = Math.min(most, read(JobMetadata.Owners.class, "owners-" + saved.job).members().size());
     }
     repairs
-        .violations(leader, saved.manifest, after, most, file -> locate(saved.job, saved.spec, file))
+        .violations(
+            leader, saved.manifest, after, most, file -> locate(saved.job, saved.spec, file))
         .forEach(violation -> broken("%s", violation));
   }
 

@@ -67,14 +67,16 @@ public final class CountersWorkload implements Restorable {
 
   /** Its clients ask for stamps, use old and forged ones, and repeat updates long afterwards. */
   public static CountersWorkload withExpiringIds(Cluster cluster, String name) {
-    return new CountersWorkload(cluster, name, OptionalInt.of(cluster.world().random().between(1, 6)));
+    return new CountersWorkload(
+        cluster, name, OptionalInt.of(cluster.world().random().between(1, 6)));
   }
 
   private CountersWorkload(Cluster cluster, String name, OptionalInt rememberedIds) {
     world = cluster.world();
     random = world.random();
     expiringIds = rememberedIds.stream().mapToObj(ExpiringIds::new).findAny();
-    counters = new BreakableService(() -> expiringIds.map(ExpiringIds::job).orElseGet(Counters::new));
+    counters =
+        new BreakableService(() -> expiringIds.map(ExpiringIds::job).orElseGet(Counters::new));
     history = new NeverServedStale(world);
     updates = new int[random.between(1, 6)];
     thinkingNanos = random.span(MILLISECOND, SECOND);
@@ -82,7 +84,8 @@ public final class CountersWorkload implements Restorable {
     cluster.offer(name, counters);
     callsLeftAtFailure = random.oneIn(2) ? random.below(callsLeft) : NEVER;
     // Each partition forgets for itself, so with many of them few ids would expire.
-    int partitions = expiringIds.isPresent() ? random.between(1, 3) : Workload.anyPartitions(cluster);
+    int partitions =
+        expiringIds.isPresent() ? random.between(1, 3) : Workload.anyPartitions(cluster);
     submission = Workload.submissionOf(cluster, name, List.of(), partitions);
     for (busyClients = 0;
         busyClients == 0 || (busyClients < 4 && !random.oneIn(3));
@@ -293,7 +296,8 @@ public final class CountersWorkload implements Restorable {
       List<Operation> operations = new ArrayList<>();
       if (stamps.isEmpty() || random.oneIn(2)) {
         operations.add(
-            new Operation(new TableRequest.GetStamp(), reply -> stamps.add((TableReply.Stamp) reply)));
+            new Operation(
+                new TableRequest.GetStamp(), reply -> stamps.add((TableReply.Stamp) reply)));
       }
       if (!earlier.isEmpty() && random.oneIn(2)) {
         operations.add(random.among(earlier));

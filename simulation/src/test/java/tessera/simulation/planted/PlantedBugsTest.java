@@ -219,10 +219,10 @@ class PlantedBugsTest {
               "OnlyForgottenIdsExpire",
               Simulation.FIRST_EXPIRING_ID_SEED),
           new PlantedBug(
-              "a repair of a published table that adds no copy",
+              "two copies of a published table for as long as a worker is being drained",
               "core/coordinator/checkpoint/Rereplication",
-              "return count >= dataset.leastCopies() && (count >= possibleCopies || count > soundCopies(checkpointFile));",
-              "return count >= dataset.leastCopies();",
+              "Math.min(ReplicaSet.COPIES, staying.size())",
+              "Math.min(live.values().stream().anyMatch(exclusions::isDrained) ? 2 : 3, staying.size())",
               "PublishedMeansDurable",
               Simulation.FIRST_PUBLISHING_SEED),
           new PlantedBug(
