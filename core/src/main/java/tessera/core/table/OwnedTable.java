@@ -39,6 +39,10 @@ public abstract sealed class OwnedTable<P extends TablePartition>
     }
   }
 
+  public Table declaration() {
+    return table;
+  }
+
   public int index() {
     return table.index();
   }

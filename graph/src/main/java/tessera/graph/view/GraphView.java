@@ -90,7 +90,7 @@ final class GraphView implements Graph.View {
   @Override
   public void sendAlong(LongTable table, ToLongFunction<Graph.Vertex> value) {
     try (VertexCursor cursor = cursor()) {
-      cursor.values(table, table.keys());
+      var _ = cursor.column(table);
       Consumer<Graph.Vertex> ignoringResult =
           vertex -> {
             var _ = value.applyAsLong(vertex);
@@ -108,7 +108,7 @@ final class GraphView implements Graph.View {
   @Override
   public void sendAlong(DoubleTable table, ToDoubleFunction<Graph.Vertex> value) {
     try (VertexCursor cursor = cursor()) {
-      VertexColumn target = cursor.expectReads(table);
+      VertexColumn target = cursor.column(table);
       SourceBatch batch =
           new SourceBatch(vertices, target.fold(), Math.min(BATCH, vertices.count()));
       Consumer<Graph.Vertex> ignoringResult =
@@ -161,7 +161,8 @@ final class GraphView implements Graph.View {
     int slot = firstSlot;
     for (int first = from & -Long.SIZE; first < to; first += Long.SIZE) {
       for (long rest = vertices.withEdges(first, from, to); rest != 0; rest &= rest - 1) {
-        values[slot++] = value.applyAsLong(cursor.at(first + Long.numberOfTrailingZeros(rest)));
+        values[slot++] =
+            value.applyAsLong(cursor.atSource(first + Long.numberOfTrailingZeros(rest)));
       }
     }
     return slot - firstSlot;
@@ -172,7 +173,7 @@ final class GraphView implements Graph.View {
       VertexCursor cursor, Consumer<Graph.Vertex> visitor, int from, int to) {
     for (int first = from & -Long.SIZE; first < to; first += Long.SIZE) {
       for (long rest = vertices.withoutEdges(first, from, to); rest != 0; rest &= rest - 1) {
-        visitor.accept(cursor.at(first + Long.numberOfTrailingZeros(rest)));
+        visitor.accept(cursor.atSink(first + Long.numberOfTrailingZeros(rest)));
       }
     }
   }

@@ -85,9 +85,9 @@ final class SourceBatch {
     double units = 0;
     for (int first = from & -Long.SIZE; first < to; first += Long.SIZE) {
       for (long rest = vertices.withEdges(first, from, to); rest != 0; rest &= rest - 1) {
-        int vertex = first + Long.numberOfTrailingZeros(rest);
-        double degree = (double) (long) vertices.outDegree(vertex);
-        double each = value.applyAsDouble(cursor.at(vertex));
+        cursor.atSource(first + Long.numberOfTrailingZeros(rest));
+        double degree = (double) cursor.outDegree();
+        double each = value.applyAsDouble(cursor);
         double shifted = each * scale + ROUNDING;
         sent[sources] = each;
         values[firstSlot + sources++] = Double.doubleToRawLongBits(shifted) - ROUNDING_BITS;
@@ -114,7 +114,7 @@ final class SourceBatch {
       for (long rest = vertices.withEdges(first, from, to); rest != 0; rest &= rest - 1) {
         int vertex = first + Long.numberOfTrailingZeros(rest);
         double outWeight = vertices.outWeight(vertex);
-        double each = value.applyAsDouble(cursor.at(vertex));
+        double each = value.applyAsDouble(cursor.atSource(vertex));
         sent[sources] = each;
         outWeights[sources++] = outWeight;
         sum += Math.abs(each * outWeight);

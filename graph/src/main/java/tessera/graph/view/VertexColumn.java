@@ -18,7 +18,6 @@ final class VertexColumn {
   private long[] updates = new long[0];
   private int batched;
   private long batchMagnitude;
-  private boolean closed;
 
   VertexColumn(NumberTable table, KernelRun run) {
     this.run = run;
@@ -53,10 +52,6 @@ final class VertexColumn {
   }
 
   private void add(int vertex, long bits, long sent) {
-    run.checkRunning();
-    if (closed) {
-      throw VertexCursor.usedLate(run);
-    }
     if (batched == vertices.length) {
       flush();
       if (vertices.length == 0) {
@@ -69,12 +64,11 @@ final class VertexColumn {
     batchMagnitude = Fold.addMagnitudes(batchMagnitude, sent);
   }
 
-  void close() {
-    closed = true;
-    flush();
-  }
-
-  private void flush() {
+  /** Merges the updates that have been batched. */
+  void flush() {
+    if (batched == 0) {
+      return;
+    }
     run.beginFlush();
     synchronized (dense) {
       for (int i = 0; i < batched; i++) {

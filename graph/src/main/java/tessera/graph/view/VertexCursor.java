@@ -6,6 +6,8 @@ import tessera.api.Keys;
 import tessera.api.LongTable;
 import tessera.api.Table;
 import tessera.core.kernel.view.KernelRun;
+import tessera.core.table.NumberTable;
+import tessera.core.table.OwnedTable;
 import tessera.graph.Graph;
 import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.Vertices;
@@ -17,9 +19,8 @@ final class VertexCursor implements Graph.Vertex, AutoCloseable {
   private final Vertices vertices;
   private final KernelRun run;
   private final @Nullable VertexColumn[] byTable;
-  private @Nullable DoubleTable expectedTable;
-  private @Nullable VertexColumn expectedColumn;
   private int vertex;
+  private int outDegree;
   private boolean closed;
 
   VertexCursor(Graph graph, EdgePartition partition, KernelRun run) {
@@ -28,10 +29,35 @@ final class VertexCursor implements Graph.Vertex, AutoCloseable {
     this.run = run;
     vertices = partition.vertices();
     byTable = new VertexColumn[run.tables().all().size()];
+    // Opening a table on its first use would put a call in the kernel's loop, and the compiler
+    // could then move no look-up out of that loop.
+    for (OwnedTable<?> table : run.tables().all()) {
+      if (isOnVertices(table.declaration())) {
+        byTable[table.index()] = new VertexColumn((NumberTable) table, run);
+      }
+    }
   }
 
   VertexCursor at(int number) {
+    return at(number, vertices.outDegree(number));
+  }
+
+  /**
+   * For a vertex that has edges. The compiler can then see that its degree is not 0, and drops the
+   * branch that a kernel has for the other vertices from the loop over sources.
+   */
+  VertexCursor atSource(int number) {
+    return at(number, Math.max(1, vertices.outDegree(number)));
+  }
+
+  /** For a vertex that has no edges. */
+  VertexCursor atSink(int number) {
+    return at(number, 0);
+  }
+
+  private VertexCursor at(int number, int degree) {
     vertex = number;
+    outDegree = degree;
     return this;
   }
 
@@ -42,44 +68,40 @@ final class VertexCursor implements Graph.Vertex, AutoCloseable {
 
   @Override
   public long outDegree() {
-    return vertices.outDegree(vertex);
+    return outDegree;
   }
 
   @Override
   public double outWeight() {
-    return vertices.outWeight(vertex);
+    return vertices.hasWeights() ? vertices.outWeight(vertex) : outDegree;
   }
 
   @Override
   public long get(LongTable table) {
-    return values(table, table.keys()).get(vertex);
+    return column(table).get(vertex);
   }
 
   @Override
-  @SuppressWarnings("ReferenceEquality") // An equal handle only takes the longer way.
   public double get(DoubleTable table) {
-    VertexColumn values = expectedColumn;
-    if (table != expectedTable || values == null) {
-      values = values(table, table.keys());
-    }
-    return values.fold().toDouble(values.get(vertex));
+    VertexColumn column = column(table);
+    return column.fold().toDouble(column.get(vertex));
   }
 
   @Override
   public void update(LongTable table, long value) {
-    values(table, table.keys()).update(vertex, value);
+    column(table).update(vertex, value);
   }
 
   @Override
   public void update(DoubleTable table, double value) {
-    VertexColumn values = values(table, table.keys());
-    values.update(vertex, values.fold().toBits(value));
+    VertexColumn column = column(table);
+    column.update(vertex, column.fold().toBits(value));
   }
 
   @Override
   public void update(DoubleTable table, double[] updates, int count) {
     if (count > 0) {
-      values(table, table.keys()).update(vertex, updates, count);
+      column(table).update(vertex, updates, count);
     }
   }
 
@@ -88,47 +110,44 @@ final class VertexCursor implements Graph.Vertex, AutoCloseable {
     partition.forEachEdge(vertex, visitor);
   }
 
-  /**
-   * Opens the table that the visit is most likely to read. A loop that reads no other then has no
-   * call in it, and the compiler can move the look-ups out of the loop.
-   */
-  VertexColumn expectReads(DoubleTable table) {
-    VertexColumn values = values(table, table.keys());
-    expectedTable = table;
-    expectedColumn = values;
-    return values;
-  }
-
-  VertexColumn values(Table table, Keys keys) {
-    VertexColumn values = byTable[table.index()];
-    return values != null ? values : open(table, keys);
-  }
-
-  static IllegalStateException usedLate(KernelRun run) {
-    return run.misuse("a vertex can be used only while it is visited; keep its id instead");
-  }
-
-  private VertexColumn open(Table table, Keys keys) {
+  /** Throws if the table is not on this graph's vertices, or if the visit is over. */
+  VertexColumn column(Table table) {
     run.checkRunning();
-    if (closed) {
-      throw usedLate(run);
+    VertexColumn column = byTable[table.index()];
+    if (column == null) {
+      throw refusal(table);
     }
-    if (!(keys instanceof Keys.Dense(Graph owner) && owner.index() == graph.index())) {
-      throw new IllegalArgumentException(
-          "table \"%s\" is not keyed by the vertices of \"%s\""
-              .formatted(table.name(), graph.name()));
-    }
-    VertexColumn values = new VertexColumn(run.tables().numbers(table), run);
-    byTable[table.index()] = values;
-    return values;
+    return column;
+  }
+
+  private RuntimeException refusal(Table table) {
+    return closed
+        ? run.misuse("a vertex can be used only while it is visited; keep its id instead")
+        : new IllegalArgumentException(
+            "table \"%s\" is not keyed by the vertices of \"%s\""
+                .formatted(table.name(), graph.name()));
+  }
+
+  private boolean isOnVertices(Table table) {
+    return switch (table) {
+      case LongTable longs -> areVertices(longs.keys());
+      case DoubleTable doubles -> areVertices(doubles.keys());
+      default -> false;
+    };
+  }
+
+  private boolean areVertices(Keys keys) {
+    return keys instanceof Keys.Dense(Graph owner) && owner.index() == graph.index();
   }
 
   @Override
   public void close() {
     closed = true;
-    for (VertexColumn values : byTable) {
-      if (values != null) {
-        values.close();
+    for (int table = 0; table < byTable.length; table++) {
+      VertexColumn column = byTable[table];
+      byTable[table] = null;
+      if (column != null) {
+        column.flush();
       }
     }
   }
