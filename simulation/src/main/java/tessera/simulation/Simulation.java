@@ -55,7 +55,19 @@ public final class Simulation {
   /** In the billion seeds from this one, served tables forget their clients' update ids. */
   public static final long FIRST_EXPIRING_ID_SEED = 8_000_000_000L;
 
+  /** In the billion seeds from this one, the only fault is one slow machine. Elsewhere 1 in 13. */
+  public static final long FIRST_SLOW_MACHINE_SEED = 9_000_000_000L;
+
+  /** In the billion seeds from this one, equal workers meet only pauses. Elsewhere 1 in 13. */
+  public static final long FIRST_STEADY_SEED = 10_000_000_000L;
+
   private static final long SEEDS_IN_A_RANGE = 1_000_000_000;
+
+  // The kinds of run. All others have faults of any sort.
+  private static final int KINDS = 13;
+  private static final int STEADY_KIND = 0;
+  private static final int PAUSES_KIND = 1;
+  private static final int SLOW_MACHINE_KIND = 12;
 
   /** Longer than any run's faults. */
   private static final long FAULT_PERIOD = 2000 * SECOND;
@@ -107,10 +119,15 @@ public final class Simulation {
     this.world = world;
     firstSeedOfRange = seed - seed % SEEDS_IN_A_RANGE;
     random = world.random();
-    int kind = random.below(13);
-    oneSlowMachine = kind == 12;
-    harmless = kind < 2;
-    steady = kind == 0;
+    int kind = random.below(KINDS);
+    if (firstSeedOfRange == FIRST_SLOW_MACHINE_SEED) {
+      kind = SLOW_MACHINE_KIND;
+    } else if (firstSeedOfRange == FIRST_STEADY_SEED) {
+      kind = STEADY_KIND;
+    }
+    oneSlowMachine = kind == SLOW_MACHINE_KIND;
+    steady = kind == STEADY_KIND;
+    harmless = steady || kind == PAUSES_KIND;
     ClusterShape shape =
         steady ? ClusterShape.random(random).withEqualWorkers() : ClusterShape.random(random);
     world.log(shape + " " + world.latencies());

@@ -6,11 +6,16 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.simulation.fault.Fault;
 
 // Simulated time cannot end a loop that never waits.
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class SimulationTest {
+public class SimulationTest {
+  /** Enough to catch a bug that shows in one run of fifty, in all but one of 3,000 builds. */
+  public static final int SEEDS_OF_ONE_KIND = 400;
+
   private static final int SEEDS = 2000;
 
   /** If runs stop getting here, they pass for the wrong reason. */
@@ -100,6 +105,14 @@ class SimulationTest {
     assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
     assertThat(seeds.reached())
         .containsKeys("event: recovery", "an update's id had expired", "a forged stamp was sent");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {Simulation.FIRST_SLOW_MACHINE_SEED, Simulation.FIRST_STEADY_SEED})
+  void healthyWorkersAreNeitherBlamedNorEvicted(long first) {
+    Seeds seeds = Seeds.run(first, first + SEEDS_OF_ONE_KIND - 1, 5);
+
+    assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
   }
 
   @Test

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import tessera.simulation.DrainAfterRestartTest;
 import tessera.simulation.Simulation;
+import tessera.simulation.SimulationTest;
 
 /** A check that cannot fail proves nothing: each invariant must catch a bug that breaks it. */
 // Simulated time cannot end a loop that never waits.
@@ -242,27 +243,27 @@ class PlantedBugsTest {
               "core/coordinator/membership/SlowMachines",
               ">= slowCost;",
               ">= (resource == Resource.PROCESSOR ? 0 : slowCost);",
-              "OnlySlowMachinesAreBlamed"),
+              "OnlySlowMachinesAreBlamed", Simulation.FIRST_SLOW_MACHINE_SEED),
           new PlantedBug(
               "a link that is judged by its worst path",
               "core/worker/epoch/HealthSampler",
               "roundTripOrWait(peer, now)).min()",
               "roundTripOrWait(peer, now)).max()",
-              "OnlySlowMachinesAreBlamed"),
+              "OnlySlowMachinesAreBlamed", Simulation.FIRST_SLOW_MACHINE_SEED),
           new PlantedBug(
               "a slow processor that no job reacts to",
               "core/coordinator/job/Rebalancing",
               "case PROCESSOR -> true;",
               "case PROCESSOR -> false;",
-              "SlowWorkerIsLeftOut"),
+              "SlowWorkerIsLeftOut", Simulation.FIRST_SLOW_MACHINE_SEED),
           new PlantedBug(
               "a slow worker left out although it is needed for copies",
               "core/coordinator/job/WorkerSelection",
               "ReplicaSet.COPIES - (serves ? 0 : 1),",
               "1,",
-              "EnoughWorkersStay"),
-          pauseCountsAsTime("NobodyIsEvicted"),
-          pauseCountsAsTime("NobodyIsGivenUp"),
+              "EnoughWorkersStay", Simulation.FIRST_SLOW_MACHINE_SEED),
+          pauseCountsAsTime("NobodyIsEvicted", Simulation.FIRST_STEADY_SEED),
+          pauseCountsAsTime("NobodyIsGivenUp", 1),
           new PlantedBug(
               "a finished job's checkpoint files kept",
               "core/checkpoint/CheckpointStore",
@@ -277,7 +278,7 @@ class PlantedBugsTest {
               "LostCopiesAreMadeAgain"));
 
   /** Runs with steady workers must catch it by one invariant, and the rest by another. */
-  private static PlantedBug pauseCountsAsTime(String caughtBy) {
+  private static PlantedBug pauseCountsAsTime(String caughtBy, long firstSeed) {
     return new PlantedBug(
         "timeouts that count a node's own pause",
         "core/task/Ticks",
@@ -290,7 +291,7 @@ scheduler.schedule(LENGTH, () -> {
     action.run();
   }
 });""",
-        caughtBy);
+        caughtBy, firstSeed);
   }
 
   @ParameterizedTest(name = "{index}: {0}")
@@ -300,7 +301,7 @@ scheduler.schedule(LENGTH, () -> {
       Method run = sabotaged.loadClass(Simulation.class.getName()).getMethod("run", long.class);
 
       OptionalLong seed =
-          LongStream.range(bug.firstSeed(), bug.firstSeed() + MOST_SEEDS)
+          LongStream.range(bug.firstSeed(), bug.firstSeed() + mostSeeds(bug))
               .filter(each -> verdict(run, each).equals(bug.caughtBy()))
               .findFirst();
 
@@ -348,6 +349,13 @@ scheduler.schedule(LENGTH, () -> {
     bug.plant(classes).close();
 
     assertThat(classes.resolve("tessera/core/worker/epoch/QuietRoundVote.class")).exists();
+  }
+
+  private static int mostSeeds(PlantedBug bug) {
+    boolean oneKind =
+        bug.firstSeed() == Simulation.FIRST_SLOW_MACHINE_SEED
+            || bug.firstSeed() == Simulation.FIRST_STEADY_SEED;
+    return oneKind ? SimulationTest.SEEDS_OF_ONE_KIND : MOST_SEEDS;
   }
 
   private static String verdict(Method run, long seed) {
