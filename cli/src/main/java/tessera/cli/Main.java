@@ -39,11 +39,11 @@ public final class Main {
 
   private static int execute(String[] arguments) {
     String command = arguments[0];
-    if (command.equals("run") && !List.of(arguments).contains("--cluster")) {
-      Thread.ofPlatform().daemon().name("warm-keys").start(Credentials::warm);
-    }
     if (!command.startsWith("-") && !OFFLINE.contains(command)) {
       Warmup.begin();
+    }
+    if (command.equals("run") && !List.of(arguments).contains("--cluster")) {
+      Thread.ofPlatform().daemon().name("warm-keys").start(Credentials::warm);
     }
     return TesseraCommand.parserFor(command)
         .setParameterExceptionHandler((e, _) -> explainUsage(e))

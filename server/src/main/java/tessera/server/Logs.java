@@ -31,6 +31,8 @@ final class Logs {
   /** For a command: only warnings, to standard error. */
   static synchronized void toConsole() {
     if (CONFIGURED.isEmpty()) {
+      // If two threads start to log at once, SLF4J replays their messages, and would warn of that.
+      System.setProperty("slf4j.internal.verbosity", "ERROR");
       removeHandlers();
       add(new ConsoleHandler());
       setLevels("warn");

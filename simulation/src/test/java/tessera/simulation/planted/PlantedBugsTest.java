@@ -243,25 +243,29 @@ class PlantedBugsTest {
               "core/coordinator/membership/SlowMachines",
               ">= slowCost;",
               ">= (resource == Resource.PROCESSOR ? 0 : slowCost);",
-              "OnlySlowMachinesAreBlamed", Simulation.FIRST_SLOW_MACHINE_SEED),
+              "OnlySlowMachinesAreBlamed",
+              Simulation.FIRST_SLOW_MACHINE_SEED),
           new PlantedBug(
               "a link that is judged by its worst path",
               "core/worker/epoch/HealthSampler",
               "roundTripOrWait(peer, now)).min()",
               "roundTripOrWait(peer, now)).max()",
-              "OnlySlowMachinesAreBlamed", Simulation.FIRST_SLOW_MACHINE_SEED),
+              "OnlySlowMachinesAreBlamed",
+              Simulation.FIRST_SLOW_MACHINE_SEED),
           new PlantedBug(
               "a slow processor that no job reacts to",
               "core/coordinator/job/Rebalancing",
               "case PROCESSOR -> true;",
               "case PROCESSOR -> false;",
-              "SlowWorkerIsLeftOut", Simulation.FIRST_SLOW_MACHINE_SEED),
+              "SlowWorkerIsLeftOut",
+              Simulation.FIRST_SLOW_MACHINE_SEED),
           new PlantedBug(
               "a slow worker left out although it is needed for copies",
               "core/coordinator/job/WorkerSelection",
               "ReplicaSet.COPIES - (serves ? 0 : 1),",
               "1,",
-              "EnoughWorkersStay", Simulation.FIRST_SLOW_MACHINE_SEED),
+              "EnoughWorkersStay",
+              Simulation.FIRST_SLOW_MACHINE_SEED),
           pauseCountsAsTime("NobodyIsEvicted", Simulation.FIRST_STEADY_SEED),
           pauseCountsAsTime("NobodyIsGivenUp", 1),
           new PlantedBug(
@@ -291,7 +295,8 @@ scheduler.schedule(LENGTH, () -> {
     action.run();
   }
 });""",
-        caughtBy, firstSeed);
+        caughtBy,
+        firstSeed);
   }
 
   @ParameterizedTest(name = "{index}: {0}")
