@@ -31,6 +31,7 @@
     <module>testkit</module>
     <module>jobs</module>
     <module>frontier</module>
+    <module>yarn</module>
     <module>simulation</module>
     <module>cli</module>
     <module>interop</module>
@@ -119,6 +120,11 @@
       <dependency>
         <groupId>dev.tessera</groupId>
         <artifactId>tessera-frontier</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tessera</groupId>
+        <artifactId>tessera-yarn</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -21,6 +21,10 @@
       <artifactId>tessera-jobs</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-yarn</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
       <version>4.7.7</version>

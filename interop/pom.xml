@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>tessera-interop</artifactId>
-  <description>Tests against real HDFS servers, an S3 server and DuckDB. Nothing here ships.</description>
+  <description>Tests against real HDFS and YARN servers, a KDC, an S3 server and DuckDB. Nothing here ships.</description>
   <dependencies>
     <dependency>
       <groupId>dev.tessera</groupId>
@@ -47,6 +47,12 @@
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-annotations</artifactId>
       <version>2.21</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kerby</groupId>
+      <artifactId>kerb-simplekdc</artifactId>
+      <version>2.0.3</version>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -116,6 +122,21 @@
                   <groupId>commons-logging</groupId>
                   <artifactId>commons-logging</artifactId>
                   <version>1.3.0</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.bouncycastle</groupId>
+                  <artifactId>bcprov-jdk18on</artifactId>
+                  <version>1.84</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.bouncycastle</groupId>
+                  <artifactId>bcpkix-jdk18on</artifactId>
+                  <version>1.84</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.bouncycastle</groupId>
+                  <artifactId>bcutil-jdk18on</artifactId>
+                  <version>1.84</version>
                 </artifactItem>
               </artifactItems>
             </configuration>

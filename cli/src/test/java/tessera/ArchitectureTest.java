@@ -45,6 +45,7 @@ class ArchitectureTest {
     "net, api protocol",
     "server, api protocol core formats net",
     "client, api protocol net",
+    "yarn, api protocol formats net client",
     "simulation, api protocol core formats graph jobs testkit",
     "testkit, api protocol core formats",
     "frontier, api protocol core net server client",

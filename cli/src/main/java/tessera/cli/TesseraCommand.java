@@ -22,6 +22,7 @@ import tessera.cli.run.DemoCommand;
 import tessera.cli.run.ResumeCommand;
 import tessera.cli.run.RunCommand;
 import tessera.cli.run.TrainCommand;
+import tessera.cli.yarn.YarnCommand;
 import tessera.core.metadata.Term;
 import tessera.protocol.Frames;
 
@@ -62,6 +63,7 @@ final class TesseraCommand {
     commands.put("plan", PlanCommand::parser);
     commands.put("generate", GenerateCommand::new);
     commands.put("cluster", ClusterCommand::new);
+    commands.put("yarn", YarnCommand::new);
     commands.put("controller", ControllerCommand::new);
     commands.put("worker", WorkerCommand::new);
     commands.put("status", StatusCommand::new);

@@ -9,7 +9,7 @@ import picocli.CommandLine.TypeConversionException;
 import tessera.net.cluster.Authority;
 
 /** The {@code --valid-for} option of the commands that issue credentials. */
-final class Validity {
+public final class Validity {
   @Option(
       names = "--valid-for",
       paramLabel = "TIME",
@@ -17,6 +17,10 @@ final class Validity {
       description =
           "How long until the credentials expire, such as 90d, 12h, 5m or 30s. Default: 365d.")
   Duration duration = Authority.DEFAULT_VALIDITY;
+
+  public Duration duration() {
+    return duration;
+  }
 
   static final class Converter implements ITypeConverter<Duration> {
     private static final Map<Character, ChronoUnit> UNITS =

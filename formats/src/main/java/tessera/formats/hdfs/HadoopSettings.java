@@ -16,7 +16,7 @@ import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.security.UserGroupInformation;
 
 /** Hadoop's settings: the site's own files, from where Hadoop looks, over a few better defaults. */
-final class HadoopSettings {
+public final class HadoopSettings {
   private static final Map<String, String> DEFAULTS =
       Map.ofEntries(
           // Closing a file polls the NameNode, by default after 400 ms. Poll sooner and as long.
@@ -53,7 +53,7 @@ final class HadoopSettings {
   }
 
   /** For other file systems, some of whose classes only Hadoop's own XML files name. */
-  static Configuration loadWithAllDefaults() throws IOException {
+  public static Configuration loadWithAllDefaults() throws IOException {
     return load(true);
   }
 
@@ -82,7 +82,8 @@ final class HadoopSettings {
     return settings;
   }
 
-  private static Optional<Path> siteDirectory() {
+  /** The directory with the site's own files, if there is one. */
+  public static Optional<Path> siteDirectory() {
     List<Path> candidates = new ArrayList<>();
     Optional.ofNullable(System.getenv("HADOOP_CONF_DIR")).map(Path::of).ifPresent(candidates::add);
     Optional.ofNullable(System.getenv("HADOOP_HOME"))

@@ -35,6 +35,9 @@ public final class ClusterDirectory {
   private static final String NODES = "nodes";
   private static final int SECRET_BYTES = 32;
 
+  /** The files and directories that {@link #create} makes. */
+  public static final List<String> ENTRIES = List.of(SETTINGS, CREDENTIALS, AUTHORITY);
+
   private final Path path;
   private final String id;
   private final List<ControllerPorts> ports;

@@ -1,0 +1,2 @@
+/** {@code tessera yarn} and its subcommands. */
+package tessera.cli.yarn;

@@ -1,0 +1,205 @@
+package tessera.interop;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.client.Client;
+import tessera.protocol.Status;
+
+/**
+ * One cluster on YARN, from {@code up} to {@code down}, on a Hadoop with Kerberos and two NameNodes.
+ * The containers have no ticket or keytab, so they reach HDFS with delegation tokens alone.
+ */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class YarnIT {
+  private static final Path TESSERA = Path.of(System.getProperty("tessera.home"), "tessera");
+  private static final String LINKS = "hdfs://site/links";
+
+  @TempDir static Path scratch;
+  private static SecureHadoop hadoop;
+  private static Path cluster;
+  private static Client client;
+  private static List<String> ranks;
+
+  @BeforeAll
+  static void startHadoopAndCluster() throws Exception {
+    hadoop = new SecureHadoop();
+    hadoop.start();
+    cluster = scratch.resolve("cluster");
+    Machine.run(tessera("yarn up %s --workers 3 --memory 2g --controller-memory 2g --timeout 180", cluster));
+    client = Client.connect(cluster);
+    Machine.run(pageRank("generated:web?links=200K&seed=5", scratch.resolve("expected")));
+    ranks = sortedLines(scratch.resolve("expected"));
+    assertThat(ranks).hasSizeGreaterThan(15_000);
+  }
+
+  @AfterAll
+  static void stopHadoop() throws Exception {
+    if (client != null) {
+      client.close();
+    }
+    hadoop.close();
+  }
+
+  @Test
+  @Order(1)
+  void hdfsTakesAKeytabAndRefusesAnonymousUsers() throws Exception {
+    ProcessBuilder generate =
+        hadoop.anonymous(
+            TESSERA, "generate", "graph", "--shape=web", "--links=200K", "--seed=5", "--output", LINKS);
+    assertThat(failure(generate)).contains("KERBEROS");
+    assertThat(failure(hadoop.anonymous(TESSERA, "yarn", "status", cluster))).contains("kinit");
+
+    generate.environment().put("KRB5PRINCIPAL", SecureHadoop.USER);
+    generate.environment().put("KRB5KEYTAB", hadoop.keytab().toString());
+    Machine.run(generate);
+    assertThat(hadoop.shell("-ls", LINKS, "/user/alice/.tessera"))
+        .containsPattern("alice .*/links/")
+        .containsPattern("drwx------ +- alice .*/application_");
+  }
+
+  @Test
+  @Order(2)
+  void jobOutlastsNameNodeFailover() throws Exception {
+    Process job =
+        startUntilCheckpoint(pageRank(LINKS, "hdfs://site/ranks --checkpoints hdfs://site/saved"));
+    hadoop.failOver();
+    awaitSuccess(job);
+    assertThat(hadoop.shell("-cat", "/ranks/part-*").lines().sorted()).isEqualTo(ranks);
+  }
+
+  @Test
+  @Order(3)
+  void nextMasterAdoptsTheContainersAndReplacesLostOnesWithEmptyDisks() throws Exception {
+    Status before = client.status();
+    ProcessHandle master = master().findFirst().orElseThrow();
+    master.destroyForcibly();
+    await().until(() -> master().anyMatch(next -> next.pid() != master.pid()));
+
+    Path output = scratch.resolve("after-losses");
+    Process job = startUntilCheckpoint(pageRank(LINKS, output + " --publish ranks"));
+    Status.Worker worker = before.workers().getFirst();
+    Status.Controller leader =
+        before.controllers().stream().filter(Status.Controller::leader).findAny().orElseThrow();
+    killAndErase(worker.pid(), worker.stateDirectory());
+    killAndErase(leader.pid(), leader.stateDirectory());
+    awaitSuccess(job);
+    assertThat(sortedLines(output)).isEqualTo(ranks);
+
+    List<Long> survivors = new ArrayList<>(pids(before));
+    survivors.removeAll(List.of(worker.pid(), leader.pid()));
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(pids(client.status()))
+                    .hasSize(6)
+                    .containsAll(survivors)
+                    .doesNotContain(worker.pid(), leader.pid()));
+  }
+
+  @Test
+  @Order(4)
+  void publishedTableOutlastsTheLossOfEveryContainerAtOnce() throws Exception {
+    ProcessBuilder top = tessera("table top ranks --cluster %s", cluster);
+    String rows = Machine.run(top);
+    List<Long> before = pids(client.status());
+    before.forEach(pid -> ProcessHandle.of(pid).orElseThrow().destroyForcibly());
+    await()
+        .ignoreExceptions()
+        .untilAsserted(
+            () -> assertThat(pids(client.status())).hasSize(6).doesNotContainAnyElementsOf(before));
+    assertThat(Machine.run(top)).isEqualTo(rows);
+  }
+
+  @Test
+  @Order(5)
+  void downRefusesToDeleteAPublishedTableAndOtherwiseLeavesNothing() throws Exception {
+    assertThat(failure(tessera("yarn down %s", cluster))).contains("the published table ranks");
+    client.dropTable("ranks");
+    Machine.run(tessera("yarn down %s", cluster));
+    await().untilAsserted(() -> assertThat(hadoop.containerProcesses()).isEmpty());
+    assertThat(cluster).isEmptyDirectory();
+    assertThat(hadoop.shell("-ls", "/user/alice/.tessera")).isEmpty();
+  }
+
+  private static Stream<ProcessHandle> master() throws IOException {
+    return hadoop
+        .containerProcesses()
+        .filter(process -> process.info().commandLine().orElse("").endsWith("Main yarn master"));
+  }
+
+  private static List<Long> pids(Status status) {
+    return Stream.concat(
+            status.controllers().stream().map(Status.Controller::pid),
+            status.workers().stream().map(Status.Worker::pid))
+        .toList();
+  }
+
+  /** The node is paused meanwhile, so that its replacement cannot start before the disk is empty. */
+  private static void killAndErase(long pid, String state) {
+    Machine.run("bash", "-c", "kill -STOP $0; mv \"$1\" \"$1.lost\"; kill -KILL $0", pid, state);
+  }
+
+  private static Process startUntilCheckpoint(ProcessBuilder command) throws IOException {
+    Path events = Files.createTempFile(scratch, "events", "");
+    command.command().addAll(List.of("--checkpoint-every=5", "--events=" + events));
+    Process job = command.redirectOutput(scratch.resolve("console").toFile()).start();
+    await()
+        .pollInterval(Duration.ofMillis(5))
+        .until(() -> Files.readString(events).contains("\"checkpoint\"") || !job.isAlive());
+    return job;
+  }
+
+  private static void awaitSuccess(Process job) throws Exception {
+    assertThat(job.waitFor(Duration.ofMinutes(3))).as("the job ended").isTrue();
+    assertThat(job.exitValue()).as(Files.readString(scratch.resolve("console"))).isZero();
+  }
+
+  private static ConditionFactory await() {
+    return Awaitility.await().atMost(Duration.ofMinutes(3));
+  }
+
+  private static String failure(ProcessBuilder command) throws Exception {
+    Process process = command.start();
+    String message = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(message).isNotZero();
+    return message;
+  }
+
+  private static List<String> sortedLines(Path output) throws IOException {
+    List<String> lines = new ArrayList<>();
+    try (var parts = Files.newDirectoryStream(output, "part-*")) {
+      for (Path part : parts) {
+        lines.addAll(Files.readAllLines(part));
+      }
+    }
+    return lines.stream().sorted().toList();
+  }
+
+  private static ProcessBuilder pageRank(String input, Object output) {
+    return tessera(
+        "run pagerank --cluster %s --iterations 200 --input %s --output %s", cluster, input, output);
+  }
+
+  private static ProcessBuilder tessera(String line, Object... values) {
+    ProcessBuilder command = hadoop.withTicket(TESSERA);
+    command.command().addAll(List.of(line.formatted(values).split(" ")));
+    return command;
+  }
+}

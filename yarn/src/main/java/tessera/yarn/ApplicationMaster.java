@@ -1,0 +1,332 @@
+package tessera.yarn;
+
+import java.io.IOException;
+import java.security.PrivilegedExceptionAction;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.security.Credentials;
+import org.apache.hadoop.security.UserGroupInformation;
+import org.apache.hadoop.yarn.api.protocolrecords.AllocateResponse;
+import org.apache.hadoop.yarn.api.records.Container;
+import org.apache.hadoop.yarn.api.records.ContainerExitStatus;
+import org.apache.hadoop.yarn.api.records.ContainerId;
+import org.apache.hadoop.yarn.api.records.ContainerLaunchContext;
+import org.apache.hadoop.yarn.api.records.ContainerState;
+import org.apache.hadoop.yarn.api.records.ContainerStatus;
+import org.apache.hadoop.yarn.api.records.FinalApplicationStatus;
+import org.apache.hadoop.yarn.api.records.Priority;
+import org.apache.hadoop.yarn.api.records.Resource;
+import org.apache.hadoop.yarn.client.api.AMRMClient;
+import org.apache.hadoop.yarn.client.api.AMRMClient.ContainerRequest;
+import org.apache.hadoop.yarn.client.api.NMClient;
+import org.apache.hadoop.yarn.exceptions.YarnException;
+import org.apache.hadoop.yarn.security.AMRMTokenIdentifier;
+import org.apache.hadoop.yarn.util.RackResolver;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a container running for each controller and worker, as {@link ContainerPlacement} decides.
+ *
+ * <p>It takes no part in jobs, so they go on while YARN restarts it. Its next attempt adopts the
+ * running containers. It never ends the application unasked, whatever fails, because YARN would
+ * then delete the cluster's saved data.
+ */
+public final class ApplicationMaster {
+  private static final Logger LOG = LoggerFactory.getLogger(ApplicationMaster.class);
+  private static final Duration BUSY_HEARTBEAT = Duration.ofMillis(200);
+  private static final Duration IDLE_HEARTBEAT = Duration.ofSeconds(1);
+  private static final int LAUNCH_THREADS = 16;
+  private static final int DIAGNOSTIC_CHARACTERS = 1500;
+
+  private final Configuration settings;
+  private final UserGroupInformation hdfsUser;
+  private final StagingDirectory staging;
+  private final LaunchContexts contexts;
+  private final ContainerPlacement placement;
+  private final AMRMClient<ContainerRequest> resourceManager = AMRMClient.createAMRMClient();
+  private final NMClient nodeManagers = NMClient.createNMClient();
+  private final long startNanos = System.nanoTime();
+
+  // HDFS and the NodeManagers can be slow, and must not delay heartbeats to the ResourceManager.
+  private final Executor saver = Executors.newSingleThreadExecutor();
+  private final Executor launcher = Executors.newFixedThreadPool(LAUNCH_THREADS);
+  private final Queue<ContainerStatus> failedLaunches = new ConcurrentLinkedQueue<>();
+  private volatile ClusterSpec spec;
+  private volatile MasterState state;
+  private volatile boolean stopRequested;
+
+  private final Map<ContainerPlacement.Request, ContainerRequest> outstanding = new HashMap<>();
+  private Set<String> blacklist = Set.of();
+  private long lastRequestId;
+
+  private ApplicationMaster(
+      Configuration settings, UserGroupInformation hdfsUser, StagingDirectory staging)
+      throws IOException {
+    this.settings = settings;
+    this.hdfsUser = hdfsUser;
+    this.staging = staging;
+    spec = staging.spec();
+    state = staging.state();
+    contexts = new LaunchContexts(spec, staging.archives());
+    placement = new ContainerPlacement(spec.controllerHosts(), spec.workers());
+  }
+
+  /** Returns once {@code yarn down} has asked for the end. The caller must then exit. */
+  public static void run() throws IOException {
+    Configuration settings = HadoopSite.load().settings();
+    String location = Objects.requireNonNull(System.getenv(LaunchContexts.STAGING_VARIABLE));
+    PrivilegedExceptionAction<StagingDirectory> open =
+        () -> new StagingDirectory(location, settings);
+    UserGroupInformation hdfsUser = logIn();
+    try {
+      new ApplicationMaster(settings, hdfsUser, hdfsUser.doAs(open)).serve();
+    } catch (YarnException | InterruptedException e) {
+      throw new IOException(e);
+    }
+  }
+
+  /** With a keytab, HDFS is reached without the delegation tokens, which will expire. */
+  private static UserGroupInformation logIn() throws IOException {
+    String principal = System.getenv().getOrDefault(LaunchContexts.PRINCIPAL_VARIABLE, "");
+    return principal.isEmpty()
+        ? UserGroupInformation.getCurrentUser()
+        : UserGroupInformation.loginUserFromKeytabAndReturnUGI(
+            principal, LaunchContexts.KERBEROS + "/" + LaunchContexts.KEYTAB);
+  }
+
+  private void serve() throws IOException, YarnException {
+    resourceManager.init(settings);
+    resourceManager.start();
+    nodeManagers.init(settings);
+    nodeManagers.start();
+    nodeManagers.cleanupRunningContainersOnStop(false);
+    RackResolver.init(settings);
+    String host = System.getenv().getOrDefault("NM_HOST", "");
+    adopt(resourceManager.registerApplicationMaster(host, -1, "").getContainersFromPreviousAttempts());
+    Thread.ofPlatform().daemon().name("staging").start(this::followStaging);
+
+    while (!stopRequested) {
+      placement.growTo(spec.workers());
+      heartbeat();
+      LockSupport.parkNanos((outstanding.isEmpty() ? IDLE_HEARTBEAT : BUSY_HEARTBEAT).toNanos());
+    }
+    resourceManager.unregisterApplicationMaster(
+        FinalApplicationStatus.SUCCEEDED, "Stopped by tessera yarn down", "");
+  }
+
+  private void adopt(List<Container> survivors) {
+    placement.recover(
+        state.assignments(),
+        survivors.stream().map(each -> each.getId().toString()).collect(Collectors.toSet()));
+    Set<String> known =
+        state.assignments().stream().map(Assignment::container).collect(Collectors.toSet());
+    for (Container container : survivors) {
+      if (known.contains(container.getId().toString())) {
+        LOG.info("adopted {}", container.getId());
+      } else {
+        resourceManager.releaseAssignedContainer(container.getId());
+      }
+    }
+  }
+
+  private void followStaging() {
+    boolean failing = false;
+    while (true) {
+      try {
+        hdfsUser.checkTGTAndReloginFromKeytab();
+        stopRequested = staging.stopRequested();
+        spec = staging.spec();
+        failing = false;
+      } catch (IOException | RuntimeException e) {
+        if (!failing) {
+          LOG.warn("cannot read {}: {}", staging.location(), e.toString());
+        }
+        failing = true;
+      }
+      LockSupport.parkNanos(IDLE_HEARTBEAT.toNanos());
+    }
+  }
+
+  private void heartbeat() throws IOException, YarnException {
+    AllocateResponse response = resourceManager.allocate(0);
+    MasterState before = state;
+    List<Runnable> launches = new ArrayList<>();
+    response.getAllocatedContainers().forEach(container -> granted(container, launches));
+    response.getCompletedContainersStatuses().forEach(this::ended);
+    while (!failedLaunches.isEmpty()) {
+      ContainerStatus failure = failedLaunches.remove();
+      resourceManager.releaseAssignedContainer(failure.getContainerId());
+      ended(failure);
+    }
+    // Reported too late to adopt, after a restart of the ResourceManager. They have successors.
+    for (Container container : response.getContainersFromPreviousAttempts()) {
+      resourceManager.releaseAssignedContainer(container.getId());
+    }
+    request(placement.demand(response.getNumClusterNodes(), now()));
+    state = state.with(placement.assignments());
+    if (!state.equals(before)) {
+      saver.execute(() -> saveAndThen(launches));
+    }
+  }
+
+  private void granted(Container container, List<Runnable> launches) {
+    for (Map.Entry<ContainerPlacement.Request, ContainerRequest> entry : outstanding.entrySet()) {
+      if (entry.getValue().getAllocationRequestId() == container.getAllocationRequestId()) {
+        ContainerPlacement.Request request = entry.getKey();
+        withdraw(request);
+        placement
+            .granted(
+                request.slot(), container.getNodeId().getHost(), container.getId().toString(), now())
+            .ifPresentOrElse(
+                node -> launches.add(() -> launch(node, container)),
+                () -> resourceManager.releaseAssignedContainer(container.getId()));
+        return;
+      }
+    }
+    resourceManager.releaseAssignedContainer(container.getId());
+  }
+
+  private void ended(ContainerStatus status) {
+    int exit = status.getExitStatus();
+    boolean machineLost =
+        exit == ContainerExitStatus.ABORTED || exit == ContainerExitStatus.DISKS_FAILED;
+    placement
+        .ended(status.getContainerId().toString(), machineLost, now())
+        .ifPresent(
+            node -> {
+              String description =
+                  "%s %s on %s ended with status %d: %s"
+                      .formatted(
+                          Instant.now().truncatedTo(ChronoUnit.SECONDS),
+                          node.name(),
+                          node.host(),
+                          exit,
+                          summary(String.valueOf(status.getDiagnostics())));
+              LOG.warn("{}", description);
+              state = state.withExit(description);
+            });
+  }
+
+  /** YARN's own reason comes first, and the end of the process's standard error last. */
+  private static String summary(String diagnostics) {
+    String text = diagnostics.strip().replaceAll("\\s*\n\\s*", "\n    ");
+    int half = DIAGNOSTIC_CHARACTERS / 2;
+    return text.length() <= DIAGNOSTIC_CHARACTERS
+        ? text
+        : text.substring(0, half) + " [...] " + text.substring(text.length() - half);
+  }
+
+  private void request(ContainerPlacement.Demand demand) {
+    for (ContainerPlacement.Request request : List.copyOf(outstanding.keySet())) {
+      if (!demand.requests().contains(request)) {
+        withdraw(request);
+      }
+    }
+    for (ContainerPlacement.Request request : demand.requests()) {
+      if (!outstanding.containsKey(request)) {
+        ContainerRequest asked = containerRequest(request);
+        outstanding.put(request, asked);
+        resourceManager.addContainerRequest(asked);
+      }
+    }
+    resourceManager.updateBlacklist(
+        without(demand.blacklist(), blacklist), without(blacklist, demand.blacklist()));
+    blacklist = demand.blacklist();
+  }
+
+  private void withdraw(ContainerPlacement.Request request) {
+    resourceManager.removeContainerRequest(outstanding.remove(request));
+  }
+
+  private static List<String> without(Set<String> hosts, Set<String> others) {
+    List<String> rest = new ArrayList<>(hosts);
+    rest.removeAll(others);
+    return rest;
+  }
+
+  private ContainerRequest containerRequest(ContainerPlacement.Request request) {
+    boolean controller = placement.isController(request.slot());
+    boolean anywhere = request.host().isEmpty();
+    return ContainerRequest.newBuilder()
+        .allocationRequestId(++lastRequestId)
+        .priority(Priority.newInstance(controller ? 1 : anywhere ? 3 : 2))
+        .capability(
+            controller
+                ? Resource.newInstance(spec.controllerMegabytes(), 1)
+                : Resource.newInstance(spec.workerMegabytes(), spec.workerCores()))
+        .nodes(anywhere ? null : new String[] {request.host()})
+        .relaxLocality(anywhere)
+        .nodeLabelsExpression(spec.nodeLabel().isEmpty() ? null : spec.nodeLabel())
+        .build();
+  }
+
+  /**
+   * Containers are recorded before they start, so that the next attempt can adopt them. If that
+   * fails they start all the same, and the next attempt would replace them.
+   */
+  private void saveAndThen(List<Runnable> launches) {
+    try {
+      staging.save(state);
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("cannot write to {}: {}", staging.location(), e.toString());
+    }
+    launches.forEach(launcher::execute);
+  }
+
+  private void launch(Assignment node, Container container) {
+    LOG.info("starting {} in {} on {}", node.name(), node.container(), node.host());
+    try {
+      // YARN may have rounded the request up.
+      long megabytes = container.getResource().getMemorySize();
+      ContainerLaunchContext context =
+          placement.isController(node.slot())
+              ? contexts.controller(node, megabytes, tokens())
+              : contexts.worker(node, failureDomain(node.host()), megabytes, tokens());
+      nodeManagers.startContainer(container, context);
+    } catch (IOException | YarnException | RuntimeException e) {
+      failedLaunches.add(launchFailure(container.getId(), e));
+    }
+  }
+
+  private static ContainerStatus launchFailure(ContainerId container, Exception cause) {
+    return ContainerStatus.newInstance(
+        container, ContainerState.COMPLETE, "not started: " + cause, ContainerExitStatus.INVALID);
+  }
+
+  /** Workers with the same label hold no two copies of the same data, where that is possible. */
+  private String failureDomain(String host) {
+    return spec.byRack() ? RackResolver.resolve(host).getNetworkLocation() : host;
+  }
+
+  private Credentials tokens() throws IOException {
+    Credentials tokens = UserGroupInformation.getCurrentUser().getCredentials();
+    // With this one, a job's code could act as the master.
+    tokens.getAllTokens().removeIf(token -> token.getKind().equals(AMRMTokenIdentifier.KIND_NAME));
+    if (!spec.principal().isEmpty()) {
+      Credentials fresh = new Credentials();
+      staging.addTokens(spec.principal(), fresh);
+      tokens.addAll(fresh);
+    }
+    return tokens;
+  }
+
+  private long now() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+}

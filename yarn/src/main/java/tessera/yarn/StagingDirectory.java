@@ -1,0 +1,171 @@
+package tessera.yarn;
+
+import java.io.BufferedOutputStream;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileContext;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.security.Credentials;
+import org.apache.hadoop.yarn.api.records.LocalResource;
+import org.apache.hadoop.yarn.api.records.LocalResourceType;
+import org.apache.hadoop.yarn.api.records.LocalResourceVisibility;
+import org.apache.hadoop.yarn.api.records.URL;
+
+/**
+ * One application's directory on HDFS, which only its owner can enter.
+ *
+ * <pre>
+ * archives/NAME.zip   unpacked by YARN as NAME/ in every container
+ * spec.properties     the {@link ClusterSpec}, written by "yarn up"
+ * state.properties    the {@link MasterState}, written by the application master
+ * stop                written by "yarn down"
+ * </pre>
+ */
+final class StagingDirectory {
+  private static final String ARCHIVES = "archives";
+  private static final String SPEC = "spec.properties";
+  private static final String STATE = "state.properties";
+  private static final String STOP = "stop";
+
+  private final FileSystem files;
+  private final FileContext renames;
+  private final Path path;
+
+  /** All access is as the Hadoop user who calls this constructor. */
+  StagingDirectory(String location, Configuration settings) throws IOException {
+    files = new Path(location).getFileSystem(settings);
+    path = files.makeQualified(new Path(location));
+    // FileSystem has no rename that replaces its target atomically.
+    renames = FileContext.getFileContext(path.toUri(), settings);
+  }
+
+  String location() {
+    return path.toString();
+  }
+
+  void create() throws IOException {
+    FsPermission ownerOnly = new FsPermission("700");
+    files.mkdirs(path, ownerOnly);
+    // Again, since a default ACL of the parent can widen what mkdirs was asked for.
+    files.setPermission(path, ownerOnly);
+  }
+
+  void delete() throws IOException {
+    files.delete(path, true);
+  }
+
+  /**
+   * Uploads the readable files under some local directories as one archive. A later directory's
+   * file replaces an earlier one's. Start-up caches are left out: they fit only where they were
+   * made.
+   */
+  void addArchive(String name, List<java.nio.file.Path> directories) throws IOException {
+    Map<String, java.nio.file.Path> entries = new TreeMap<>();
+    for (java.nio.file.Path directory : directories) {
+      try (Stream<java.nio.file.Path> tree = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
+        tree.filter(file -> Files.isRegularFile(file) && Files.isReadable(file))
+            .filter(file -> !file.toString().endsWith(".aot"))
+            .forEach(file -> entries.put(directory.relativize(file).toString(), file));
+      }
+    }
+    OutputStream upload = files.create(new Path(path, ARCHIVES + "/" + name + ".zip"));
+    try (ZipOutputStream zip = new ZipOutputStream(new BufferedOutputStream(upload, 1 << 16))) {
+      // Most of the bytes are jars, which are compressed already.
+      zip.setLevel(Deflater.NO_COMPRESSION);
+      for (Map.Entry<String, java.nio.file.Path> entry : entries.entrySet()) {
+        zip.putNextEntry(new ZipEntry(entry.getKey()));
+        Files.copy(entry.getValue(), zip);
+      }
+    }
+  }
+
+  /** The archives, visible to this application's containers alone. */
+  Map<String, LocalResource> archives() throws IOException {
+    Map<String, LocalResource> resources = new HashMap<>();
+    for (FileStatus archive : files.listStatus(new Path(path, ARCHIVES))) {
+      resources.put(
+          archive.getPath().getName().replaceFirst("\\.zip$", ""),
+          LocalResource.newInstance(
+              URL.fromPath(archive.getPath()),
+              LocalResourceType.ARCHIVE,
+              LocalResourceVisibility.APPLICATION,
+              archive.getLen(),
+              archive.getModificationTime()));
+    }
+    return resources;
+  }
+
+  /** Adds the delegation tokens with which a NodeManager can download the archives. */
+  void addTokens(String renewer, Credentials credentials) throws IOException {
+    files.addDelegationTokens(renewer, credentials);
+  }
+
+  ClusterSpec spec() throws IOException {
+    return ClusterSpec.from(
+        read(SPEC).orElseThrow(() -> new FileNotFoundException(path + " has been deleted")));
+  }
+
+  void save(ClusterSpec spec) throws IOException {
+    write(SPEC, spec.toProperties());
+  }
+
+  MasterState state() throws IOException {
+    return read(STATE).map(MasterState::from).orElse(MasterState.INITIAL);
+  }
+
+  void save(MasterState state) throws IOException {
+    write(STATE, state.toProperties());
+  }
+
+  void requestStop() throws IOException {
+    write(STOP, new Properties());
+  }
+
+  boolean stopRequested() throws IOException {
+    return files.exists(new Path(path, STOP));
+  }
+
+  private Optional<Properties> read(String name) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try (InputStream in = files.open(new Path(path, name))) {
+        Properties properties = new Properties();
+        properties.load(in);
+        return Optional.of(properties);
+      } catch (FileNotFoundException _) {
+        return Optional.empty();
+      } catch (IOException e) {
+        // A file that is replaced while it is open loses its blocks.
+        if (attempt == 3) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void write(String name, Properties properties) throws IOException {
+    Path draft = new Path(path, name + ".draft");
+    try (OutputStream out = files.create(draft, true)) {
+      properties.store(out, null);
+    }
+    renames.rename(draft, new Path(path, name), Options.Rename.OVERWRITE);
+  }
+}

@@ -1,0 +1,356 @@
+package tessera.yarn;
+
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.apache.hadoop.fs.FileUtil;
+import org.apache.hadoop.security.UserGroupInformation;
+import org.apache.hadoop.yarn.api.records.ApplicationId;
+import org.apache.hadoop.yarn.api.records.ApplicationReport;
+import org.apache.hadoop.yarn.api.records.YarnApplicationState;
+import org.apache.hadoop.yarn.client.api.YarnClient;
+import org.apache.hadoop.yarn.conf.YarnConfiguration;
+import org.apache.hadoop.yarn.exceptions.ApplicationNotFoundException;
+import org.apache.hadoop.yarn.exceptions.YarnException;
+import org.jspecify.annotations.Nullable;
+import tessera.api.BadInputException;
+import tessera.client.Client;
+import tessera.client.RequestException;
+import tessera.protocol.JobState;
+import tessera.protocol.Status;
+import tessera.net.cluster.ClusterDirectory;
+import tessera.net.cluster.DurableFiles;
+
+/**
+ * Starts, inspects and stops a cluster on YARN. Its directory is an ordinary cluster directory with
+ * one more file, which names the application and its {@link StagingDirectory}.
+ */
+public final class YarnCluster implements AutoCloseable {
+  /**
+   * The application as YARN and its master describe it.
+   *
+   * @param assignments the container in which each node runs, or last ran
+   * @param recentExits why the last few containers ended
+   */
+  public record Report(
+      String application,
+      String state,
+      boolean ended,
+      String diagnostics,
+      List<Assignment> assignments,
+      List<String> recentExits) {}
+
+  private record Application(ApplicationId id, StagingDirectory staging) {}
+
+  private static final String APPLICATION_FILE = "yarn.properties";
+  private static final Set<YarnApplicationState> ENDED =
+      Set.of(YarnApplicationState.FINISHED, YarnApplicationState.FAILED, YarnApplicationState.KILLED);
+  private static final Duration POLL = Duration.ofMillis(250);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration RESOURCE_MANAGER_TIMEOUT = Duration.ofSeconds(60);
+  private static final int FAILURES_AT_START = 3;
+
+  private final Path directory;
+  private final Consumer<String> progress;
+  private final HadoopSite site;
+  private final YarnClient yarn;
+
+  /** Logs in with the keytab if there is one, and otherwise as Hadoop's own commands would. */
+  public YarnCluster(
+      Path directory, ClusterOptions.@Nullable Keytab keytab, Consumer<String> progress)
+      throws IOException {
+    this.directory = directory;
+    this.progress = progress;
+    site = HadoopSite.load();
+    logIn(keytab);
+    // Hadoop's default is to retry in silence for a quarter of an hour.
+    site.settings()
+        .setLong(
+            YarnConfiguration.RESOURCEMANAGER_CONNECT_MAX_WAIT_MS,
+            RESOURCE_MANAGER_TIMEOUT.toMillis());
+    yarn = YarnClient.createYarnClient();
+    yarn.init(site.settings());
+    yarn.start();
+  }
+
+  private static void logIn(ClusterOptions.@Nullable Keytab keytab) throws IOException {
+    if (keytab != null) {
+      if (!UserGroupInformation.isSecurityEnabled()) {
+        throw new BadInputException("--keytab: this Hadoop cluster does not use Kerberos");
+      }
+      if (!Files.isReadable(keytab.file())) {
+        throw new BadInputException("--keytab: cannot read " + keytab.file());
+      }
+      UserGroupInformation.loginUserFromKeytab(keytab.principal(), keytab.file().toString());
+    }
+    UserGroupInformation user = UserGroupInformation.getCurrentUser();
+    if (UserGroupInformation.isSecurityEnabled()
+        && !user.hasKerberosCredentials()
+        && user.getTokens().isEmpty()) {
+      throw new IOException("this Hadoop cluster uses Kerberos, and you have no ticket; run kinit");
+    }
+  }
+
+  public boolean exists() {
+    return Files.exists(directory.resolve(APPLICATION_FILE));
+  }
+
+  /** Returns once every node has joined. If that fails, nothing is left behind. */
+  public Status start(ClusterOptions options, Duration timeout) throws IOException {
+    requireNoCluster();
+    try {
+      Submission submission = new Submission(site, yarn, options, progress);
+      StagingDirectory staging = new StagingDirectory(submission.stagingLocation(), site.settings());
+      // First, so that "yarn down" can clean up after this command is killed.
+      record(submission.applicationId(), staging);
+      Application application = application();
+      try {
+        submission.submit(directory, staging);
+        progress.accept("Submitted " + application.id() + ".");
+        return awaitNodes(application, timeout);
+      } catch (IOException | YarnException | RuntimeException e) {
+        abandon(application, e);
+        throw e;
+      }
+    } catch (YarnException e) {
+      throw failure(e);
+    }
+  }
+
+  /** Raises the number of workers, unless it is 0, and returns once every node has joined. */
+  public Status grow(int workers, Duration timeout) throws IOException {
+    Application application = application();
+    if (hasEnded(describe(application))) {
+      throw new IOException(
+          "%s has ended; \"tessera yarn status\" says why, and \"tessera yarn down\" clears %s"
+              .formatted(application.id(), directory));
+    }
+    progress.accept(application.id() + " is running already, and keeps its other settings.");
+    ClusterSpec spec = application.staging().spec();
+    if (workers > 0 && workers < spec.workers()) {
+      throw new BadInputException(
+          "--workers: this cluster has %d, and cannot shrink".formatted(spec.workers()));
+    }
+    if (workers > spec.workers()) {
+      application.staging().save(spec.withWorkers(workers));
+    }
+    return awaitNodes(application, timeout);
+  }
+
+  public Report report() throws IOException {
+    Application application = application();
+    Optional<ApplicationReport> report = describe(application);
+    MasterState state = application.staging().state();
+    return new Report(
+        application.id().toString(),
+        report.map(known -> known.getYarnApplicationState().toString()).orElse("UNKNOWN"),
+        hasEnded(report),
+        report.map(ApplicationReport::getDiagnostics).orElse("").strip(),
+        state.assignments(),
+        state.recentExits());
+  }
+
+  /**
+   * Ends the application, whereupon YARN deletes all that the nodes saved.
+   *
+   * @param discard whether to go ahead even if that includes published tables or unfinished jobs
+   */
+  public void stop(boolean discard) throws IOException {
+    Application application = application();
+    if (!hasEnded(describe(application))) {
+      if (!discard) {
+        requireNothingSaved();
+      }
+      application.staging().requestStop();
+      long start = System.nanoTime();
+      while (!hasEnded(describe(application)) && !isOver(STOP_TIMEOUT, start)) {
+        LockSupport.parkNanos(POLL.toNanos());
+      }
+    }
+    remove(application);
+  }
+
+  private void requireNothingSaved() throws IOException {
+    List<String> saved = new ArrayList<>();
+    try (Client client = Client.connect(directory).withTimeout(ANSWER_TIMEOUT)) {
+      // Jobs first: one that ends between the two questions has published its table by the second.
+      for (Status.Job job : client.jobs()) {
+        if (job.state() != JobState.DONE && job.state() != JobState.CANCELLED) {
+          saved.add("the unfinished job " + job.name());
+        }
+      }
+      client.publishedTables().forEach(table -> saved.add("the published table " + table.name()));
+    } catch (RequestException e) {
+      throw new IOException(
+          "cannot ask the cluster what it has saved (%s); give --discard to stop it regardless"
+              .formatted(e.getMessage()),
+          e);
+    }
+    if (!saved.isEmpty()) {
+      throw new IOException(
+          "stopping would delete %s; save what you need, and then give --discard"
+              .formatted(String.join(", ", saved)));
+    }
+  }
+
+  private Status awaitNodes(Application application, Duration timeout) throws IOException {
+    ClusterSpec spec = application.staging().spec();
+    int earlierExits = application.staging().state().exitCount();
+    int tolerated = FAILURES_AT_START + spec.workers() / 10;
+    long start = System.nanoTime();
+    String said = "";
+    try (Client client = Client.connect(directory).withTimeout(Duration.ofSeconds(1))) {
+      while (true) {
+        ApplicationReport report = requireRunning(application);
+        MasterState state = application.staging().state();
+        Optional<Status> status = state.assignments().isEmpty() ? Optional.empty() : ask(client);
+        int joined = status.map(now -> now.controllers().size() + now.workers().size()).orElse(0);
+        int wanted = spec.controllerHosts().size() + spec.workers();
+        if (joined >= wanted) {
+          return status.orElseThrow();
+        }
+        String stage =
+            report.getYarnApplicationState() == YarnApplicationState.RUNNING
+                ? "Containers: %d of %d. Joined: %d."
+                    .formatted(state.assignments().size(), wanted, joined)
+                : "Waiting for YARN to start the application master.";
+        if (state.exitCount() - earlierExits > tolerated) {
+          throw new IOException("containers keep failing. The last: " + state.recentExits().getLast());
+        }
+        if (isOver(timeout, start)) {
+          throw new IOException(
+              "not all nodes joined within %d s; ask for less, or give a longer --timeout. %s %s"
+                  .formatted(timeout.toSeconds(), stage, report.getDiagnostics())
+                  .strip());
+        }
+        if (!stage.equals(said)) {
+          progress.accept(stage);
+          said = stage;
+        }
+        LockSupport.parkNanos(POLL.toNanos());
+      }
+    }
+  }
+
+  private static Optional<Status> ask(Client client) {
+    try {
+      return Optional.of(client.status());
+    } catch (RequestException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static boolean isOver(Duration limit, long startNanos) {
+    return System.nanoTime() - startNanos > limit.toNanos();
+  }
+
+  private ApplicationReport requireRunning(Application application) throws IOException {
+    Optional<ApplicationReport> report = describe(application);
+    if (hasEnded(report)) {
+      throw new IOException(
+          "%s has ended: %s"
+              .formatted(
+                  application.id(),
+                  report.map(ApplicationReport::getDiagnostics).orElse("YARN does not know it")));
+    }
+    return report.orElseThrow();
+  }
+
+  /** Empty if it was never submitted, or ended so long ago that YARN has forgotten it. */
+  private Optional<ApplicationReport> describe(Application application) throws IOException {
+    try {
+      return Optional.of(yarn.getApplicationReport(application.id()));
+    } catch (ApplicationNotFoundException _) {
+      return Optional.empty();
+    } catch (YarnException e) {
+      throw failure(e);
+    }
+  }
+
+  private static boolean hasEnded(Optional<ApplicationReport> report) {
+    return report.map(known -> ENDED.contains(known.getYarnApplicationState())).orElse(true);
+  }
+
+  private void abandon(Application application, Exception cause) {
+    try {
+      remove(application);
+    } catch (IOException e) {
+      cause.addSuppressed(e);
+      progress.accept("Could not clean up; try again with \"tessera yarn down\".");
+    }
+  }
+
+  private void remove(Application application) throws IOException {
+    if (!hasEnded(describe(application))) {
+      try {
+        yarn.killApplication(application.id());
+      } catch (YarnException e) {
+        throw failure(e);
+      }
+    }
+    application.staging().delete();
+    for (String name : ClusterDirectory.ENTRIES) {
+      FileUtil.fullyDelete(directory.resolve(name).toFile());
+    }
+    Files.delete(directory.resolve(APPLICATION_FILE));
+  }
+
+  private void requireNoCluster() throws IOException {
+    if (Files.isRegularFile(directory)) {
+      throw new BadInputException(directory + " is a file, not a directory");
+    }
+    for (String name : ClusterDirectory.ENTRIES) {
+      if (Files.exists(directory.resolve(name))) {
+        throw new BadInputException(
+            "%s already holds %s; choose another directory".formatted(directory, name));
+      }
+    }
+  }
+
+  private void record(String application, StagingDirectory staging) throws IOException {
+    Properties properties = new Properties();
+    properties.setProperty("application", application);
+    properties.setProperty("staging", staging.location());
+    StringWriter text = new StringWriter();
+    properties.store(text, "The YARN application that runs this cluster.");
+    Files.createDirectories(directory);
+    DurableFiles.write(directory.resolve(APPLICATION_FILE), text.toString());
+  }
+
+  private Application application() throws IOException {
+    if (!exists()) {
+      throw new BadInputException(
+          directory + " holds no cluster on YARN; start one with \"tessera yarn up\"");
+    }
+    Properties properties = DurableFiles.readProperties(directory.resolve(APPLICATION_FILE));
+    String id = properties.getProperty("application", "");
+    String staging = properties.getProperty("staging", "");
+    // The staging directory will be deleted, so it must be the one that was made for this.
+    if (!id.matches("application_\\d+_\\d+") || !staging.endsWith("/" + id)) {
+      throw new BadInputException(directory.resolve(APPLICATION_FILE) + " is damaged");
+    }
+    return new Application(
+        ApplicationId.fromString(id), new StagingDirectory(staging, site.settings()));
+  }
+
+  /** Without the server's stack trace. */
+  private static IOException failure(YarnException e) {
+    return new IOException(
+        "YARN: " + String.valueOf(e.getMessage()).lines().findFirst().orElse(""), e);
+  }
+
+  @Override
+  public void close() {
+    yarn.stop();
+  }
+}
