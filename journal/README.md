@@ -63,6 +63,7 @@ are those of the day it was written, often from a busy machine.
 - [client](client.md): finding the leader, and saying truthfully whether a failed update may have counted.
 - [dashboard](dashboard.md): the dashboard, metrics and hot keys, and what they cost.
 - [plan](plan.md): foreseeing a job's memory from a sample of its input.
+- [yarn](yarn.md): controllers with fixed addresses and nodes with lasting disks, in containers that have neither.
 
 ## Other jobs
 

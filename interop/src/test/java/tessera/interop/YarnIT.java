@@ -24,7 +24,7 @@ import tessera.protocol.Status;
 
 /**
  * One cluster on YARN, from {@code up} to {@code down}, on a Hadoop with Kerberos and two NameNodes.
- * The containers have no ticket or keytab, so they reach HDFS with delegation tokens alone.
+ * Its containers have no ticket or keytab, so they reach HDFS with delegation tokens alone.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class YarnIT {
@@ -136,6 +136,19 @@ class YarnIT {
     await().untilAsserted(() -> assertThat(hadoop.containerProcesses()).isEmpty());
     assertThat(cluster).isEmptyDirectory();
     assertThat(hadoop.shell("-ls", "/user/alice/.tessera")).isEmpty();
+  }
+
+  @Test
+  @Order(6)
+  void clusterRunsFromAKeytabAlone() throws Exception {
+    ProcessBuilder up =
+        tessera(
+            "yarn up %s --workers 1 --controllers 1 --timeout 180 --principal %s --keytab %s",
+            cluster, SecureHadoop.USER, hadoop.keytab());
+    up.environment().put("KRB5CCNAME", scratch.resolve("no-ticket").toString());
+    Machine.run(up);
+    Machine.run(pageRank(LINKS, scratch.resolve("with-keytab")));
+    assertThat(sortedLines(scratch.resolve("with-keytab"))).isEqualTo(ranks);
   }
 
   private static Stream<ProcessHandle> master() throws IOException {

@@ -131,6 +131,8 @@ public final class ApplicationMaster {
   }
 
   private void adopt(List<Container> survivors) {
+    // YARN carries the blacklist over from the previous attempt, and has no call to read it.
+    resourceManager.updateBlacklist(null, new ArrayList<>(state.hosts()));
     placement.recover(
         state.assignments(),
         survivors.stream().map(each -> each.getId().toString()).collect(Collectors.toSet()));
@@ -225,7 +227,13 @@ public final class ApplicationMaster {
 
   /** YARN's own reason comes first, and the end of the process's standard error last. */
   private static String summary(String diagnostics) {
-    String text = diagnostics.strip().replaceAll("\\s*\n\\s*", "\n    ");
+    String text =
+        diagnostics
+            .lines()
+            .map(line -> line.replaceFirst("^\\[[-\\d :.]+]", "").strip())
+            .filter(line -> !line.isEmpty() && !line.startsWith("Last 4096 bytes"))
+            .distinct()
+            .collect(Collectors.joining("\n    "));
     int half = DIAGNOSTIC_CHARACTERS / 2;
     return text.length() <= DIAGNOSTIC_CHARACTERS
         ? text

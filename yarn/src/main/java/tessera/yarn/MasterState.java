@@ -3,20 +3,24 @@ package tessera.yarn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import java.util.stream.Stream;
 
 /**
  * What the application master saves, for its own next attempt and for {@code yarn status}.
  *
+ * @param hosts every machine that has had a node, and so may be on the application's blacklist
  * @param exitCount how many containers have ended since the cluster was started
  * @param recentExits why the last few ended, oldest first
  */
-record MasterState(List<Assignment> assignments, int exitCount, List<String> recentExits) {
-  static final MasterState INITIAL = new MasterState(List.of(), 0, List.of());
+record MasterState(List<Assignment> assignments, List<String> hosts, int exitCount, List<String> recentExits) {
+  static final MasterState INITIAL = new MasterState(List.of(), List.of(), 0, List.of());
 
   private static final int EXITS_KEPT = 10;
 
   MasterState with(List<Assignment> current) {
-    return new MasterState(current, exitCount, recentExits);
+    List<String> allHosts =
+        Stream.concat(hosts.stream(), current.stream().map(Assignment::host)).distinct().toList();
+    return new MasterState(current, allHosts, exitCount, recentExits);
   }
 
   MasterState withExit(String description) {
@@ -24,12 +28,13 @@ record MasterState(List<Assignment> assignments, int exitCount, List<String> rec
     exits.add(description);
     int first = Math.max(0, exits.size() - EXITS_KEPT);
     return new MasterState(
-        assignments, exitCount + 1, List.copyOf(exits.subList(first, exits.size())));
+        assignments, hosts, exitCount + 1, List.copyOf(exits.subList(first, exits.size())));
   }
 
   Properties toProperties() {
     Properties properties = new Properties();
     put(properties, "assignment.", assignments.stream().map(Assignment::toLine).toList());
+    put(properties, "host.", hosts);
     put(properties, "exit.", recentExits);
     properties.setProperty("exits", String.valueOf(exitCount));
     return properties;
@@ -38,6 +43,7 @@ record MasterState(List<Assignment> assignments, int exitCount, List<String> rec
   static MasterState from(Properties properties) {
     return new MasterState(
         get(properties, "assignment.").stream().map(Assignment::parse).toList(),
+        get(properties, "host."),
         Integer.parseInt(properties.getProperty("exits")),
         get(properties, "exit."));
   }

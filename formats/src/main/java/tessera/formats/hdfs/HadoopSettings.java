@@ -43,6 +43,9 @@ public final class HadoopSettings {
   private static final Logger NATIVE_CODE =
       Logger.getLogger("org.apache.hadoop.util.NativeCodeLoader");
 
+  /** It logs the stack of a refusal that it then throws, even the standby NameNode's routine one. */
+  private static final Logger RPC_CLIENT = Logger.getLogger("org.apache.hadoop.ipc.Client");
+
   private HadoopSettings() {}
 
   /**
@@ -59,6 +62,7 @@ public final class HadoopSettings {
 
   private static Configuration load(boolean withHadoopsFiles) throws IOException {
     NATIVE_CODE.setLevel(Level.SEVERE);
+    RPC_CLIENT.setLevel(Level.SEVERE);
     Configuration defaults = new Configuration(false);
     DEFAULTS.forEach(defaults::set);
     Optional<Path> site = siteDirectory();
