@@ -51,6 +51,7 @@ public final class ApplicationMaster {
   private static final Logger LOG = LoggerFactory.getLogger(ApplicationMaster.class);
   private static final Duration BUSY_HEARTBEAT = Duration.ofMillis(200);
   private static final Duration IDLE_HEARTBEAT = Duration.ofSeconds(1);
+  private static final Duration SAVE_WAIT = Duration.ofSeconds(2);
   private static final int LAUNCH_THREADS = 16;
   private static final int DIAGNOSTIC_CHARACTERS = 1500;
 
@@ -64,13 +65,13 @@ public final class ApplicationMaster {
   private final long startNanos = System.nanoTime();
 
   // HDFS and the NodeManagers can be slow, and must not delay heartbeats to the ResourceManager.
-  private final Executor saver = Executors.newSingleThreadExecutor();
+  private final StateRecorder recorder;
   private final Executor launcher = Executors.newFixedThreadPool(LAUNCH_THREADS);
   private final Queue<ContainerStatus> failedLaunches = new ConcurrentLinkedQueue<>();
   private volatile ClusterSpec spec;
-  private volatile MasterState state;
   private volatile boolean stopRequested;
 
+  private MasterState state;
   private final Map<ContainerPlacement.Request, ContainerRequest> outstanding = new HashMap<>();
   private Set<String> blacklist = Set.of();
   private long lastRequestId;
@@ -83,6 +84,7 @@ public final class ApplicationMaster {
     this.staging = staging;
     spec = staging.spec();
     state = staging.state();
+    recorder = new StateRecorder(staging::save, SAVE_WAIT);
     contexts = new LaunchContexts(spec, staging.archives());
     placement = new ContainerPlacement(spec.controllerHosts(), spec.workers());
   }
@@ -183,7 +185,7 @@ public final class ApplicationMaster {
     request(placement.demand(response.getNumClusterNodes(), now()));
     state = state.with(placement.assignments());
     if (!state.equals(before)) {
-      saver.execute(() -> saveAndThen(launches));
+      recorder.recordAndThen(state, () -> launches.forEach(launcher::execute));
     }
   }
 
@@ -282,19 +284,6 @@ public final class ApplicationMaster {
         .relaxLocality(anywhere)
         .nodeLabelsExpression(spec.nodeLabel().isEmpty() ? null : spec.nodeLabel())
         .build();
-  }
-
-  /**
-   * Containers are recorded before they start, so that the next attempt can adopt them. If that
-   * fails they start all the same, and the next attempt would replace them.
-   */
-  private void saveAndThen(List<Runnable> launches) {
-    try {
-      staging.save(state);
-    } catch (IOException | RuntimeException e) {
-      LOG.warn("cannot write to {}: {}", staging.location(), e.toString());
-    }
-    launches.forEach(launcher::execute);
   }
 
   private void launch(Assignment node, Container container) {

@@ -137,7 +137,8 @@ final class StagingDirectory {
   }
 
   void requestStop() throws IOException {
-    write(STOP, new Properties());
+    // An empty file needs no DataNode, so a dead one cannot delay it.
+    files.create(new Path(path, STOP), true).close();
   }
 
   boolean stopRequested() throws IOException {
