@@ -147,6 +147,8 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <argLine>${test.jvm.options} --sun-misc-unsafe-memory-access=allow</argLine>
+          <!-- YarnIT is the longest, so it starts first and the others run beside it. -->
+          <runOrder>reversealphabetical</runOrder>
           <environmentVariables>
             <TESSERA_HADOOP_CLASSPATH>${project.basedir}/src/test/hadoop</TESSERA_HADOOP_CLASSPATH>
           </environmentVariables>

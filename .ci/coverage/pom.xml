@@ -57,6 +57,10 @@
     </dependency>
     <dependency>
       <groupId>dev.tessera</groupId>
+      <artifactId>tessera-yarn</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tessera</groupId>
       <artifactId>tessera-cli</artifactId>
     </dependency>
     <dependency>

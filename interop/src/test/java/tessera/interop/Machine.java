@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import tessera.net.cluster.FreePorts;
 
 /** Folders, ports and commands on the machine that runs the tests. */
 final class Machine {
@@ -23,10 +24,12 @@ final class Machine {
     return Files.createTempDirectory(TARGET, name);
   }
 
-  /** The first of some free ports in a row, below the range that outgoing connections use. */
+  /** The first of some free ports in a row, from a range that tests in other JVMs do not use. */
   static int freePorts(int count) {
     while (true) {
-      int first = ThreadLocalRandom.current().nextInt(10_000, 16_000);
+      int first =
+          ThreadLocalRandom.current()
+              .nextInt(FreePorts.range().first(), FreePorts.range().last() - count);
       if (IntStream.range(first, first + count).allMatch(Machine::isFree)) {
         return first;
       }
@@ -56,7 +59,7 @@ final class Machine {
     }
   }
 
-  private static boolean isFree(int port) {
+  static boolean isFree(int port) {
     try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
       return true;
     } catch (IOException _) {

@@ -12,8 +12,8 @@ import org.apache.kerby.kerberos.kerb.client.KrbClient;
 import org.apache.kerby.kerberos.kerb.server.SimpleKdcServer;
 
 /**
- * Hadoop as a production site runs it: Kerberos, and an active and a standby NameNode. There is also
- * a DataNode, a ResourceManager and a NodeManager. Each is a process; the KDC is in this JVM.
+ * Hadoop as a production site runs it: Kerberos, and an active and a standby NameNode. There is
+ * also a DataNode, a ResourceManager and a NodeManager. Each is a process; the KDC is in this JVM.
  */
 final class SecureHadoop implements AutoCloseable {
   static final String USER = "alice";
@@ -120,7 +120,8 @@ final class SecureHadoop implements AutoCloseable {
   }
 
   private void serve(String kind, String server, String... more) {
-    ProcessBuilder command = anonymous(SCRIPT, kind, JARS, home.resolve(server), address(server, 0));
+    ProcessBuilder command =
+        anonymous(SCRIPT, kind, JARS, home.resolve(server), address(server, 0));
     command.command().addAll(List.of(more));
     command.command().addAll(settings());
     command.command().add("dfs.ha.namenode.id=" + server);

@@ -20,11 +20,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.client.Client;
+import tessera.net.cluster.Address;
+import tessera.net.cluster.ControllerPorts;
+import tessera.net.cluster.FreePorts;
 import tessera.protocol.Status;
 
 /**
- * One cluster on YARN, from {@code up} to {@code down}, on a Hadoop with Kerberos and two NameNodes.
- * Its containers have no ticket or keytab, so they reach HDFS with delegation tokens alone.
+ * One cluster on YARN, from {@code up} to {@code down}, on a Hadoop with Kerberos and two
+ * NameNodes. Its containers have no ticket or keytab, so they reach HDFS with delegation tokens
+ * alone.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class YarnIT {
@@ -42,7 +46,7 @@ class YarnIT {
     hadoop = new SecureHadoop();
     hadoop.start();
     cluster = scratch.resolve("cluster");
-    Machine.run(tessera("yarn up %s --workers 3 --memory 2g --controller-memory 2g --timeout 180", cluster));
+    Machine.run(up("--workers 3 --memory 2g --controller-memory 2g"));
     client = Client.connect(cluster);
     Machine.run(pageRank("generated:web?links=200K&seed=5", scratch.resolve("expected")));
     ranks = sortedLines(scratch.resolve("expected"));
@@ -62,7 +66,14 @@ class YarnIT {
   void hdfsTakesAKeytabAndRefusesAnonymousUsers() throws Exception {
     ProcessBuilder generate =
         hadoop.anonymous(
-            TESSERA, "generate", "graph", "--shape=web", "--links=200K", "--seed=5", "--output", LINKS);
+            TESSERA,
+            "generate",
+            "graph",
+            "--shape=web",
+            "--links=200K",
+            "--seed=5",
+            "--output",
+            LINKS);
     assertThat(failure(generate)).contains("KERBEROS");
     assertThat(failure(hadoop.anonymous(TESSERA, "yarn", "status", cluster))).contains("kinit");
 
@@ -116,8 +127,9 @@ class YarnIT {
   @Test
   @Order(4)
   void publishedTableOutlastsTheLossOfEveryContainerAtOnce() throws Exception {
-    ProcessBuilder top = tessera("table top ranks --cluster %s", cluster);
+    ProcessBuilder top = tessera("table top ranks 10 --cluster %s", cluster);
     String rows = Machine.run(top);
+    assertThat(rows).hasLineCount(10);
     List<Long> before = pids(client.status());
     before.forEach(pid -> ProcessHandle.of(pid).orElseThrow().destroyForcibly());
     await()
@@ -142,9 +154,9 @@ class YarnIT {
   @Order(6)
   void clusterRunsFromAKeytabAlone() throws Exception {
     ProcessBuilder up =
-        tessera(
-            "yarn up %s --workers 1 --controllers 1 --timeout 180 --principal %s --keytab %s",
-            cluster, SecureHadoop.USER, hadoop.keytab());
+        up(
+            "--workers 1 --controllers 1 --principal %s --keytab %s"
+                .formatted(SecureHadoop.USER, hadoop.keytab()));
     up.environment().put("KRB5CCNAME", scratch.resolve("no-ticket").toString());
     Machine.run(up);
     Machine.run(pageRank(LINKS, scratch.resolve("with-keytab")));
@@ -164,7 +176,9 @@ class YarnIT {
         .toList();
   }
 
-  /** The node is paused meanwhile, so that its replacement cannot start before the disk is empty. */
+  /**
+   * The node is paused meanwhile, so that its replacement cannot start before the disk is empty.
+   */
   private static void killAndErase(long pid, String state) {
     Machine.run("bash", "-c", "kill -STOP $0; mv \"$1\" \"$1.lost\"; kill -KILL $0", pid, state);
   }
@@ -205,9 +219,33 @@ class YarnIT {
     return lines.stream().sorted().toList();
   }
 
+  private static ProcessBuilder up(String options) {
+    return tessera("yarn up %s --port %d --timeout 180 %s", cluster, firstPort(), options);
+  }
+
+  /** A port that leaves three controllers their own ports, their dashboards' and ZooKeeper's. */
+  private static int firstPort() {
+    while (true) {
+      int first = Machine.freePorts(13);
+      List<Address> controllers =
+          Stream.of(0, 1, 2).map(id -> new Address(Address.LOOPBACK, first + id)).toList();
+      if (ControllerPorts.derive(controllers).stream()
+          .flatMap(ports -> ports.all().stream())
+          .map(Address::port)
+          .allMatch(
+              port ->
+                  port >= FreePorts.range().first()
+                      && port <= FreePorts.range().last()
+                      && Machine.isFree(port))) {
+        return first;
+      }
+    }
+  }
+
   private static ProcessBuilder pageRank(String input, Object output) {
     return tessera(
-        "run pagerank --cluster %s --iterations 200 --input %s --output %s", cluster, input, output);
+        "run pagerank --cluster %s --iterations 200 --input %s --output %s",
+        cluster, input, output);
   }
 
   private static ProcessBuilder tessera(String line, Object... values) {

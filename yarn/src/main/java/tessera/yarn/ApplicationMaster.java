@@ -120,7 +120,10 @@ public final class ApplicationMaster {
     nodeManagers.cleanupRunningContainersOnStop(false);
     RackResolver.init(settings);
     String host = System.getenv().getOrDefault("NM_HOST", "");
-    adopt(resourceManager.registerApplicationMaster(host, -1, "").getContainersFromPreviousAttempts());
+    adopt(
+        resourceManager
+            .registerApplicationMaster(host, -1, "")
+            .getContainersFromPreviousAttempts());
     Thread.ofPlatform().daemon().name("staging").start(this::followStaging);
 
     while (!stopRequested) {
@@ -196,7 +199,10 @@ public final class ApplicationMaster {
         withdraw(request);
         placement
             .granted(
-                request.slot(), container.getNodeId().getHost(), container.getId().toString(), now())
+                request.slot(),
+                container.getNodeId().getHost(),
+                container.getId().toString(),
+                now())
             .ifPresentOrElse(
                 node -> launches.add(() -> launch(node, container)),
                 () -> resourceManager.releaseAssignedContainer(container.getId()));

@@ -190,7 +190,9 @@ final class ContainerPlacement {
     return Optional.empty();
   }
 
-  /** At most half the machines are excluded: a failure that follows workers is not the machines'. */
+  /**
+   * At most half the machines are excluded: a failure that follows workers is not the machines'.
+   */
   private boolean exclude(Slot worker, long now) {
     if (worker.failures < FAILURES_TO_EXCLUDE || excludedUntilMillis.size() >= machines / 2) {
       return false;

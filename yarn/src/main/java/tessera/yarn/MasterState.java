@@ -12,7 +12,8 @@ import java.util.stream.Stream;
  * @param exitCount how many containers have ended since the cluster was started
  * @param recentExits why the last few ended, oldest first
  */
-record MasterState(List<Assignment> assignments, List<String> hosts, int exitCount, List<String> recentExits) {
+record MasterState(
+    List<Assignment> assignments, List<String> hosts, int exitCount, List<String> recentExits) {
   static final MasterState INITIAL = new MasterState(List.of(), List.of(), 0, List.of());
 
   private static final int EXITS_KEPT = 10;

@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A container should be recorded before it starts, but waits only briefly for that. A write to
  * HDFS takes over a minute if it includes a dead DataNode, which is likely just when a machine's
- * containers need replacing. Starting unrecorded is safe: the next attempt releases a container that
- * it does not know, and replaces it.
+ * containers need replacing. Starting unrecorded is safe: the next attempt releases a container
+ * that it does not know, and replaces it.
  */
 final class StateRecorder {
   private static final Logger LOG = LoggerFactory.getLogger(StateRecorder.class);
@@ -27,7 +27,8 @@ final class StateRecorder {
 
   private final Store store;
   private final Duration longestWait;
-  private final Executor saver = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("saver").factory());
+  private final Executor saver =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("saver").factory());
   private final AtomicReference<MasterState> unsaved = new AtomicReference<>();
 
   StateRecorder(Store store, Duration longestWait) {

@@ -26,8 +26,8 @@ import org.apache.hadoop.yarn.client.api.YarnClientApplication;
 import org.apache.hadoop.yarn.client.util.YarnClientUtils;
 import org.apache.hadoop.yarn.exceptions.YarnException;
 import tessera.api.BadInputException;
-import tessera.protocol.Role;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.Role;
 
 /** A new application: checked when this object is made, and then staged and submitted. */
 final class Submission {
@@ -56,7 +56,8 @@ final class Submission {
     checkSizes(application.getNewApplicationResponse().getMaximumResourceCapability());
     context = application.getApplicationSubmissionContext();
     // Below the ports that outgoing connections take, so that it stays free during a replacement.
-    port = options.port() > 0 ? options.port() : ThreadLocalRandom.current().nextInt(14_000, 15_700);
+    port =
+        options.port() > 0 ? options.port() : ThreadLocalRandom.current().nextInt(14_000, 15_700);
 
     List<NodeReport> machines = machines();
     List<String> hosts =
@@ -95,7 +96,8 @@ final class Submission {
     List<String> hosts = spec.controllerHosts();
     List<String> addresses =
         IntStream.range(0, hosts.size()).mapToObj(id -> hosts.get(id) + ":" + (port + id)).toList();
-    ClusterDirectory cluster = ClusterDirectory.create(directory, addresses, "", options.validity());
+    ClusterDirectory cluster =
+        ClusterDirectory.create(directory, addresses, "", options.validity());
     staging.create();
     stage(cluster, staging);
     staging.save(spec);

@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.client.Client;
 import tessera.client.RequestException;
-import tessera.protocol.JobState;
-import tessera.protocol.Status;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.DurableFiles;
+import tessera.protocol.JobState;
+import tessera.protocol.Status;
 
 /**
  * Starts, inspects and stops a cluster on YARN. Its directory is an ordinary cluster directory with
@@ -53,7 +53,8 @@ public final class YarnCluster implements AutoCloseable {
 
   private static final String APPLICATION_FILE = "yarn.properties";
   private static final Set<YarnApplicationState> ENDED =
-      Set.of(YarnApplicationState.FINISHED, YarnApplicationState.FAILED, YarnApplicationState.KILLED);
+      Set.of(
+          YarnApplicationState.FINISHED, YarnApplicationState.FAILED, YarnApplicationState.KILLED);
   private static final Duration POLL = Duration.ofMillis(250);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(20);
@@ -110,7 +111,8 @@ public final class YarnCluster implements AutoCloseable {
     requireNoCluster();
     try {
       Submission submission = new Submission(site, yarn, options, progress);
-      StagingDirectory staging = new StagingDirectory(submission.stagingLocation(), site.settings());
+      StagingDirectory staging =
+          new StagingDirectory(submission.stagingLocation(), site.settings());
       // First, so that "yarn down" can clean up after this command is killed.
       record(submission.applicationId(), staging);
       Application application = application();
@@ -225,7 +227,8 @@ public final class YarnCluster implements AutoCloseable {
                     .formatted(state.assignments().size(), wanted, joined)
                 : "Waiting for YARN to start the application master.";
         if (state.exitCount() - earlierExits > tolerated) {
-          throw new IOException("containers keep failing. The last: " + state.recentExits().getLast());
+          throw new IOException(
+              "containers keep failing. The last: " + state.recentExits().getLast());
         }
         if (isOver(timeout, start)) {
           throw new IOException(

@@ -151,9 +151,7 @@ final class YarnUpCommand implements Action {
         "Up. Controllers: %d. Workers: %d. Machines with workers: %d.%n",
         status.controllers().size(),
         status.workers().size(),
-        status.workers().stream().map(worker -> worker.member().host())
-            .distinct()
-            .count());
+        status.workers().stream().map(worker -> worker.member().host()).distinct().count());
   }
 
   private ClusterOptions options() {

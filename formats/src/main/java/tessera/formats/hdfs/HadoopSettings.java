@@ -43,7 +43,9 @@ public final class HadoopSettings {
   private static final Logger NATIVE_CODE =
       Logger.getLogger("org.apache.hadoop.util.NativeCodeLoader");
 
-  /** It logs the stack of a refusal that it then throws, even the standby NameNode's routine one. */
+  /**
+   * It logs the stack of a refusal that it then throws, even the standby NameNode's routine one.
+   */
   private static final Logger RPC_CLIENT = Logger.getLogger("org.apache.hadoop.ipc.Client");
 
   private HadoopSettings() {}

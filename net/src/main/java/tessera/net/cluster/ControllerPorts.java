@@ -25,7 +25,7 @@ public record ControllerPorts(Address rpc, Address quorum, Address election, Add
   private static final int LOW_PORTS_END = 16_384;
 
   /** Gives each controller three more ports near its own, all distinct on any one host. */
-  static List<ControllerPorts> derive(List<Address> addresses) {
+  public static List<ControllerPorts> derive(List<Address> addresses) {
     Set<Address> taken = new HashSet<>();
     for (Address rpc : addresses) {
       if (rpc.port() == 0) {

@@ -23,7 +23,7 @@ public final class FreePorts {
   private FreePorts() {}
 
   public static List<Integer> take(int count) throws IOException {
-    PortRange range = range(System.getenv().getOrDefault("TESSERA_PORT_SLICE", ""));
+    PortRange range = range();
     List<Integer> ports = new ArrayList<>();
     for (int attempt = 0; ports.size() < count; attempt++) {
       if (attempt == range.last() - range.first()) {
@@ -38,7 +38,9 @@ public final class FreePorts {
     return ports;
   }
 
-  private static PortRange range(String slice) {
+  /** The ports that this process may choose from. */
+  public static PortRange range() {
+    String slice = System.getenv().getOrDefault("TESSERA_PORT_SLICE", "");
     if (!slice.matches("[0-9]{1,9}")) {
       return ALL;
     }
