@@ -266,6 +266,9 @@
               <include>bench/**/*.java</include>
               <include>faults/**/*.java</include>
             </includes>
+            <excludes>
+              <exclude>**/target/**</exclude>
+            </excludes>
             <googleJavaFormat>
               <version>1.36.1</version>
             </googleJavaFormat>

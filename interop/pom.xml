@@ -24,6 +24,11 @@
       <artifactId>tessera-jobs</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.tessera</groupId>
+      <artifactId>tessera-client</artifactId>
+      <scope>test</scope>
+    </dependency>
     <!-- Only so that it is built first: the tests run it as a user would. -->
     <dependency>
       <groupId>dev.tessera</groupId>
