@@ -22,6 +22,9 @@ public final class Main {
   /** These open no connection, and so need no native library. */
   private static final Set<String> OFFLINE = Set.of("generate", "new", "completion");
 
+  /** What Java puts in an argument for bytes that it cannot decode. */
+  private static final char REPLACEMENT = 0xFFFD;
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -38,6 +41,15 @@ public final class Main {
   }
 
   private static int execute(String[] arguments) {
+    for (String argument : arguments) {
+      // Different ids, keys or file names would otherwise be taken for the same one.
+      if (argument.indexOf(REPLACEMENT) >= 0) {
+        return say(
+            Exit.BAD_INPUT,
+            "the argument \"%s\" is not valid %s, the encoding of this locale"
+                .formatted(argument, System.getProperty("native.encoding")));
+      }
+    }
     String command = arguments[0];
     if (!command.startsWith("-") && !OFFLINE.contains(command)) {
       Warmup.begin();

@@ -61,6 +61,10 @@ class HttpApiIT {
 
     assertThat(Command.startProgram(work, List.of("bash", "-ec", script)).succeeds().out())
         .contains("\"state\":\"done\"", "\"rows\":[[17,");
+    long version = cluster.client().published("ranks").snapshot().info().version();
+    String rows = "GET /v1/tables/ranks/rows?shard=0&segment=0&version=" + version + "&columns=";
+    assertThat(ask("reader", rows + "uint64,double", "")).contains(" 200 ");
+    assertThat(ask("reader", rows + "uint64,uint64", "")).contains(" 400 ", "DOUBLE");
   }
 
   @Test
@@ -71,6 +75,16 @@ class HttpApiIT {
     assertThat(ask("reader", "GET /v1/tables/none", "")).contains(" 404 ", "no published table");
     assertThat(ask("reader", "POST /v1/status", "")).contains(" 405 ", "GET");
     assertThat(ask("reader", "GET /v1/jobs/%zz", "")).contains(" 400 ");
+    assertThat(ask("reader", "GET /v1/tables/a/keys/%FF%FE", "")).contains(" 400 ", "not UTF-8");
+    assertThat(ask("cluster", "DELETE /v1/tables/a?versoin=1", ""))
+        .contains(" 400 ", "unknown parameter");
+    assertThat(ask("reader", "GET /v1/tables/a/top?count=1&count=2", ""))
+        .contains(" 400 ", "twice");
+    assertThat(ask("reader", "POST /v1/tables/a/lookup", "{\"keys\":[\"\\ud800\"]}"))
+        .contains(" 400 ", "unpaired surrogate");
+    String nul =
+        "{\"code\":\"pagerank\",\"arguments\":[\"--input\",\"a\\u0000\",\"--output\",\"b\"]}";
+    assertThat(ask("cluster", "PUT /v1/jobs/a", nul)).contains(" 400 ", "not a valid path");
     assertThat(ask("reader", "PUT /v1/jobs/a", "{}")).contains(" 403 ", "needs the role submit");
     assertThat(ask("cluster", "PUT /v1/jobs/a", "{\"cod\":1}")).contains(" 400 ", "unknown member");
     assertThat(ask("cluster", "PUT /v1/jobs/a", "[".repeat(100_000))).contains(" 400 ", "not JSON");
@@ -79,6 +93,35 @@ class HttpApiIT {
             exchange(
                 "reader", "POST /v1/tables/a/lookup HTTP/1.1\r\nContent-Length: 2000000\r\n\r\n"))
         .contains(" 413 ");
+  }
+
+  @Test
+  void similarNoncesAndIdsAreToldApart() throws Exception {
+    cluster.start("run", "counters", "--name=similar", "--detach").succeeds();
+    String table = "/v1/jobs/similar/tables/counts/";
+    String stamp =
+        ask("cluster", "GET " + table + "stamp", "").replaceAll("(?s).*\"stamp\":(\".*\").*", "$1");
+    String body = "{\"stamp\":" + stamp + ",\"nonce\":%d,\"updates\":[%s]}";
+    String one = "{\"key\":1,\"value\":1}";
+    for (String each : List.of(body.formatted(100, one + "," + one), body.formatted(101, one))) {
+      assertThat(ask("cluster", "POST " + table + "updates", each)).contains("\"expired\":0");
+    }
+    assertThat(ask("reader", "GET " + table + "keys/1", "")).contains("\"value\":3");
+
+    // In the locale that cron gives its commands. Without C.UTF-8, such ids are refused.
+    int first = updateWithId("zo\\xc3\\xa9").status();
+    updateWithId("zo\\xc3\\xa8").exitsWith(first);
+    assertThat(updateWithId("zo\\xff").exitsWith(2).err()).contains("is not valid");
+    assertThat(ask("reader", "GET " + table + "keys/1", ""))
+        .contains("\"value\":" + (first == 0 ? 5 : 3));
+    cluster.client().cancel("similar");
+  }
+
+  /** The id is in the shell's escapes, so that this JVM's own locale plays no part. */
+  private static Command updateWithId(String id) {
+    String script =
+        "LC_ALL=C bash %s/tessera table update similar counts 1 1 --cluster cluster --id $'%s'";
+    return Command.startProgram(work, List.of("bash", "-c", script.formatted(Command.HOME, id)));
   }
 
   @Test

@@ -69,7 +69,9 @@ public final class TableSnapshot extends TableLookups {
   private Optional<List<EncodedRow>> topFromStoredRows(int count) {
     List<Request.ReadSegment> reads = new ArrayList<>();
     for (TableInfo.Shard shard : info.shards()) {
-      reads.add(new Request.ReadSegment(info.version(), reads.size(), shard.topSegment(), count));
+      reads.add(
+          new Request.ReadSegment(
+              info.version(), info.columns(), reads.size(), shard.topSegment(), count));
     }
     TopRows top = new TopRows(count);
     List<EncodedRow> lastOfIncomplete = new ArrayList<>();
@@ -108,7 +110,9 @@ public final class TableSnapshot extends TableLookups {
   private void scanRows(int shard, Consumer<EncodedRow> visitor) {
     List<Request.ReadSegment> reads = new ArrayList<>();
     for (int segment = 0; segment < info.shards().get(shard).segments(); segment++) {
-      reads.add(new Request.ReadSegment(info.version(), shard, segment, Integer.MAX_VALUE));
+      reads.add(
+          new Request.ReadSegment(
+              info.version(), info.columns(), shard, segment, Integer.MAX_VALUE));
     }
     readSegments(reads, (read, bytes) -> EncodedRow.forEach(info.columns(), bytes, visitor));
   }

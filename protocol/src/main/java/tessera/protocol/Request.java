@@ -1,6 +1,7 @@
 package tessera.protocol;
 
 import java.util.List;
+import tessera.api.Row;
 
 /**
  * What a client asks of the leader. Any may be answered by {@link Reply.NotLeader} or {@link
@@ -112,8 +113,9 @@ public sealed interface Request {
     }
   }
 
-  /** Answered by {@link Reply.Rows} with the segment's first rows. */
-  record ReadSegment(long version, int shard, int segment, int maxRows) implements OfTables {}
+  /** Answered by {@link Reply.Rows} with its first rows, if the version has these columns. */
+  record ReadSegment(long version, List<Row.Type> columns, int shard, int segment, int maxRows)
+      implements OfTables {}
 
   /** Answered by {@link Reply.Files} with those that the publishing job's program wrote. */
   record ReadTableFiles(long version) implements OfTables {}

@@ -213,8 +213,8 @@ class PublishedTablesTest {
                     new Request.Lookup(version, false, 99, new byte[] {8, 1}),
                     new Request.Lookup(version, false, 99, new byte[] {-1, -1, -1, -1, -1}),
                     new Request.Lookup(version, false, 0, new byte[] {8, 1, 0, 0, 0, 0, 0, 0, 0}),
-                    new Request.ReadSegment(version, -1, 0, 1),
-                    new Request.ReadSegment(version, 0, 2, 1))
+                    new Request.ReadSegment(version, List.of(), -1, 0, 1),
+                    new Request.ReadSegment(version, List.of(), 0, 2, 1))
                 .map(this::ask))
         .allMatch(Reply.Refused.class::isInstance);
   }

@@ -108,7 +108,12 @@ final class JsonBody {
     if (!value.isJsonPrimitive()) {
       throw ApiException.badRequest(what + " must be text or a number");
     }
-    return value.getAsString();
+    String text = value.getAsString();
+    // UTF-8 would turn every unpaired surrogate into the same character.
+    if (text.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+      throw ApiException.badRequest(what + " is not valid Unicode: it has an unpaired surrogate");
+    }
+    return text;
   }
 
   private static ApiException missing(String name) {

@@ -15,7 +15,6 @@ import tessera.client.TableSnapshot;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.TableInfo;
-import tessera.protocol.WireException;
 import tessera.protocol.rows.EncodedRow;
 
 /** Reads of published tables. Every response comes from one version. */
@@ -101,6 +100,7 @@ final class PublishedTableEndpoints {
     Request read =
         new Request.ReadSegment(
             ApiRequest.parseLong("version", request.required("version")),
+            columns,
             Integer.parseInt(request.required("shard")),
             Integer.parseInt(request.required("segment")),
             Integer.MAX_VALUE);
@@ -109,11 +109,7 @@ final class PublishedTableEndpoints {
           ApiException.Code.VERSION_GONE, "this version has been replaced or dropped; start again");
     }
     List<List<Object>> rows = new ArrayList<>();
-    try {
-      EncodedRow.forEach(columns, encoded, row -> rows.add(values(row)));
-    } catch (WireException | IndexOutOfBoundsException _) {
-      throw ApiException.badRequest("those are not the columns of this version");
-    }
+    EncodedRow.forEach(columns, encoded, row -> rows.add(values(row)));
     return new Json().put("rows", rows);
   }
 

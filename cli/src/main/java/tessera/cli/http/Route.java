@@ -2,6 +2,7 @@ package tessera.cli.http;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import tessera.cli.command.Json;
@@ -13,14 +14,42 @@ import tessera.protocol.Role;
  * @param pattern a path, in which {@code *} stands for any one segment
  * @param role the least that may call it. The leader checks roles too
  * @param cost its share of the requests that a controller has in progress
+ * @param parameters the names that its query may have
  */
 record Route(
-    String method, String pattern, Role role, int cost, Function<ApiRequest, Json> action) {
+    String method,
+    String pattern,
+    Role role,
+    int cost,
+    Function<ApiRequest, Json> action,
+    List<String> parameters) {
   /** The cost of a request whose response is small. */
   static final int LIGHT = 1;
 
   /** The cost of one that may take megabytes, or milliseconds of the leader's time. */
   static final int HEAVY = 16;
+
+  Route(String method, String pattern, Role role, int cost, Function<ApiRequest, Json> action) {
+    this(method, pattern, role, cost, action, List.of());
+  }
+
+  Route taking(String... names) {
+    return new Route(method, pattern, role, cost, action, List.of(names));
+  }
+
+  /** A misspelt parameter must not be ignored: a drop would then take the latest version. */
+  void check(Map<String, List<String>> query) {
+    query.forEach(
+        (name, values) -> {
+          if (!parameters.contains(name)) {
+            throw ApiException.badRequest(
+                "unknown parameter \"" + name + "\"; expected " + parameters);
+          }
+          if (values.size() > 1) {
+            throw ApiException.badRequest("the parameter " + name + " is given twice");
+          }
+        });
+  }
 
   /** The segments in the places of the stars, if the path matches. */
   Optional<List<String>> match(List<String> path) {
@@ -28,14 +57,14 @@ record Route(
     if (expected.length != path.size()) {
       return Optional.empty();
     }
-    List<String> parameters = new ArrayList<>();
+    List<String> variable = new ArrayList<>();
     for (int i = 0; i < expected.length; i++) {
       if (expected[i].equals("*")) {
-        parameters.add(path.get(i));
+        variable.add(path.get(i));
       } else if (!expected[i].equals(path.get(i))) {
         return Optional.empty();
       }
     }
-    return Optional.of(parameters);
+    return Optional.of(variable);
   }
 }

@@ -1,5 +1,6 @@
 package tessera.cli.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.cli.http.Route.HEAVY;
 import static tessera.cli.http.Route.LIGHT;
@@ -9,6 +10,8 @@ import static tessera.protocol.Role.UPDATE;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.URLDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
@@ -31,7 +34,7 @@ record Router(Client leader, Identity peer, Credentials credentials, FairQuota o
           new Route("GET", "/v1/jobs/*", READ, LIGHT, JobEndpoints::describe),
           new Route("PUT", "/v1/jobs/*", SUBMIT, HEAVY, JobEndpoints::submit),
           new Route("GET", "/v1/jobs/*/submission", SUBMIT, HEAVY, JobEndpoints::submission),
-          new Route("GET", "/v1/jobs/*/events", READ, LIGHT, JobEndpoints::events),
+          new Route("GET", "/v1/jobs/*/events", READ, LIGHT, JobEndpoints::events).taking("after"),
           new Route("POST", "/v1/jobs/*/cancel", SUBMIT, LIGHT, JobEndpoints::cancel),
           new Route("POST", "/v1/jobs/*/resume", SUBMIT, LIGHT, JobEndpoints::resume),
           new Route("GET", "/v1/jobs/*/tables/*/keys/*", READ, LIGHT, ServedTableEndpoints::get),
@@ -40,11 +43,14 @@ record Router(Client leader, Identity peer, Credentials credentials, FairQuota o
               "POST", "/v1/jobs/*/tables/*/updates", UPDATE, LIGHT, ServedTableEndpoints::update),
           new Route("GET", "/v1/tables", READ, LIGHT, PublishedTableEndpoints::list),
           new Route("GET", "/v1/tables/*", READ, LIGHT, PublishedTableEndpoints::describe),
-          new Route("DELETE", "/v1/tables/*", SUBMIT, LIGHT, PublishedTableEndpoints::drop),
+          new Route("DELETE", "/v1/tables/*", SUBMIT, LIGHT, PublishedTableEndpoints::drop)
+              .taking("version"),
           new Route("GET", "/v1/tables/*/keys/*", READ, LIGHT, PublishedTableEndpoints::get),
           new Route("POST", "/v1/tables/*/lookup", READ, HEAVY, PublishedTableEndpoints::lookUp),
-          new Route("GET", "/v1/tables/*/top", READ, HEAVY, PublishedTableEndpoints::top),
-          new Route("GET", "/v1/tables/*/rows", READ, HEAVY, PublishedTableEndpoints::scan));
+          new Route("GET", "/v1/tables/*/top", READ, HEAVY, PublishedTableEndpoints::top)
+              .taking("count"),
+          new Route("GET", "/v1/tables/*/rows", READ, HEAVY, PublishedTableEndpoints::scan)
+              .taking("version", "columns", "shard", "segment"));
 
   /** Each so many bytes of a body add one to the request's cost: parsing it takes memory. */
   private static final int BYTES_PER_COST = 64 << 10;
@@ -70,10 +76,7 @@ record Router(Client leader, Identity peer, Credentials credentials, FairQuota o
       throw new ApiException(Code.UNAUTHORIZED, "these credentials have expired or were revoked");
     }
     // Split before decoding, because a key may contain an encoded slash.
-    List<String> path =
-        Stream.of(uri.rawPath().split("/", -1))
-            .map(segment -> URLDecoder.decode(segment.replace("+", "%2B"), UTF_8))
-            .toList();
+    List<String> path = Stream.of(uri.rawPath().split("/", -1)).map(Router::decode).toList();
     Route route = find(method, path);
     if (!peer.role().includes(route.role())) {
       throw new ApiException(
@@ -81,6 +84,7 @@ record Router(Client leader, Identity peer, Credentials credentials, FairQuota o
           "permission denied: this needs the role %s, and these credentials have the role %s"
               .formatted(route.role().label(), peer.role().label()));
     }
+    route.check(uri.parameters());
     int cost = route.cost() + body.length / BYTES_PER_COST;
     if (!openRequests.tryAcquire(peer.serial(), cost)) {
       throw new ApiException(Code.BUSY, "these credentials have too many requests in progress");
@@ -93,6 +97,16 @@ record Router(Client leader, Identity peer, Credentials credentials, FairQuota o
           .toLine();
     } finally {
       openRequests.release(peer.serial(), cost);
+    }
+  }
+
+  /** Each character of a request line stands for one byte. */
+  private static String decode(String segment) {
+    byte[] bytes = URLDecoder.decode(segment.replace("+", "%2B"), ISO_8859_1).getBytes(ISO_8859_1);
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (CharacterCodingException _) {
+      throw ApiException.badRequest("the path is not UTF-8, at " + segment);
     }
   }
 

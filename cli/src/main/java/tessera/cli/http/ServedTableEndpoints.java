@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import tessera.api.Partitioner;
 import tessera.api.ServedTable;
 import tessera.api.TableReply;
 import tessera.api.TableRequest;
@@ -34,8 +35,10 @@ final class ServedTableEndpoints {
     }
     boolean allNamed = entries.stream().allMatch(entry -> entry.optionalText("id").isPresent());
     long stamp = allNamed ? 0 : body.optionalNumber("stamp").orElseGet(() -> newStamp(request));
+    // Hashed, or a client that counts its nonces up would repeat the ids of its last request.
     long nonce =
-        body.optionalNumber("nonce").orElseGet(() -> ThreadLocalRandom.current().nextLong());
+        Partitioner.mix(
+            body.optionalNumber("nonce").orElseGet(() -> ThreadLocalRandom.current().nextLong()));
     List<TableRequest> updates = new ArrayList<>();
     for (JsonBody entry : entries) {
       Optional<String> name = entry.optionalText("id");

@@ -1,5 +1,6 @@
 package tessera.core.job;
 
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -116,7 +117,11 @@ public final class Arguments implements Options {
       return location.replaceFirst("(?<=[^:/])/+$", "");
     }
     String path = location.replaceFirst("^file:(//|(?=/))", "");
-    return Path.of(directory).resolve(path).normalize().toString();
+    try {
+      return Path.of(directory).resolve(path).normalize().toString();
+    } catch (InvalidPathException e) {
+      throw new BadInputException("not a valid path: " + e.getMessage());
+    }
   }
 
   /** Refuses the first word that the job did not ask for. */

@@ -137,6 +137,8 @@ public final class TableRequests {
         || read.segment() < 0
         || read.segment() > shards.get(read.shard()).topSegment()) {
       client.accept(Reply.badInput("the table has no such segment"));
+    } else if (!read.columns().equals(version.info().columns())) {
+      client.accept(Reply.badInput("the columns of this version are " + version.info().columns()));
     } else {
       replicas.readRows(
           version.locate(read.shard()),
