@@ -39,17 +39,40 @@ class GraphJobsTest {
   void componentsAreWeakAndLabelledByTheirSmallestUnsignedId(JobTester tester) {
     String links = randomLinks(600, 400);
     graph.addVertex(77L);
-    Map<String, String> expected = new HashMap<>();
-    for (Set<Long> component : new ConnectivityInspector<>(graph).connectedSets()) {
-      String label = Long.toUnsignedString(Collections.min(component, Long::compareUnsigned));
-      component.forEach(page -> expected.put(Long.toUnsignedString(page), label));
-    }
     JobResult result =
         tester
             .file("links", links)
             .file("pages", "77\n")
             .run(Components::new, "--input", "links", "--vertices", "pages");
-    assertThat(result.byKey()).isEqualTo(expected);
+    assertThat(result.byKey()).isEqualTo(components());
+  }
+
+  /** The core is labelled bottom-up, and the far ends of the chains only by offers after that. */
+  @Test
+  void chainsThatHangFromADenseCoreAreInItsComponent(JobTester tester) {
+    StringBuilder links = new StringBuilder(randomLinks(600, 3000));
+    Random random = new Random(1);
+    for (long start : new long[] {SOURCE, 0, Long.MIN_VALUE, 77}) {
+      long end = start;
+      for (int length = 0; length < 12; length++) {
+        long next = random.nextLong();
+        Graphs.addEdgeWithVertices(graph, next, end);
+        links.append(Long.toUnsignedString(next) + " " + Long.toUnsignedString(end) + " 1\n");
+        end = next;
+      }
+    }
+    JobResult result =
+        tester.file("links", links.toString()).crashRuns(3).run(Components::new, "--input", "links");
+    assertThat(result.byKey()).isEqualTo(components());
+  }
+
+  private Map<String, String> components() {
+    Map<String, String> expected = new HashMap<>();
+    for (Set<Long> component : new ConnectivityInspector<>(graph).connectedSets()) {
+      String label = Long.toUnsignedString(Collections.min(component, Long::compareUnsigned));
+      component.forEach(page -> expected.put(Long.toUnsignedString(page), label));
+    }
+    return expected;
   }
 
   @Test

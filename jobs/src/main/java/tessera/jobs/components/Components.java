@@ -2,6 +2,7 @@ package tessera.jobs.components;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import tessera.api.Codec;
 import tessera.api.Controller;
@@ -29,7 +30,8 @@ import tessera.graph.VertexIds;
  *   <li>Each partition joins its own vertices into {@link LocalComponents}, whose roots hold their
  *       labels.
  *   <li>One label spreads from the <em>pivot</em>, the vertex of the greatest degree. That usually
- *       covers the largest component, and crosses each of its edges once.
+ *       covers the largest component. Once it spreads fast, {@link BottomUpStep}s take over
+ *       until it slows down, so that most edges are never crossed.
  *   <li>In the other components the smallest label spreads, until no label falls. A vertex may
  *       change its label several times here.
  *   <li>The pivot's label is replaced by the smallest id that has it.
@@ -41,6 +43,15 @@ import tessera.graph.VertexIds;
 public final class Components implements Job {
   private static final int LABELS_PER_BATCH = 1 << 14;
 
+  /** The bottom-up steps begin once a round offers the pivot's label over one edge in so many. */
+  private static final int EDGES_PER_OFFER = 200;
+
+  /** They ask one neighbour each, for as long as that labels one vertex in so many. */
+  private static final int VERTICES_PER_LABELLED = 50;
+
+  /** In place of a count of offers: no label changed. */
+  private static final long SETTLED = -1;
+
   /** The label of a vertex that has none yet, and of the greatest id if that is alone. */
   private static final long NO_LABEL = Long.MAX_VALUE;
 
@@ -49,6 +60,9 @@ public final class Components implements Job {
 
   /** The label that spread from the pivot, and the one that takes its place in the output. */
   record Relabelling(long from, long to) {}
+
+  /** The argument of a {@link BottomUpStep}. */
+  record Search(long pivot, boolean allNeighbours) {}
 
   private record Context(Graph.View graph, LocalComponents local, LongTable.View labels) {
     long labelAt(int index) {
@@ -64,6 +78,7 @@ public final class Components implements Job {
     Derived<LocalComponents> localComponents =
         tables.derived("local-components", partition -> new LocalComponents(partition.of(links)));
     LongAggregate changed = tables.longAggregate("changed", Merge.sum());
+    LongAggregate offers = tables.longAggregate("offers", Merge.sum());
     LongAggregate smallest = tables.longAggregate("smallest", Merge.min());
     TopK<Pivot> pivots =
         tables.topK(
@@ -106,8 +121,18 @@ public final class Components implements Job {
               own.labels.forEachChanged(
                   (vertex, label) -> {
                     partition.update(changed, 1);
-                    offer(own, own.graph.indexOf(vertex), label, fromPivot);
+                    int index = own.graph.indexOf(vertex);
+                    partition.update(offers, offer(own, index, label, fromPivot));
                   });
+            });
+    Kernel<Search> search =
+        tables.kernel(
+            "search",
+            Codec.ofRecord(Search.class),
+            (partition, wanted) -> {
+              Context own = open.apply(partition);
+              var step = new BottomUpStep(partition, own.graph, own.local, labels, wanted.pivot);
+              partition.update(changed, step.run(wanted.allNeighbours));
             });
     Kernel<Relabelling> write =
         tables.kernel(
@@ -120,7 +145,28 @@ public final class Components implements Job {
       List<Pivot> best = controller.get(pivots);
       long pivot = best.isEmpty() ? NO_LABEL : best.getFirst().key;
       controller.pass(seedPivot, pivot);
-      spreadUntilSettled(controller, spread, true, changed);
+      long manyOffers = links.edgeCount(controller) / EDGES_PER_OFFER;
+      long manyLabelled = links.vertexCount(controller) / VERTICES_PER_LABELLED;
+      long lastOffers =
+          controller.loop(
+              Codec.LONG,
+              0L,
+              offered -> offered != SETTLED && offered <= manyOffers,
+              _ -> {
+                controller.round(spread, true);
+                return controller.get(changed) == 0 ? SETTLED : controller.get(offers);
+              });
+      if (lastOffers != SETTLED) {
+        repeat(
+            controller,
+            () -> {
+              controller.round(search, new Search(pivot, false));
+              return controller.get(changed) > manyLabelled;
+            });
+        // This covers every edge of the vertices that were labelled before it. The others offer.
+        controller.round(search, new Search(pivot, true));
+        spreadUntilSettled(controller, spread, true, changed);
+      }
       controller.pass(seedOthers, pivot);
       Relabelling relabelling = new Relabelling(pivot, controller.get(smallest));
       spreadUntilSettled(controller, spread, false, changed);
@@ -130,14 +176,17 @@ public final class Components implements Job {
 
   private static void spreadUntilSettled(
       Controller controller, Kernel<Boolean> spread, boolean fromPivot, LongAggregate changed) {
-    controller.loop(
-        Codec.BOOLEAN,
-        true,
-        unsettled -> unsettled,
-        _ -> {
+    repeat(
+        controller,
+        () -> {
           controller.round(spread, fromPivot);
           return controller.get(changed) > 0;
         });
+  }
+
+  /** Runs a step until it returns false. */
+  private static void repeat(Controller controller, BooleanSupplier step) {
+    controller.loop(Codec.BOOLEAN, true, again -> again, _ -> step.getAsBoolean());
   }
 
   /**
@@ -163,24 +212,28 @@ public final class Components implements Job {
     return smallest;
   }
 
-  private static void offer(Context own, int index, long label, boolean fromPivot) {
+  /** Returns how many edges the label was offered over. */
+  private static long offer(Context own, int index, long label, boolean fromPivot) {
     LocalComponents local = own.local;
     LongTable.View labels = own.labels;
     int root = local.rootOf(index);
     if (root != index) {
       labels.update(own.graph.idAt(root), label);
-      return;
+      return 0;
     }
     // Where the smallest label wins, a vertex has no use for one that is greater than its own id.
     long leastUseful = fromPivot ? Long.MIN_VALUE : label;
+    long[] offers = {0};
     local.forEachBoundaryEdge(
         own.graph,
         root,
         (neighbour, _) -> {
           if (local.keyOf(neighbour) >= leastUseful && !local.isInside(neighbour)) {
             labels.update(neighbour, label);
+            offers[0]++;
           }
         });
+    return offers[0];
   }
 
   private static void write(Context own, Relabelling pivot, Output.Lines lines) {

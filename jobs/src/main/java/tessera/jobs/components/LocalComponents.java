@@ -102,6 +102,10 @@ final class LocalComponents {
         : Optional.of(new Components.Pivot(pivotKey, greatestDegree));
   }
 
+  boolean isOnBoundary(int index) {
+    return boundary.get(index);
+  }
+
   int rootOf(int index) {
     return roots[index];
   }
@@ -120,7 +124,7 @@ final class LocalComponents {
     return key ^ signFlip;
   }
 
-  /** Visits the edges of an local component's boundary, some of which stay inside. */
+  /** Visits the edges of a local component's boundary, some of which stay inside. */
   void forEachBoundaryEdge(Graph.View graph, int root, Graph.EdgeVisitor visitor) {
     for (int index = root; index != NONE; index = nextOnBoundary[index]) {
       if (boundary.get(index)) {
