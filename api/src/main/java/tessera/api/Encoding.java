@@ -4,9 +4,9 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import tessera.api.encoding.BigEndian;
 import tessera.api.encoding.ByteSink;
 import tessera.api.encoding.ByteSource;
 import tessera.api.encoding.Varints;
@@ -89,57 +89,71 @@ final class Encoding {
     return new String(readBytes(in), StandardCharsets.UTF_8);
   }
 
+  // Loops, because a buffer's bulk copy swaps bytes in native code, which is slow for short arrays.
+
   static byte[] fromInts(int[] values) {
-    ByteBuffer bytes = ByteBuffer.allocate(values.length * Integer.BYTES);
-    bytes.asIntBuffer().put(values);
-    return bytes.array();
+    byte[] bytes = new byte[Math.multiplyExact(values.length, Integer.BYTES)];
+    for (int i = 0; i < values.length; i++) {
+      BigEndian.INTS.set(bytes, i * Integer.BYTES, values[i]);
+    }
+    return bytes;
   }
 
   static int[] toInts(byte[] bytes) {
     int[] values = new int[bytes.length / Integer.BYTES];
-    ByteBuffer.wrap(bytes).asIntBuffer().get(values);
+    for (int i = 0; i < values.length; i++) {
+      values[i] = (int) BigEndian.INTS.get(bytes, i * Integer.BYTES);
+    }
     return values;
   }
 
   static byte[] fromLongs(long[] values) {
-    ByteBuffer bytes = ByteBuffer.allocate(values.length * Long.BYTES);
-    bytes.asLongBuffer().put(values);
-    return bytes.array();
+    byte[] bytes = new byte[Math.multiplyExact(values.length, Long.BYTES)];
+    for (int i = 0; i < values.length; i++) {
+      BigEndian.LONGS.set(bytes, i * Long.BYTES, values[i]);
+    }
+    return bytes;
   }
 
   static long[] toLongs(byte[] bytes) {
     long[] values = new long[bytes.length / Long.BYTES];
-    ByteBuffer.wrap(bytes).asLongBuffer().get(values);
+    for (int i = 0; i < values.length; i++) {
+      values[i] = (long) BigEndian.LONGS.get(bytes, i * Long.BYTES);
+    }
     return values;
   }
 
   static byte[] fromDoubles(double[] values) {
-    long[] bits = new long[values.length];
+    byte[] bytes = new byte[Math.multiplyExact(values.length, Double.BYTES)];
     for (int i = 0; i < values.length; i++) {
       // Not the raw bits, because equal values must give equal bytes and NaNs differ.
-      bits[i] = Double.doubleToLongBits(values[i]);
+      BigEndian.LONGS.set(bytes, i * Double.BYTES, Double.doubleToLongBits(values[i]));
     }
-    return fromLongs(bits);
+    return bytes;
   }
 
   static double[] toDoubles(byte[] bytes) {
     double[] values = new double[bytes.length / Double.BYTES];
-    ByteBuffer.wrap(bytes).asDoubleBuffer().get(values);
+    for (int i = 0; i < values.length; i++) {
+      values[i] = Double.longBitsToDouble((long) BigEndian.LONGS.get(bytes, i * Double.BYTES));
+    }
     return values;
   }
 
   static byte[] fromFloats(float[] values) {
-    int[] bits = new int[values.length];
+    byte[] bytes = new byte[Math.multiplyExact(values.length, Float.BYTES)];
     for (int i = 0; i < values.length; i++) {
       // Not the raw bits, as for doubles.
-      bits[i] = Float.floatToIntBits(values[i]);
+      BigEndian.INTS.set(bytes, i * Float.BYTES, Float.floatToIntBits(values[i]));
     }
-    return fromInts(bits);
+    return bytes;
   }
 
   static float[] toFloats(byte[] bytes) {
     float[] values = new float[bytes.length / Float.BYTES];
-    ByteBuffer.wrap(bytes).asFloatBuffer().get(values);
+    for (int i = 0; i < values.length; i++) {
+      values[i] = Float.intBitsToFloat((int) BigEndian.INTS.get(bytes, i * Float.BYTES));
+    }
     return values;
   }
 }

@@ -62,7 +62,10 @@ class GraphJobsTest {
       }
     }
     JobResult result =
-        tester.file("links", links.toString()).crashRuns(3).run(Components::new, "--input", "links");
+        tester
+            .file("links", links.toString())
+            .crashRuns(3)
+            .run(Components::new, "--input", "links");
     assertThat(result.byKey()).isEqualTo(components());
   }
 

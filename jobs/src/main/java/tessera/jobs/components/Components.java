@@ -30,8 +30,8 @@ import tessera.graph.VertexIds;
  *   <li>Each partition joins its own vertices into {@link LocalComponents}, whose roots hold their
  *       labels.
  *   <li>One label spreads from the <em>pivot</em>, the vertex of the greatest degree. That usually
- *       covers the largest component. Once it spreads fast, {@link BottomUpStep}s take over
- *       until it slows down, so that most edges are never crossed.
+ *       covers the largest component. Once it spreads fast, {@link BottomUpStep}s take over until
+ *       it slows down, so that most edges are never crossed.
  *   <li>In the other components the smallest label spreads, until no label falls. A vertex may
  *       change its label several times here.
  *   <li>The pivot's label is replaced by the smallest id that has it.
