@@ -3,6 +3,7 @@ package tessera.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import crawlercommons.urlfrontier.URLFrontierGrpc;
+import crawlercommons.urlfrontier.Urlfrontier.CrawlLimitParams;
 import crawlercommons.urlfrontier.Urlfrontier.GetParams;
 import crawlercommons.urlfrontier.Urlfrontier.QueueDelayParams;
 import io.grpc.Grpc;
@@ -44,6 +45,10 @@ class SavedStateIT {
   private static final List<String> URLS =
       IntStream.range(0, 60).mapToObj(i -> "http://host" + i % 6 + "/" + i).toList();
   private static final int COMPLETED_URLS = 10;
+
+  /** Only the first five URLs of host0 may be fetched. */
+  private static final CrawlLimitParams LIMIT =
+      CrawlLimitParams.newBuilder().setKey("host0").setLimit(5).build();
 
   /** No credentials, logs or locks. */
   private static final String SAVED_FILES =
@@ -135,8 +140,9 @@ class SavedStateIT {
       URLFrontierGrpc.newBlockingStub(channel)
           .getURLs(GetParams.getDefaultInstance())
           .forEachRemaining(info -> leased.add(info.getUrl()));
-      assertThat(leased)
-          .containsExactlyInAnyOrderElementsOf(URLS.subList(COMPLETED_URLS, URLS.size()));
+      List<String> expected = new ArrayList<>(URLS.subList(COMPLETED_URLS, URLS.size()));
+      URLS.stream().filter(url -> url.contains(LIMIT.getKey())).skip(LIMIT.getLimit()).forEach(expected::remove);
+      assertThat(leased).containsExactlyInAnyOrderElementsOf(expected);
     } finally {
       channel.shutdownNow();
     }
@@ -189,6 +195,7 @@ class SavedStateIT {
     submit(client, "frontier", "--port=" + port);
     ManagedChannel channel = connect(port);
     URLFrontierGrpc.newBlockingStub(channel).setDelay(QueueDelayParams.getDefaultInstance());
+    URLFrontierGrpc.newBlockingStub(channel).setCrawlLimit(LIMIT);
     FrontierIT.put(channel, URLS.stream().map(FrontierIT::discovered).toList());
     FrontierIT.put(channel, URLS.stream().limit(COMPLETED_URLS).map(FrontierIT::finished).toList());
     channel.shutdownNow();
