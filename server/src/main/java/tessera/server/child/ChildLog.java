@@ -90,7 +90,12 @@ public final class ChildLog {
       if (!fields[0].isEmpty()) {
         printed(fields[0]);
       }
-      Logger.getLogger(fields[2]).log(Level.parse(fields[1]), fields[3].replace(NEWLINE, '\n'));
+      LogRecord entry = new LogRecord(Level.parse(fields[1]), fields[3].replace(NEWLINE, '\n'));
+      entry.setLoggerName(fields[2]);
+      // The child has applied its own log levels, which may be finer than this node's.
+      for (Handler handler : Logger.getLogger("").getHandlers()) {
+        handler.publish(entry);
+      }
     } else {
       printed(line);
     }
