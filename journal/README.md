@@ -73,6 +73,7 @@ are those of the day it was written, often from a busy machine.
 - [graph-jobs](graph-jobs.md): gathering neighbours, vectors along edges, and six jobs against plain loops.
 - [frontier-layout](frontier-layout.md): 100M URLs in queue order, in a hash table.
 - [frontier-retries](frontier-retries.md): commands that arrive twice, or are answered late.
+- [frontier-api](frontier-api.md): listing, limiting and deleting a crawl, and which version of the API is served.
 - [frontier-load](frontier-load.md): the frontier's rates and latencies, what was changed for them, and what falls short.
 
 ## The code

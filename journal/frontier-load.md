@@ -1,6 +1,6 @@
 # The frontier under load
 
-All figures are from one 32-core machine that other work shared, with TLS between nodes, three copies
+Unless a section says otherwise, figures are from one 32-core machine that other work shared, with TLS between nodes, three copies
 of each checkpoint, and four workers, one controller and the load generator together on 16 cores.
 Crawlers reach the gateway over plain loopback. Hosts follow Zipf's law over a million, and URLs have
 about 55 characters and no metadata. After each phase the stored count must equal the acknowledged one.
@@ -19,6 +19,22 @@ while two crawlers leased and completed. The achieved rate includes waiting for 
 Only run 3 meets the 500 ms target, and it is the only one that had its cores. In it 12,300 URLs a
 second were also leased and completed, 9 of the 16 cores were busy, and 112M URLs took 17.4 GB of disk
 (all copies) and 18.8 GB of resident memory.
+
+## 100M URLs on an idle machine
+
+The same command, with the code of 23874ae5, on 16 cores of a 32-core AMD EPYC virtual machine that ran nothing else. There was time for two runs.
+
+| Seed | Fill, URLs/s | Achieved | Leased and completed/s | p50 | p99 | Longest | With a worker killed: p99 | Stall | Disk at 112M |
+|---|---|---|---|---|---|---|---|---|---|
+| 29378 | 487,187 | 199,487 | 9,935 | 105 ms | 360 ms | 540 ms | 8,220 ms | 8.3 s | 17.8 GB |
+| 7033 | 592,509 | 199,415 | 8,902 | 129 ms | 500 ms | 693 ms | 6,426 ms | 6.6 s | 18.0 GB |
+
+Both ended with 124,500,000 URLs stored, as many as were acknowledged. The second run has no margin against the target of 500 ms.
+
+**Both are slower than run 3 above** (p99 199 ms, stall 5.6 s). The cause was not found: the old commit was not run on this machine, so it may be the machine. One untested
+suspect is that drivers, executors and gateways have since become processes of their own, so that each call crosses more process boundaries.
+
+Memory was not measured. The script summed the resident sizes of the nodes but not of their child processes, which now hold the tables, and reported 2.6 GB. It has been corrected.
 
 ## What was changed
 
@@ -67,6 +83,10 @@ stall adds 13,250 URLs and some rounds of its own.
 The controller's disk is the recorded history: ZooKeeper's last few logs, so it rises and falls.
 
 ## What the fault tests found
+
+The hour's soak passed at ba418ea, on a crowded machine: 312 faults, 47 crawls and 30 identical PageRank jobs, with disk going from
+128 to 134 MB and threads and sockets level. At that commit, with 10M URLs stored, 200,000 a second had a 99th percentile of 89 to 105 ms,
+and a killed worker stalled them for 2.0 to 2.3 s.
 
 The first five-minute soak kept every promise but failed on disk, 204 MB early and 420 MB late: those
 logs, still filling to their bound on three controllers. They are now cut at 16 MB and not 64, after

@@ -1,6 +1,7 @@
 import crawlercommons.urlfrontier.URLFrontierGrpc;
 import crawlercommons.urlfrontier.Urlfrontier.DiscoveredURLItem;
 import crawlercommons.urlfrontier.Urlfrontier.GetParams;
+import crawlercommons.urlfrontier.Urlfrontier.ListUrlParams;
 import crawlercommons.urlfrontier.Urlfrontier.StringList;
 import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
@@ -9,13 +10,14 @@ import io.grpc.ClientCall;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A crawler that asks a frontier on this machine for all that it may, ten times a second, and reads
- * nothing. It has a crawl of its own. The arguments are PORT SECONDS; see the script {@code run}.
+ * A crawler that leases and lists all the URLs of its own crawl, ten times a second, and reads none
+ * of the answers. The arguments are PORT SECONDS; see the script {@code run}.
  */
 public final class Hostile {
   private static final int URLS = 2000;
@@ -34,18 +36,24 @@ public final class Hostile {
       }
     }
     GetParams all = GetParams.newBuilder().setCrawlID("hostile").setDelayRequestable(1).build();
+    ListUrlParams listing = ListUrlParams.newBuilder().setCrawlID("hostile").setSize(URLS).build();
     for (int calls = 0; calls < 10 * Integer.parseInt(words[1]); calls++) {
       if (calls % CALLS_PER_CONNECTION == 0) {
         channels.add(connect(port));
       }
-      var call =
-          channels.getLast().newCall(URLFrontierGrpc.getGetURLsMethod(), CallOptions.DEFAULT);
-      call.start(new ClientCall.Listener<>() {}, new Metadata());
-      call.sendMessage(all);
-      call.halfClose();
+      callAndNeverRead(channels.getLast(), URLFrontierGrpc.getGetURLsMethod(), all);
+      callAndNeverRead(channels.getLast(), URLFrontierGrpc.getListURLsMethod(), listing);
       Thread.sleep(100);
     }
     System.exit(0);
+  }
+
+  private static <Q, A> void callAndNeverRead(
+      ManagedChannel channel, MethodDescriptor<Q, A> method, Q request) {
+    ClientCall<Q, A> call = channel.newCall(method, CallOptions.DEFAULT);
+    call.start(new ClientCall.Listener<>() {}, new Metadata());
+    call.sendMessage(request);
+    call.halfClose();
   }
 
   private static ManagedChannel connect(int port) {

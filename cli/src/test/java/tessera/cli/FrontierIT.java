@@ -6,22 +6,21 @@ import static tessera.cli.Command.eventually;
 
 import crawlercommons.urlfrontier.URLFrontierGrpc;
 import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
-import crawlercommons.urlfrontier.Urlfrontier.DiscoveredURLItem;
 import crawlercommons.urlfrontier.Urlfrontier.CrawlLimitParams;
 import crawlercommons.urlfrontier.Urlfrontier.DeleteCrawlMessage;
+import crawlercommons.urlfrontier.Urlfrontier.DiscoveredURLItem;
 import crawlercommons.urlfrontier.Urlfrontier.Empty;
-import crawlercommons.urlfrontier.Urlfrontier.Local;
-import crawlercommons.urlfrontier.Urlfrontier.LogLevelParams;
-import crawlercommons.urlfrontier.Urlfrontier.URLStatusRequest;
-import java.util.Iterator;
 import crawlercommons.urlfrontier.Urlfrontier.GetParams;
 import crawlercommons.urlfrontier.Urlfrontier.KnownURLItem;
 import crawlercommons.urlfrontier.Urlfrontier.ListUrlParams;
+import crawlercommons.urlfrontier.Urlfrontier.Local;
+import crawlercommons.urlfrontier.Urlfrontier.LogLevelParams;
 import crawlercommons.urlfrontier.Urlfrontier.QueueDelayParams;
 import crawlercommons.urlfrontier.Urlfrontier.QueueWithinCrawlParams;
 import crawlercommons.urlfrontier.Urlfrontier.Stats;
 import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
+import crawlercommons.urlfrontier.Urlfrontier.URLStatusRequest;
 import io.grpc.ChannelCredentials;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
@@ -36,6 +35,7 @@ import java.nio.file.Path;
 import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -106,28 +106,40 @@ class FrontierIT {
       // 10 MB in all, so that most of the listing is still to be read when the worker dies.
       String padding = "x".repeat(5000);
       List<String> urls =
-          IntStream.range(0, 2000).mapToObj(i -> "http://host" + i % 50 + "/" + i + padding).toList();
-      put(channel, urls.stream().map(url -> discovered(url).toBuilder().setID("short").build()).toList());
+          IntStream.range(0, 2000)
+              .mapToObj(i -> "http://host" + i % 50 + "/" + i + padding)
+              .toList();
+      put(
+          channel,
+          urls.stream().map(url -> discovered(url).toBuilder().setID("short").build()).toList());
       api.setCrawlLimit(CrawlLimitParams.newBuilder().setKey("host0").setLimit(3).build());
 
-      Iterator<URLItem> listing = api.listURLs(ListUrlParams.newBuilder().setSize(Integer.MAX_VALUE).build());
+      Iterator<URLItem> listing =
+          api.listURLs(ListUrlParams.newBuilder().setSize(Integer.MAX_VALUE).build());
       List<String> listed = new ArrayList<>(List.of(listing.next().getKnown().getInfo().getUrl()));
       TestCluster.kill(cluster.worker("worker-1").pid());
       listing.forEachRemaining(item -> listed.add(item.getKnown().getInfo().getUrl()));
       assertThat(listed.stream().sorted().toList()).isEqualTo(urls.stream().sorted().toList());
-      assertThat(api.getURLs(GetParams.newBuilder().setKey("host0").build())).toIterable().hasSize(3);
+      assertThat(api.getURLs(GetParams.newBuilder().setKey("host0").build()))
+          .toIterable()
+          .hasSize(3);
 
       URLStatusRequest first = URLStatusRequest.newBuilder().setUrl(urls.getFirst()).build();
       assertThat(api.getURLStatus(first).getKnown().getInfo().getKey()).isEqualTo("host0");
-      assertThat(api.listCrawls(Local.getDefaultInstance()).getValuesList()).containsExactly("DEFAULT");
-      assertThat(api.deleteCrawl(DeleteCrawlMessage.newBuilder().setValue("DEFAULT").build()).getValue()).isEqualTo(2000);
+      assertThat(api.listCrawls(Local.getDefaultInstance()).getValuesList())
+          .containsExactly("DEFAULT");
+      assertThat(
+              api.deleteCrawl(DeleteCrawlMessage.newBuilder().setValue("DEFAULT").build())
+                  .getValue())
+          .isEqualTo(2000);
       cluster.killEverything();
       cluster.up();
       assertThat(stats(channel).getSize()).isZero();
       assertThatThrownBy(() -> api.getURLStatus(first)).hasMessageStartingWith("NOT_FOUND");
 
       api.setLogLevel(LogLevelParams.newBuilder().setLevel(LogLevelParams.Level.DEBUG).build());
-      assertThat(api.listNodes(Empty.getDefaultInstance()).getValuesList()).containsExactly("localhost:" + port);
+      assertThat(api.listNodes(Empty.getDefaultInstance()).getValuesList())
+          .containsExactly("localhost:" + port);
       Path log = work.resolve("cluster/controller-0/tessera.log.0");
       eventually().until(() -> Files.readString(log).contains("calls ListNodes"));
     }

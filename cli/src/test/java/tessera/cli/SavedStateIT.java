@@ -141,7 +141,10 @@ class SavedStateIT {
           .getURLs(GetParams.getDefaultInstance())
           .forEachRemaining(info -> leased.add(info.getUrl()));
       List<String> expected = new ArrayList<>(URLS.subList(COMPLETED_URLS, URLS.size()));
-      URLS.stream().filter(url -> url.contains(LIMIT.getKey())).skip(LIMIT.getLimit()).forEach(expected::remove);
+      URLS.stream()
+          .filter(url -> url.contains(LIMIT.getKey()))
+          .skip(LIMIT.getLimit())
+          .forEach(expected::remove);
       assertThat(leased).containsExactlyInAnyOrderElementsOf(expected);
     } finally {
       channel.shutdownNow();
