@@ -1,9 +1,14 @@
 package tessera.cli;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 
@@ -22,13 +28,25 @@ record Command(Process process, Path outFile, Path errFile) {
   static final Path HOME = Path.of(System.getProperty("tessera.home"));
 
   static {
-    // The tests then run what users do, start-up caches and all.
-    try {
-      start(Files.createTempDirectory(Path.of("target").toAbsolutePath(), "training"), "train")
-          .succeeds();
+    // The tests then run what users do, start-up caches and all. Of several forks, one trains and
+    // the others wait, so that no cache is replaced while a test runs.
+    Path build = HOME.getParent();
+    try (FileChannel channel = FileChannel.open(build.resolve("training.lock"), CREATE, WRITE);
+        FileLock _ = channel.lock()) {
+      if (!isTrained()) {
+        start(Files.createTempDirectory(build, "training"), "train").succeeds();
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Whether the cache that training moves into place last is newer than every jar. */
+  private static boolean isTrained() {
+    File lib = HOME.resolve("lib").toFile();
+    long trained = new File(lib, "vector-executor.aot").lastModified();
+    return Stream.of(lib.listFiles((_, name) -> name.endsWith(".jar")))
+        .allMatch(jar -> jar.lastModified() < trained);
   }
 
   /** Starts a command in the directory, which also takes its temporary files. */
