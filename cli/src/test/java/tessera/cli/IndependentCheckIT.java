@@ -35,7 +35,7 @@ class IndependentCheckIT {
 
   @Test
   void everyPromiseHoldsUnderLoadAndFaults() throws Exception {
-    String home = System.getProperty("tessera.home");
+    String home = Command.HOME.toString();
     assertSucceeds("python3", "check", home, directory.resolve("run").toString(), "--short");
   }
 

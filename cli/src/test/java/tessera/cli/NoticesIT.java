@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** THIRD-PARTY.md against the jars that the build packaged. */
 class NoticesIT {
-  private static final Path PACKAGE = Path.of(System.getProperty("tessera.home"));
+  private static final Path PACKAGE = Command.HOME;
 
   @Test
   void everyBundledLibraryIsListedAndEveryListedOneIsBundled() throws IOException {

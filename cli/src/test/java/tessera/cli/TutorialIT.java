@@ -60,7 +60,7 @@ class TutorialIT {
   void itsCommandsWorkAndItsCodeIsTheProjects() throws Exception {
     Markdown tutorial = Markdown.at("docs/tutorial.md");
     String script = UNPACK + String.join("", tutorial.blocks("sh"));
-    String home = System.getProperty("tessera.home");
+    String home = Command.HOME.toString();
     Path log = work.resolve("log");
     ProcessBuilder shell =
         new ProcessBuilder("bash", "-exc", script, "tutorial", Markdown.ROOT.toString(), home)
