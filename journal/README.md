@@ -79,3 +79,4 @@ are those of the day it was written, often from a busy machine.
 ## The code
 
 - [code-review](code-review.md): what reading the whole tree again found, what it broke, and what it cost.
+- [vocabulary-and-layout](vocabulary-and-layout.md): standard terms in place of invented ones, the modules, and lines of code before and after.
