@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import ipaddress
 import os
+import re
 import socket
 import ssl
 import struct
@@ -13,6 +14,8 @@ from pathlib import Path
 LISTENING = "0A"
 DASHBOARD_PAGES = ("/", "/metrics")
 TLS_ALERT = b"\x15\x03"
+SECONDS_TO_HANG_UP = 3
+SECONDS_TO_SEND_ALERT = 60
 ZOOKEEPER_CONNECT = struct.pack(">iiqiqi16s?", 45, 0, 0, 30000, 0, 16, b"", False)
 GREETINGS = (
     b"srvr\n",
@@ -55,15 +58,15 @@ def probe(pid, host, own, foreign, dashboards, plain=(), enter=None):
         speaks_tls = not admitted
         for name, credentials in (("no certificate", None), ("a foreign certificate", foreign)):
             for version in (ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3):
-                if speaks_tls and _admits(target, credentials, version):
+                if speaks_tls and admits(target, credentials, version):
                     admitted.append(f"{version.name} with {name}")
-        control = speaks_tls and admits(target, own)
+        control = speaks_tls and admits(target, own, expected=True)
         result = {"host": host, "port": port, "admitted": admitted, "admits_own": control}
         if port in dashboards:
             result["pages"] = {page: status_of(target, page) for page in DASHBOARD_PAGES}
-        refuses = "pages" in result and set(result["pages"].values()) <= {401, 403}
+        guarded = "pages" in result and set(result["pages"].values()) <= {401, 403}
         documented = port in dashboards or port in plain
-        return {**result, "open_by_design": refuses or (documented and address.is_loopback)}
+        return {**result, "open_by_design": guarded or (documented and address.is_loopback)}
 
     with ThreadPoolExecutor(8, initializer=enter) as pool:
         return list(pool.map(try_port, listening(pid)))
@@ -86,11 +89,8 @@ def answers(target, greeting):
         return bool(answer) and not answer.startswith(TLS_ALERT)
 
 
-def admits(target, credentials):
-    return _admits(target, credentials, ssl.TLSVersion.TLSv1_3)
-
-
-def _admits(target, credentials, version):
+def admits(target, credentials, version=ssl.TLSVersion.TLSv1_3, expected=False):
+    """If admission is expected, a late refusal is not waited for."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = False
     context.verify_mode = ssl.CERT_NONE
@@ -100,11 +100,29 @@ def _admits(target, credentials, version):
         context.load_cert_chain(credentials / "certificate.pem", credentials / "key.pem")
     try:
         with context.wrap_socket(socket.create_connection(target, timeout=10)) as connection:
-            # In TLS 1.3 a client's handshake ends before the server has judged its certificate.
-            connection.settimeout(3)
-            try:
-                return bool(connection.recv(1))
-            except TimeoutError:
-                return True
+            return not refuses(connection, wait_for_alert=not expected)
     except OSError:
         return False
+
+
+def refuses(connection, wait_for_alert=True):
+    """Whether the server rejects a client whose side of the handshake is over.
+
+    In TLS 1.3 that is before the server has judged the certificate, and admission is silent. So
+    is a busy server, for a while. One that hangs up late may only have closed an idle connection,
+    so a late refusal counts only if it is a TLS alert about the certificate.
+    """
+    try:
+        connection.settimeout(SECONDS_TO_HANG_UP)
+        return not connection.recv(1)
+    except TimeoutError:
+        pass
+    except OSError:
+        return True
+    if wait_for_alert:
+        try:
+            connection.settimeout(SECONDS_TO_SEND_ALERT)
+            connection.recv(1)
+        except OSError as error:
+            return bool(re.search("alert.*(certificate|unknown ca)", str(error)))
+    return False

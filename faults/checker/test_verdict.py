@@ -4,6 +4,7 @@ Run in faults/ as "python3 -m unittest checker.test_verdict".
 """
 
 import socket
+import ssl
 import threading
 import unittest
 from types import SimpleNamespace
@@ -251,3 +252,21 @@ class Probe(unittest.TestCase):
         with socket.create_server(("127.0.0.1", 0)) as server:
             threading.Thread(target=answer, args=(server,), daemon=True).start()
             self.assertTrue(ports.answers(server.getsockname(), b"ruok"))
+
+    def test_after_silence_only_an_alert_about_the_certificate_is_a_refusal(self):
+        alert = ssl.SSLError(1, "[SSL: TLSV1_ALERT_UNKNOWN_CA] tlsv1 alert unknown ca")
+        other_alert = ssl.SSLError(1, "[SSL: TLSV1_ALERT_USER_CANCELLED] tlsv1 alert user cancelled")
+        for answers, refused in [
+            ([alert], True),
+            ([b""], True),
+            ([b"x"], False),
+            ([TimeoutError(), alert], True),
+            ([TimeoutError(), other_alert], False),
+            ([TimeoutError(), b""], False),
+            ([TimeoutError(), b"x"], False),
+            ([TimeoutError(), ConnectionResetError()], False),
+            ([TimeoutError(), TimeoutError()], False),
+        ]:
+            with self.subTest(answers):
+                connection = mock.Mock(**{"recv.side_effect": answers})
+                self.assertEqual(ports.refuses(connection), refused)

@@ -72,7 +72,7 @@ def _expect_kept_from_nodes(cluster, client):
         for machine in cluster.machines
         for pid in [machine.process.pid, *machine.children()]
         for _, port in ports.listening(pid)
-        if ports.admits((machine.host, port), client.cluster / "credentials")
+        if ports.admits((machine.host, port), client.cluster / "credentials", expected=port in main)
     }
     cluster.recorder.claim("roles", admitted == main, f"a client gets into {admitted}, of {main}")
 
