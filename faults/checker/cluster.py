@@ -43,6 +43,15 @@ class Machine:
                 env={**self._environment, **os.environ},
             )
 
+    def replace(self, recorder):
+        """Does what an operator would for a process that ended by itself."""
+        status = self.process.returncode
+        recorder.add("exit", machine=self.name, status=status, said=self.last_words())
+        if self.damaged:
+            self.disk.make_empty()
+            self.damaged = False
+        self.start()
+
     def kill(self):
         if self.process:
             self.process.kill()
@@ -188,26 +197,13 @@ class Cluster:
     def _absent(self):
         for machine in self.machines:
             if machine.process.poll() is not None:
-                self._replace(machine)
+                machine.replace(self.recorder)
         status = self.find_leader()
         listed = {entry.get("pid") for entry in status["controllers"] + status["workers"]}
         self._last_absent = [m for m in self.machines if m.process.pid not in listed]
         if not self._last_absent:
             self.tolerance.everyone_is_back(status)
         return self._last_absent
-
-    def _replace(self, machine):
-        """Does what an operator would for a process that ended by itself."""
-        self.recorder.add(
-            "exit",
-            machine=machine.name,
-            status=machine.process.returncode,
-            said=machine.last_words(),
-        )
-        if machine.damaged:
-            machine.disk.make_empty()
-            machine.damaged = False
-        machine.start()
 
     def _worker(self, number, rack_size):
         rack = ("--rack", f"rack-{number // rack_size}") if rack_size else ()

@@ -2,10 +2,14 @@
 
 import json
 import os
+import re
 import subprocess
 from pathlib import Path
 
+from .http_api import Api
+
 JOBS = Path(__file__).parent.parent / "jobs"
+CLIENTS = JOBS.with_name("clients")
 
 
 def shell(*words, **options):
@@ -32,6 +36,17 @@ class Commands:
     def init(self, controllers, directory=None, options=()):
         words = ("cluster", "init", directory or self.cluster, *options)
         shell(*self.line(*words, "--controllers", ",".join(controllers)), capture_output=True)
+
+    def grant(self, role, directory, *options):
+        """Returns the commands of a new client with that role."""
+        words = ("cluster", "grant", self.cluster, "--role", role, "--output", directory)
+        shell(*self.line(*words, *options), capture_output=True)
+        return Commands(self.package, directory)
+
+    def api(self):
+        """An HTTP client. The first address on each controller's line is its main port."""
+        text = (self.cluster / "cluster.properties").read_text().replace("\\", "")
+        return Api(self.cluster, re.findall(r"^controller\S*?\s*=\s*([\w.-]+:\d+)", text, re.M))
 
     def status(self, seconds=5):
         result = self.run("status", "--json", "--timeout", seconds)
@@ -70,7 +85,7 @@ class Commands:
         """Runs a Java source file on the package's libraries, with pipes to and from it."""
         line = [self.java(), "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"]
         line += ["--enable-native-access=ALL-UNNAMED", "-cp", f"{self.package}/lib/*"]
-        with open(logs / "clients.log", "w") as log:
+        with open(logs / "clients.log", "a") as log:
             return subprocess.Popen(
                 map(str, [*line, source, *arguments]),
                 stdin=subprocess.PIPE,

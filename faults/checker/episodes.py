@@ -5,6 +5,7 @@ one controller's, and does so first, once tolerance.py has seen the last such lo
 """
 
 import random
+import signal
 import time
 
 from .faults import Faults, both_ways, hold, paths_between
@@ -29,9 +30,9 @@ class Episodes:
     def play_next(self):
         episodes = [self.storm] * 4 + [self.lost_worker_disks] * 2 + [self.outlasted] * 2
         episodes += [self.lost_controller_disk, self.blackout, self.harmless_pause]
-        episodes += [self.leaders_in_turn, self.most_workers]
+        episodes += [self.leaders_in_turn, self.most_workers, self.children]
         if self._cluster.network:
-            episodes += [self.split, self.lagging_majority]
+            episodes += [self.split, self.lagging_majority, self.sick_machines]
         self._deal("episodes", episodes)()
 
     def play_short(self):
@@ -118,6 +119,27 @@ class Episodes:
         chosen = self._draw.sample(workers, len(workers) - self._draw.choice([0, 1, 2]))
         fault = self._draw.choice([self._kill, self.faults.pause])(chosen)
         hold(fault, self._draw.uniform(1, 6))
+
+    def children(self):
+        """A driver, an executor and a sidecar are killed or paused, while their nodes run on."""
+        hosts = {
+            "driver": self._cluster.leader,
+            "executor": self._draw.choice(self._cluster.workers),
+            "sidecar": self._draw.choice(self._cluster.controllers),
+        }
+        for role in self._draw.sample(list(hosts), 3):
+            number, seconds = self._draw.choice([(signal.SIGKILL, 0.5), (signal.SIGSTOP, 4)])
+            draw = random.Random(self._draw.random())
+            hold(self.faults.signal_role(hosts[role], role, number, draw), seconds)
+
+    def sick_machines(self):
+        """One worker's link and another's disk are slow, a third dies, and the load must move."""
+        link, disk, doomed = self._draw.sample(self._cluster.workers, 3)
+        with self.faults.slow_link(link), self.faults.slow_disk(disk):
+            time.sleep(self._draw.uniform(3, 8))
+            hold(self._kill([doomed]), 1)
+            when = f"with a slow link on {link.name} and a slow disk on {disk.name}"
+            self._cluster.recorder.expect_progress(SECONDS_TO_ROUTE_AROUND, when)
 
     def split(self):
         """The leader keeps some workers and the clients, and loses the other controllers."""

@@ -145,6 +145,11 @@ class Faults:
             "full disk", [machine], machine.disk.fill, 0.05, lambda: None, 0, machine.disk.free
         )
 
+    def slow_disk(self, machine):
+        """It takes writes for a twentieth of a second in each half second."""
+        disk = machine.disk
+        return self._alternate("slow disk", [machine], disk.freeze, 0.45, disk.thaw, 0.05)
+
     @contextlib.contextmanager
     def hung_disk(self, machine):
         with self._recorded("hung disk", [machine]):

@@ -4,18 +4,18 @@ import itertools
 import json
 import random
 import threading
-from pathlib import Path
 
 from .batch import BatchJob, Events
-from .commands import frontier_options
-from .record import in_background, now, wait_until
+from .commands import CLIENTS, frontier_options
+from .record import SIGNS_OF_SHARING, in_background, now, wait_until
+from .references.crawl import TextPageRank
 from .references.graphs import Components, Paths
 from .references.kmeans import KMeans
 from .references.ledger import Ledger
 from .references.medley import Medley
 from .references.pagerank import PageRank
+from .sharing import Sharing
 
-CLIENTS = Path(__file__).parent.parent / "clients"
 SECONDS_TO_FINISH = 120
 FIRST_COMMAND_LINE_KEY = 10**9
 FIRST_KEY_WITHOUT_IDS = 2 * 10**9
@@ -39,29 +39,39 @@ class Load:
         self._services = []
         self._threads = []
         self._clients = None
+        self._sharing = None
         self._job_options = ()
 
-    def start(self, frontier_hosts, frontier_port, credentials=None, job_options=(), others=False):
-        """With others, our own job runs too, and k-means, components and paths take turns."""
+    def start(
+        self, frontier_hosts, frontier_port, credentials, job_options, others=False, shared=False
+    ):
+        """With others, our own job runs too, and k-means, components and paths take turns.
+
+        If shared, sharing.py adds its load, and every second PageRank has URLs for ids.
+        """
         self._job_options = job_options
         tls = frontier_options(credentials) if credentials else []
         self._serve("counters")
         self._serve("frontier", "--port", frontier_port, *tls)
         draw = random.Random(self._seed)
         ledger = Ledger(25, draw.randint(5, 12), draw.randint(200, 400), draw.randint(100, 2000))
-        pagerank = PageRank(self._seed, pages=8000, links=50000, iterations=40)
-        pagerank.write_input(self._files, "links")
+        pageranks = []
+        for kind, directory in [(PageRank, "links")] + [(TextPageRank, "urls")] * shared:
+            pageranks.append(kind(self._seed, pages=8000, links=50000, iterations=40))
+            pageranks[-1].write_input(self._files, directory)
         for name in ("counters", "frontier"):
             if not wait_until(lambda: self._commands.job(name).get("state") == "running", 120):
                 raise RuntimeError(f"{name} did not start: see {self._logs}")
         addresses = ",".join(f"{host}:{frontier_port}" for host in frontier_hosts)
         self._start_clients(addresses, *([credentials] if credentials else []))
         self._spawn(self._run_batches, ledger)
-        self._spawn(self._run_batches, pagerank)
+        self._spawn(self._run_batches, *pageranks)
         if others:
             self._start_others()
         self._spawn(self._use_command_line)
         self._spawn(self._follow_services)
+        if shared:
+            self._start_sharing()
 
     def expect_others_to_move(self, seconds):
         """Only records it, for the verdict, so that the next faults can strike meanwhile."""
@@ -89,6 +99,8 @@ class Load:
         self._deadline = now() + SECONDS_TO_FINISH
         self._stopping.set()
         self._clients.stdin.close()
+        if self._sharing:
+            self._sharing.finish()
         for thread in self._threads:
             thread.join(max(0, self._deadline + SECONDS_TO_FINISH - now()))
         self._recorder.claim("check", self._clients.poll() == 0, "the Java clients ended normally")
@@ -107,6 +119,8 @@ class Load:
             process.kill()
         if self._clients:
             self._clients.kill()
+        if self._sharing:
+            self._sharing.abandon()
 
     def _spawn(self, action, *arguments):
         self._threads.append(in_background(self._recorder, action, *arguments))
@@ -137,6 +151,14 @@ class Load:
         for line in self._clients.stdout:
             self._recorder.append(json.loads(line))
         self._clients.wait()
+
+    def _start_sharing(self):
+        parts = self._commands, self._recorder, self._files, self._logs
+        self._sharing = Sharing(*parts, self._seed, self._job_options)
+        self._recorder.signs += SIGNS_OF_SHARING
+        if self._tolerance:
+            self._tolerance.shared = self._sharing.survives_two_disks
+        self._sharing.start()
 
     def _start_others(self):
         references = [kind(self._seed) for kind in (KMeans, Components, Paths)]

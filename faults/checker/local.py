@@ -1,6 +1,5 @@
 """One cluster on this machine, under load and faults."""
 
-import contextlib
 import ctypes
 import stat
 from concurrent.futures import ThreadPoolExecutor
@@ -20,10 +19,10 @@ def run(package, directory, recorder, seed, faults, isolated, short):
     with Cluster(package, directory, recorder, 4 if short else 6, isolated) as cluster:
         episodes = Episodes(cluster, seed)
         steps = episodes.play_short() if short else _until(episodes, faults)
-        play(cluster, seed, steps, ("--partitions", 12))
+        play(cluster, seed, steps, ("--partitions", 12), shared=not short)
 
 
-def play(cluster, seed, steps, job_options, others=False):
+def play(cluster, seed, steps, job_options, others=False, shared=False):
     """Starts the load, and waits for everything to recover after each step."""
     cluster.recorder.add("settings", seed=seed, clock_step_seconds=0)
     files = Directory(cluster.directory / "files")
@@ -31,7 +30,7 @@ def play(cluster, seed, steps, job_options, others=False):
     tolerance = cluster.tolerance if on_disks else None
     load = Load(cluster.commands, cluster.recorder, files, cluster.logs, seed, tolerance)
     try:
-        _start(cluster, load, cluster.directory, job_options, others)
+        _start(cluster, load, cluster.directory, job_options, others, shared)
         _try_ports(cluster, cluster.directory)
         for step in steps:
             step()
@@ -50,14 +49,14 @@ def _until(episodes, faults):
         yield episodes.play_next
 
 
-def _start(cluster, load, directory, job_options, others):
+def _start(cluster, load, directory, job_options, others, shared):
     cluster.expect_everyone()
     # Without TLS the frontier listens on loopback, where one controller at a time has the port.
     credentials = None
     if cluster.network:
         make_frontier_credentials(credentials := directory / "frontier")
     hosts = sorted({machine.host for machine in cluster.controllers})
-    load.start(hosts, cluster.frontier_port, credentials, job_options, others)
+    load.start(hosts, cluster.frontier_port, credentials, job_options, others, shared)
     cluster.recorder.expect_progress(SECONDS_TO_START, "before any fault")
     for machine in cluster.machines:
         machine.pause()
@@ -82,19 +81,12 @@ def _try_ports(cluster, directory):
         enter = (lambda: _enter_network_of(pid)) if cluster.network else None
         foreign = directory / "foreign" / "credentials"
         plain = [] if cluster.network else [cluster.frontier_port]
-        how = (machine.host, own, foreign, cluster.dashboard_ports, plain, enter)
-        results = ports.probe(pid, *how)
-        for child in machine.children():
-            # An executor ends when its job does.
-            with contextlib.suppress(OSError):
-                results += ports.probe(child, *how)
-        return results
+        how = (own, foreign, cluster.dashboard_ports, plain, enter)
+        return ports.probe_machine(machine, *how)
 
     with ThreadPoolExecutor(24) as pool:
         for results in pool.map(probe, cluster.machines):
-            cluster.recorder.claim("check", results, "the process has a port to try")
-            for result in results:
-                cluster.recorder.add("port", **result)
+            ports.record(cluster.recorder, results)
 
 
 def _enter_network_of(pid):

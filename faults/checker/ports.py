@@ -44,6 +44,22 @@ def listening(pid):
                 yield getattr(address, "ipv4_mapped", None) or address, int(port, 16)
 
 
+def probe_machine(machine, *how):
+    """Probes a node and its children."""
+    results = probe(machine.process.pid, machine.host, *how)
+    for child in machine.children():
+        # An executor ends when its job does.
+        with contextlib.suppress(OSError):
+            results += probe(child, machine.host, *how)
+    return results
+
+
+def record(recorder, results):
+    recorder.claim("check", results, "the process has a port to try")
+    for result in results:
+        recorder.add("port", **result)
+
+
 def probe(pid, host, own, foreign, dashboards, plain=(), enter=None):
     """Says what each port did. Own and foreign are two clusters' folders of credentials.
 

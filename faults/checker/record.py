@@ -11,20 +11,26 @@ from collections import defaultdict
 now = time.monotonic
 
 SIGNS_OF_PROGRESS = ("update", "read", "discover", "lease", "ledger", "pagerank")
+# Where the load includes sharing.py.
+SIGNS_OF_SHARING = ("update by http", "read by http", "lookup by http", "lookup by java")
 
 
 def sign_of_progress(entry):
     """Which part of the load this entry shows to be working, if any."""
     if entry["kind"] == "event":
         return entry["code"] if entry["event"] in ("round", "done") else None
-    return entry["kind"] if entry.get("outcome", "OK") == "OK" else None
+    if entry.get("outcome", "OK") != "OK":
+        return None
+    return f"{entry['kind']} by {entry['by']}" if "by" in entry else entry["kind"]
 
 
 class Recorder:
     def __init__(self, path):
-        self._file = open(path, "w", buffering=1)
+        self.signs = SIGNS_OF_PROGRESS
+        self._file = open(path, "a", buffering=1)
         self._lock = threading.Lock()
         self._latest = defaultdict(float)
+        self._first_updates = {}
 
     def add(self, kind, start=None, **fields):
         end = now()
@@ -35,6 +41,13 @@ class Recorder:
         with self._lock:
             self._file.write(json.dumps(entry) + "\n")
             self._latest[sign] = max(self._latest[sign], entry["start"])
+            if entry["kind"] == "update":
+                self._first_updates.setdefault(entry["key"], entry["start"])
+
+    def first_updates(self):
+        """Each key of the counters so far, with the start of its first recorded update."""
+        with self._lock:
+            return list(self._first_updates.items())
 
     def claim(self, promise, held, what):
         """Something that a scenario observed directly."""
@@ -43,8 +56,8 @@ class Recorder:
     def expect_progress(self, seconds, when):
         """Records that all of the load must move within this time, and waits for that."""
         start = now()
-        self.add("expect_progress", start, seconds=seconds, when=when)
-        return wait_until(lambda: all(self.moved(s, start) for s in SIGNS_OF_PROGRESS), seconds)
+        self.add("expect_progress", start, seconds=seconds, when=when, signs=self.signs)
+        return wait_until(lambda: all(self.moved(sign, start) for sign in self.signs), seconds)
 
     def moved(self, sign, since):
         return self._latest[sign] >= since

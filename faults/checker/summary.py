@@ -59,6 +59,14 @@ def _totals(record):
             "discoveries": count("discover", "OK"),
             "leases": len(record["lease"]),
             "completions": count("complete", "OK"),
+            "versions published": count("publication", "OK"),
+            "reads of published tables": count("lookup", "OK"),
+            "updates saved by HTTP": sum(
+                each["outcome"] == "OK" and "by" in each for each in record["update"]
+            ),
+            "requests forbidden": sum(each["status"] == 403 for each in record["forbidden"]),
+            "backups restored": len(record["backup"])
+            + sum(each["by"] == "backup" for each in record["lookup"]),
             "batch jobs": len(record["job"]),
             "parts kept across a fault": sum(each.get("kept_parts", 0) for each in record["event"]),
             "ports": len(record["port"]),

@@ -12,6 +12,7 @@ from unittest import mock
 
 from . import ports
 from .record import by_field
+from .references import editions
 from .references.graphs import Components, Paths
 from .references.kmeans import KMeans
 from .references.ledger import Ledger
@@ -26,11 +27,19 @@ DAY = 1_800_000_000
 OLD, NEW = {"_SUCCESS": 0, "old": 1}, {"_SUCCESS": 0, "new": 1}
 
 
+def answer(edition, call="get", change=lambda rows: rows):
+    """A lookup of keys 0 to 2, or a scan, as it would be recorded."""
+    rows = editions.rows_of(edition)[: 3 if call == "get" else None]
+    return {"call": call, "first": 0, "count": 3, **editions.summary(call, change(rows))}
+
+
 def good_record():
     """Named entries, each with its kind, start, end and other fields."""
     lease = {"url": URL, "gateway": 0, "term": 4, "delay": 1}
     ledger = {"job": "ledger-0", "code": "ledger"}
     output = {**ledger, "success": True, "untouched": False, "differences": [], "digest": "a"}
+    published = {"outcome": "OK", "cancelled": False, "announced": True}
+    lookup = {"by": "java", "outcome": "OK"}
     entries = {
         "saved": ("update", 1, 2, {"key": 7, "slot": 0, "outcome": "OK"}),
         "unknown": ("update", 2, 3, {"key": 7, "slot": 1, "outcome": "OUTCOME_UNKNOWN"}),
@@ -71,6 +80,24 @@ def good_record():
         "other": ("event", 20, 20.5, {"job": "paths-0", "code": "paths", "event": "done"}),
         "paused": ("expect_no_eviction", 5, 9, {"when": "pause of everyone"}),
         "port": ("port", 0, 0, {"admitted": [], "admits_own": True, "open_by_design": False}),
+        "no table": ("lookup", 0, 1, {**lookup, "outcome": "NO_TABLE"}),
+        "first": ("publication", 0, 2, {**published, "edition": 1}),
+        "second": ("publication", 5, 10, {**published, "edition": 2}),
+        "cancelled": (
+            "publication",
+            11,
+            12,
+            {"edition": 3, "outcome": "FAILED", "cancelled": True, "announced": False},
+        ),
+        "get": ("lookup", 3, 4, {**lookup, **answer(1)}),
+        "early get": ("lookup", 6, 7, {**lookup, **answer(2)}),
+        "next get": ("lookup", 8, 9, {**lookup, **answer(2)}),
+        "scan": ("lookup", 13, 14, {**lookup, **answer(2, "scan")}),
+        "next saved": ("update", 3, 3.5, {"key": 8, "slot": 0, "outcome": "OK"}),
+        "next read": ("read", 4, 5, {"key": 8, "value": 1, "outcome": "OK"}),
+        "backup": ("backup", 0.5, 4, {"name": "restored", "values": [[7, 5], [8, 1]]}),
+        "forbidden": ("forbidden", 1, 2, {"status": 403}),
+        "undecided": ("forbidden", 1, 2, {"status": 503}),
         "everyone": ("claim", 0, 0, {"promise": "rejoin", "held": True, "what": "all are back"}),
     }
     return {
@@ -136,6 +163,32 @@ DOCTORED = {
     "causes that name nobody": ({"recovery": {"cause": "a fault"}}, "check"),
     "an open port": ({"port": {"admitted": ["no certificate"]}}, "mutual-tls"),
     "a blind probe": ({"port": {"admits_own": False}}, "check"),
+    "a mixture of versions": (
+        {"get": answer(1, change=lambda rows: [*rows[:2], editions.rows_of(2)[2]])},
+        "one-version",
+    ),
+    "rows in another order": ({"get": answer(1, change=lambda rows: rows[::-1])}, "one-version"),
+    "an absent row": ({"get": answer(1, change=lambda rows: [None, *rows[1:]])}, "one-version"),
+    "an empty answer": ({"get": answer(1, change=lambda rows: [])}, "one-version"),
+    "a scan that lacks a row": ({"scan": answer(2, "scan", lambda rows: rows[1:])}, "one-version"),
+    "a version before its job": ({"get": answer(2)}, "one-version"),
+    "a cancelled job's version": ({"scan": answer(3, "scan")}, "one-version"),
+    "a replaced version": (
+        {"early get": None, "next get": None, "scan": answer(1, "scan")},
+        "latest-version",
+    ),
+    "a version older than one that was read": ({"next get": answer(1)}, "latest-version"),
+    "a table that is denied": ({"no table": {"start": 3, "end": 4}}, "latest-version"),
+    "a table that is lost": ({"scan": {"outcome": "UNANSWERED"}}, "published-is-saved"),
+    "a failed publication": ({"cancelled": {"cancelled": False}}, "tolerated"),
+    "readers that stay stuck": ({"healed": {"signs": ["lookup by http"]}}, "progress"),
+    "a backup without a saved update": ({"backup": {"start": 3, "values": [[7, 4]]}}, "backup-exact"),
+    "a backup of no one moment": ({"backup": {"values": [[7, 0], [8, 1]]}}, "backup-exact"),
+    "a backup with a doubled update": ({"backup": {"values": [[7, 2]]}}, "backup-exact"),
+    "a backup with a refused update": ({"backup": {"values": [[7, 17]]}}, "backup-exact"),
+    "a backup with a later update": ({"backup": {"end": 2.5}}, "backup-exact"),
+    "a request beyond a role": ({"undecided": {"status": 200}}, "roles"),
+    "roles that are never tried": ({"forbidden": None}, "check"),
     "a worker that stays away": ({"everyone": {"held": False}}, "rejoin"),
 }
 
@@ -244,13 +297,13 @@ class References(unittest.TestCase):
 
 class Probe(unittest.TestCase):
     def test_a_port_that_answers_in_plain_text_is_caught(self):
-        def answer(server):
+        def reply(server):
             with server.accept()[0] as connection:
                 connection.recv(100)
                 connection.sendall(b"imok")
 
         with socket.create_server(("127.0.0.1", 0)) as server:
-            threading.Thread(target=answer, args=(server,), daemon=True).start()
+            threading.Thread(target=reply, args=(server,), daemon=True).start()
             self.assertTrue(ports.answers(server.getsockname(), b"ruok"))
 
     def test_after_silence_only_an_alert_about_the_certificate_is_a_refusal(self):

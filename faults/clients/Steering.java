@@ -1,12 +1,17 @@
 import crawlercommons.urlfrontier.Urlfrontier.Active;
 import crawlercommons.urlfrontier.Urlfrontier.BlockQueueParams;
+import crawlercommons.urlfrontier.Urlfrontier.CrawlLimitParams;
+import crawlercommons.urlfrontier.Urlfrontier.DeleteCrawlMessage;
+import crawlercommons.urlfrontier.Urlfrontier.DiscoveredURLItem;
 import crawlercommons.urlfrontier.Urlfrontier.GetParams;
 import crawlercommons.urlfrontier.Urlfrontier.KnownURLItem;
+import crawlercommons.urlfrontier.Urlfrontier.ListUrlParams;
 import crawlercommons.urlfrontier.Urlfrontier.Local;
 import crawlercommons.urlfrontier.Urlfrontier.QueueWithinCrawlParams;
 import crawlercommons.urlfrontier.Urlfrontier.StringList;
 import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
+import crawlercommons.urlfrontier.Urlfrontier.URLStatusRequest;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.nio.file.Path;
@@ -24,6 +29,7 @@ import java.util.StringJoiner;
 public final class Steering {
   private static final int PATIENCE_SECONDS = 90;
   private static final long LONG_AGO = 1;
+  private static final long NEVER = 0;
 
   private final Gateways gateways;
   private final Random random = new Random(1);
@@ -57,8 +63,22 @@ public final class Steering {
   private Object call(int gateway, String[] words) {
     var frontier = gateways.at(gateway);
     return switch (words[0]) {
-      case "put" -> put(gateway, words[1], words[2]);
+      case "put" -> put(gateway, words[1], words[2], LONG_AGO);
+      case "complete" -> put(gateway, words[1], words[2], NEVER);
+      case "list" -> list(gateway);
+      case "status" -> {
+        var request = URLStatusRequest.newBuilder().setUrl(words[1]);
+        yield describe(frontier.getURLStatus(request.build()).getKnown().getInfo());
+      }
+      case "limit" -> {
+        var limit = CrawlLimitParams.newBuilder().setKey(words[1]);
+        yield done(frontier.setCrawlLimit(limit.setLimit(Integer.parseInt(words[2])).build()));
+      }
+      case "delete-crawl" ->
+          done(frontier.deleteCrawl(DeleteCrawlMessage.newBuilder().setValue("DEFAULT").build()));
       case "lease" -> lease(gateway);
+      case "discover" -> discover(gateway, words[1]);
+      case "next" -> next(gateway);
       case "size" -> frontier.getStats(queue(words[1])).getSize();
       case "delete" -> done(frontier.deleteQueue(queue(words[1])));
       case "block" -> {
@@ -74,16 +94,25 @@ public final class Steering {
     };
   }
 
-  /** Stores the URL as due, with a note in its metadata that replaces any earlier one. */
-  private String put(int gateway, String url, String note) {
+  /** Stores the URL with a date, and a note in its metadata that replaces any earlier one. */
+  private String put(int gateway, String url, String note, long date) {
     var notes = StringList.newBuilder().addValues(note).build();
     var known =
         KnownURLItem.newBuilder()
             .setInfo(URLInfo.newBuilder().setUrl(url).putMetadata("note", notes))
-            .setRefetchableFromDate(LONG_AGO);
+            .setRefetchableFromDate(date);
     String id = url + note;
     var item = URLItem.newBuilder().setID(id).setKnown(known).build();
-    if (!gateways.put(gateway, List.of(item)).equals(Map.of(id, "OK"))) {
+    return send(gateway, item);
+  }
+
+  private String discover(int gateway, String url) {
+    var found = DiscoveredURLItem.newBuilder().setInfo(URLInfo.newBuilder().setUrl(url));
+    return send(gateway, URLItem.newBuilder().setID(url).setDiscovered(found).build());
+  }
+
+  private String send(int gateway, URLItem item) {
+    if (!gateways.put(gateway, List.of(item)).equals(Map.of(item.getID(), "OK"))) {
       throw Status.UNAVAILABLE.asRuntimeException();
     }
     return "done";
@@ -96,11 +125,33 @@ public final class Steering {
     gateways
         .at(gateway)
         .getURLs(wanted.setDelayRequestable(1).build())
-        .forEachRemaining(
-            info -> {
-              var notes = info.getMetadataOrDefault("note", StringList.getDefaultInstance());
-              leased.add(info.getUrl() + "=" + String.join(",", notes.getValuesList()));
-            });
+        .forEachRemaining(info -> leased.add(describe(info)));
+    return leased.toString();
+  }
+
+  /** Returns URL=NOTE for all that is stored. */
+  private String list(int gateway) {
+    var listed = new StringJoiner(" ");
+    gateways
+        .at(gateway)
+        .listURLs(ListUrlParams.newBuilder().setSize(1000).build())
+        .forEachRemaining(item -> listed.add(describe(item.getKnown().getInfo())));
+    return listed.toString();
+  }
+
+  private static String describe(URLInfo info) {
+    var notes = info.getMetadataOrDefault("note", StringList.getDefaultInstance());
+    return info.getUrl() + "=" + String.join(",", notes.getValuesList());
+  }
+
+  /** Leases one URL for a day, and returns it, or nothing. */
+  private String next(int gateway) {
+    var wanted = GetParams.newBuilder().setCrawlID("").setMaxQueues(1).setMaxUrlsPerQueue(1);
+    var leased = new StringJoiner(" ");
+    gateways
+        .at(gateway)
+        .getURLs(wanted.setDelayRequestable(24 * 3600).build())
+        .forEachRemaining(info -> leased.add(info.getUrl()));
     return leased.toString();
   }
 

@@ -108,13 +108,18 @@ def _url(vertex):
 class WithUrls:
     def write_input(self, files, directory):
         for part in range(3):
-            text = "".join(f"{_url(a)} {_url(b)} {w}\n" for a, b, w in self.links[part::3])
+            lines = ((_url(a), _url(b), *map(str, w)) for a, b, *w in self.links[part::3])
+            text = "".join(" ".join(line) + "\n" for line in lines)
             files.write(f"{directory}/part-{part}", text.encode())
         self.options = [_url(word) if word == WORD else word for word in self.options]
         self.options += ["--ids", "text", "--input", files.location(directory)]
 
     def lines_of(self, name, content):
         return re.sub(r"http://example.org/0{0,19}", "", content.decode()).splitlines()
+
+
+class TextPageRank(WithUrls, PageRank):
+    """It must give the same bits as with numbers."""
 
 
 class TextComponents(WithUrls, Components):

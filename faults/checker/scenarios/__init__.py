@@ -5,6 +5,7 @@ from pathlib import Path
 
 from . import acknowledged, aimed, beyond, frontier, operations, own_jobs, saved_data
 from . import credentials, isolation, last_copies, loading, ownership, stripes, variations
+from . import shared_tables
 from ..cluster import Cluster
 from ..files import Directory
 from ..record import Recorder
@@ -23,6 +24,10 @@ NEEDS = {
     aimed.store_refuses: ("isolated",),
     acknowledged.steered_frontier: ("isolated",),
     acknowledged.submitted_and_cancelled: ("isolated",),
+    shared_tables.published_tables: ("isolated",),
+    shared_tables.backups: ("isolated",),
+    shared_tables.ordered_frontier: ("isolated",),
+    shared_tables.http_roles: (),
     frontier.large_answers: (),
     own_jobs.whole_model: ("isolated",),
     beyond.restart_after_long_silence: (),

@@ -3,13 +3,13 @@
 A job of our own runs back to back meanwhile, so that there is always a checkpoint in flight.
 """
 
+import math
 import random
 import time
 
-from ..commands import frontier_options, make_frontier_credentials
+from ..commands import CLIENTS, frontier_options, make_frontier_credentials
 from ..counters import Counters
 from ..faults import Faults, hold
-from ..load import CLIENTS
 from ..record import now, wait_until
 from ..references.ledger import Ledger
 from .own_jobs import medleys
@@ -96,6 +96,11 @@ def steered_frontier(setting):
                 ("a deleted URL is put again", lambda: frontier.put("b", 1, "second")),
                 ("metadata are replaced", lambda: frontier.put("c", 0, "second")),
                 ("a block is lifted", lambda: frontier.block("a", False)),
+                ("a URL is completed", lambda: frontier.complete("c", 1)),
+                ("a queue reaches its limit", lambda: frontier.limit("c", 1)),
+                # Leased URLs count towards the limit too.
+                ("a limit is raised", lambda: frontier.limit("c", 3)),
+                ("the crawl is deleted", frontier.delete_crawl),
             ]
             for number, (what, order) in enumerate(orders):
                 order()
@@ -108,12 +113,13 @@ def steered_frontier(setting):
 class Frontier:
     """The frontier job, through clients/Steering.java, beside a model of what it should hold."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, *options):
         self._recorder = cluster.recorder
         self._queues, self._blocked, self._active = {}, set(), True
+        self._completed, self._limits = {}, {}
         make_frontier_credentials(credentials := cluster.directory / "frontier")
-        tls = frontier_options(credentials)
-        cluster.commands.run("run", "frontier", "--detach", "--port", cluster.frontier_port, *tls)
+        options += ("--port", cluster.frontier_port, *frontier_options(credentials))
+        cluster.commands.run("run", "frontier", "--detach", *options)
         addresses = ",".join(f"{m.host}:{cluster.frontier_port}" for m in cluster.controllers)
         self._client = cluster.commands.start_client(
             CLIENTS / "Steering.java", cluster.logs, addresses, credentials
@@ -122,6 +128,30 @@ class Frontier:
     def put(self, queue, page, note):
         self._order("put", url := f"http://{queue}/{page}", note)
         self._queues.setdefault(queue, {})[url] = note
+
+    def complete(self, queue, page):
+        self._order("complete", url := f"http://{queue}/{page}", "last")
+        del self._queues[queue][url]
+        self._completed.setdefault(queue, {})[url] = "last"
+
+    def limit(self, queue, completions):
+        self._order("limit", queue, completions)
+        self._limits[queue] = completions
+
+    def delete_crawl(self):
+        self._order("delete-crawl")
+        self._queues, self._completed = {queue: {} for queue in self._queues}, {}
+
+    def discover(self, url):
+        self._order("discover", url)
+
+    def fetch(self):
+        """Leases one URL, completes it and returns it. Returns "" if none comes."""
+        # A lease whose answer was lost in a recovery would block the queue, so that is waited out.
+        self._call("active")
+        if url := wait_until(lambda: self._call("next"), 45, interval=0.2):
+            self._order("complete", url, "last")
+        return url
 
     def delete(self, queue):
         self._order("delete", queue)
@@ -143,11 +173,20 @@ class Frontier:
         expect("active", self._call("active"), str(self._active).lower())
         for queue, urls in self._queues.items():
             expect(f"the size of {queue}", self._call("size", queue), str(len(urls)))
+        stored = sorted(
+            (url, note)
+            for urls in [*self._queues.values(), *self._completed.values()]
+            for url, note in urls.items()
+        )
+        expect("the list", sorted(self._call("list").split()), ["=".join(each) for each in stored])
+        for url, note in stored:
+            expect(f"the status of {url}", self._call("status", url), f"{url}={note}")
         due = {
             f"{url}={note}"
             for queue, urls in self._queues.items()
             for url, note in urls.items()
             if self._active and queue not in self._blocked
+            if len(self._completed.get(queue, ())) < self._limits.get(queue, math.inf)
         }
         leased, start = set(), now()
 

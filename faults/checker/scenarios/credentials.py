@@ -7,7 +7,7 @@ import subprocess
 import time
 
 from .. import local, ports
-from ..commands import Commands, shell
+from ..commands import Commands
 from ..counters import Counters
 from ..faults import Faults, hold
 from ..record import wait_until
@@ -22,10 +22,7 @@ def _on_cluster(commands, verb, *words, directory=None):
 
 
 def _grant(cluster, role, name, *options):
-    directory = cluster.directory / name
-    words = ("cluster", "grant", cluster.commands.cluster, "--role", role, "--output", directory)
-    shell(*cluster.commands.line(*words, *options), capture_output=True)
-    return Commands(cluster.commands.package, directory)
+    return cluster.commands.grant(role, cluster.directory / name, *options)
 
 
 def roles(setting):

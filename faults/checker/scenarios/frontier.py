@@ -4,9 +4,8 @@ import json
 import random
 from itertools import combinations
 
-from ..commands import frontier_options, make_frontier_credentials
+from ..commands import CLIENTS, frontier_options, make_frontier_credentials
 from ..faults import Faults
-from ..load import CLIENTS
 from ..record import by_field, in_background, now, wait_until
 
 # A URL of 250 KiB is larger than a partition's share of an answer, and one from each is 31 MiB.

@@ -1,7 +1,9 @@
 """Judges a record. Each check yields (promise, what went wrong); promises.md has the names."""
 
-from . import counters, frontier, jobs, machines
+from . import backups, counters, frontier, jobs, machines, published
+
+PARTS = (counters, frontier, jobs, machines, published, backups)
 
 
 def violations(record):
-    return [found for part in (counters, frontier, jobs, machines) for found in part.check(record)]
+    return [found for part in PARTS for found in part.check(record)]

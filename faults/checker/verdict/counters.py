@@ -18,7 +18,12 @@ def check(record):
         yield from _check_key(key, updates[key], reads[key])
 
 
-def _check_key(key, updates, reads):
+def digits_of(value):
+    return {slot: value >> 2 * slot & 3 for slot in range(32)}
+
+
+def first_times(updates):
+    """For each slot of one key, when it was first sent and not refused, and first acknowledged."""
     sent, saved = {}, {}
     for update in updates:
         slot = update["slot"]
@@ -26,9 +31,13 @@ def _check_key(key, updates, reads):
             sent[slot] = min(update["start"], sent.get(slot, math.inf))
         if update["outcome"] == "OK":
             saved[slot] = min(update["end"], saved.get(slot, math.inf))
+    return sent, saved
+
+
+def _check_key(key, updates, reads):
+    sent, saved = first_times(updates)
     for read in reads:
-        digits = {slot: read["value"] >> 2 * slot & 3 for slot in range(32)}
-        for slot, times in digits.items():
+        for slot, times in digits_of(read["value"]).items():
             if times > 1:
                 yield "counts-once", f"slot {slot} counted {times} times: {read}"
             elif times and sent.get(slot, math.inf) > read["end"]:

@@ -2,7 +2,9 @@
 
 import math
 import re
+from collections import defaultdict
 
+from ..http_api import RETRIED
 from ..record import SIGNS_OF_PROGRESS, sign_of_progress
 
 
@@ -18,6 +20,11 @@ def check(record):
     yield from _check_movement(record)
     yield from _check_evictions(record)
     yield from _check_isolation(record)
+    for attempt in record["forbidden"]:
+        if attempt["status"] not in (403, *RETRIED):
+            yield "roles", f"this was not refused as forbidden: {attempt}"
+    if record["forbidden"] and not any(each["status"] == 403 for each in record["forbidden"]):
+        yield "check", "no forbidden request was answered, so they prove nothing"
     for port in record["port"]:
         if port["admitted"] and not port["open_by_design"]:
             yield "mutual-tls", f"a port answered a stranger: {port}"
@@ -79,11 +86,10 @@ def _blamed(event):
 
 def signs_of_progress(record):
     """For each part of the load, the start and end of everything that showed it working."""
-    signs = {sign: [] for sign in SIGNS_OF_PROGRESS}
-    for kind in ("update", "read", "discover", "lease", "event"):
+    signs = defaultdict(list)
+    for kind in ("update", "read", "discover", "lease", "lookup", "event"):
         for entry in record[kind]:
-            if (sign := sign_of_progress(entry)) in signs:
-                signs[sign].append((entry["start"], entry["end"]))
+            signs[sign_of_progress(entry)].append((entry["start"], entry["end"]))
     return signs
 
 
@@ -92,6 +98,6 @@ def delays_until_progress(record):
     for expected in record["expect_progress"]:
         since = expected["start"]
         yield {
-            sign: min((end for start, end in spans if start >= since), default=float("inf")) - since
-            for sign, spans in signs.items()
+            sign: min((end for start, end in signs[sign] if start >= since), default=math.inf) - since
+            for sign in expected.get("signs", SIGNS_OF_PROGRESS)
         }
