@@ -93,6 +93,7 @@ On 16 VMs, with T near 39 s, a slow processor from the start took 37.5 s. Hashed
   Nor is a worker with fewer threads than the others.
 - The disk counters are the whole machine's: one slow disk among many fast ones is missed, and so is one of several workers on a machine.
 - A machine that runs only a DataNode is not measured.
+- Of two workers, neither is blamed for a slow link, since both measure the same path. Before that rule, the first to report could be (seed 9007101070).
 - A verdict late in the first load repeats all of it.
 - A new leader starts without verdicts.
 - A silent death is still noticed after about 3 s. Shortening that was not tried.

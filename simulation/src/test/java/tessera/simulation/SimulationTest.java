@@ -121,6 +121,11 @@ public class SimulationTest {
   }
 
   @Test
+  void healthyOneOfTwoWorkersIsNotBlamedForTheOthersSlowLink() {
+    assertThat(Simulation.run(Simulation.FIRST_SLOW_MACHINE_SEED + 7_101_070).failure()).isEmpty();
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     LongStream.rangeClosed(1, 100)
         .parallel()

@@ -307,10 +307,12 @@ public final class SlowMachines {
       long outliers = working.stream().filter(each -> isOutlier(each, resource, slowCost)).count();
       // Idle disks show nothing, so the median misses a stall of storage that machines share.
       boolean widespread = resource == Resource.DISK && outliers > Math.max(1, working.size() / 4);
+      // Two workers both measure the path between them, which cannot show whose link is slow.
+      boolean ambiguous = widespread || (resource == Resource.LINK && working.size() <= 2);
       for (Machine machine : sampled) {
         double seconds = SAMPLE_SECONDS * Math.max(LEAST_BUSY, machine.busy[index]);
         boolean outlier =
-            !widespread && isOutlier(machine, resource, slowCost) && explained.add(machine);
+            !ambiguous && isOutlier(machine, resource, slowCost) && explained.add(machine);
         double change =
             outlier ? seconds * weight(machine, resource, median, hubBytesASecond) : -seconds;
         machine.evidence[index] =
