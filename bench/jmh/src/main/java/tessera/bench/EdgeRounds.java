@@ -22,6 +22,7 @@ import tessera.api.Merge;
 import tessera.core.table.primitive.Fold;
 import tessera.graph.exchange.BitPacking;
 import tessera.graph.ids.IdCounts;
+import tessera.graph.layout.CharArena;
 import tessera.graph.layout.EdgeFold;
 import tessera.graph.layout.GroupedRows;
 import tessera.graph.layout.KeyBlock;
@@ -159,7 +160,7 @@ public class EdgeRounds {
     List<GroupedRows> grouped = new ArrayList<>();
     for (int from = 0; from < block.targets.length; from += GroupedRows.MAX_ROWS) {
       int to = Math.min(block.targets.length, from + GroupedRows.MAX_ROWS);
-      grouped.add(GroupedRows.of(block.starts, from, to, block.slots, weights));
+      grouped.add(GroupedRows.of(block.starts, from, to, block.slots, weights, new CharArena(0)));
       grouped.getLast().renumber(Arrays.copyOfRange(block.targets, from, to));
     }
     return grouped;

@@ -15,6 +15,7 @@ import tessera.core.step.TaskThreads;
 import tessera.graph.buffer.EdgeBatch;
 import tessera.graph.buffer.EdgeBuffer;
 import tessera.graph.ids.Bits;
+import tessera.graph.layout.CharArena;
 import tessera.graph.layout.ExternalEdges;
 import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.PopularTarget;
@@ -78,7 +79,7 @@ public final class GroupBuilder {
             .map(PartitionDraft.Block::sources)
             .sorted(Comparator.comparingInt(SourceBlock::tile))
             .toList();
-    List<TargetBlock> targetBlocks = buildTargetBlocks(external, sourceBlocks.size() + 1);
+    List<TargetBlock> targetBlocks = buildTargetBlocks(external, sourceBlocks.size() + 1, shared.edgesFromHubs());
 
     return new GroupDraft(
         inboxes.stream().mapToLong(Inbox::partition).reduce(0, Bits::fold),
@@ -177,10 +178,10 @@ public final class GroupBuilder {
     buckets.forEach(bucket -> bucket.partition.blocks.addAll(bucket.blocks));
   }
 
-  private List<TargetBlock> buildTargetBlocks(TargetBuckets external, int tiles)
+  private List<TargetBlock> buildTargetBlocks(TargetBuckets external, int tiles, long edgesFromHubs)
       throws IOException {
     List<TargetBlockBuilder> builders =
-        Stream.generate(() -> new TargetBlockBuilder(context, tiles))
+        Stream.generate(() -> new TargetBlockBuilder(context, tiles, new CharArena(edgesFromHubs / threads.count())))
             .limit(threads.count())
             .toList();
     int count = external.buckets.size();

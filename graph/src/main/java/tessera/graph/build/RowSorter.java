@@ -2,6 +2,7 @@ package tessera.graph.build;
 
 import java.util.Arrays;
 import tessera.graph.ids.IdCounts;
+import tessera.graph.layout.CharArena;
 import tessera.graph.layout.GroupedRows;
 
 /**
@@ -11,6 +12,7 @@ import tessera.graph.layout.GroupedRows;
  */
 final class RowSorter {
   private final boolean weighted;
+  private final CharArena arena;
   private int[] starts = new int[0];
   private char[] slots = new char[0];
   private double[] weights = new double[0];
@@ -20,7 +22,8 @@ final class RowSorter {
   private char[] appendedSlots = new char[0];
   private double[] appendedWeights = new double[0];
 
-  RowSorter(boolean weighted) {
+  RowSorter(boolean weighted, CharArena arena) {
+    this.arena = arena;
     this.weighted = weighted;
   }
 
@@ -106,7 +109,7 @@ final class RowSorter {
   }
 
   GroupedRows group(int fromRow, int toRow) {
-    return GroupedRows.of(starts, fromRow, toRow, slots, weighted ? weights : null);
+    return GroupedRows.of(starts, fromRow, toRow, slots, weighted ? weights : null, arena);
   }
 
   private void reserveRows(int rows) {

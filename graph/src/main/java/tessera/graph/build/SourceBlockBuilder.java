@@ -23,6 +23,7 @@ import tessera.graph.ids.IdCounts;
 import tessera.graph.ids.PackedIds;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.CsrEdges;
+import tessera.graph.layout.CharArena;
 import tessera.graph.layout.GroupedRows;
 import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.Mirror;
@@ -61,6 +62,7 @@ final class SourceBlockBuilder {
     private final long edges;
     private final AtomicInteger lastTile = new AtomicInteger(TargetBlock.POPULAR_TILE);
     private final AtomicInteger hubs = new AtomicInteger();
+    private final AtomicLong hubEdges = new AtomicLong();
     private final Map<Long, Mirror> mirrors = new ConcurrentSkipListMap<>();
 
     /** A bit for each popular target that some block sums for. */
@@ -74,6 +76,11 @@ final class SourceBlockBuilder {
 
     int hubs() {
       return hubs.get();
+    }
+
+    /** About how many external edges the hubs have. */
+    long edgesFromHubs() {
+      return (long) ((double) hubEdges.get() * external.expectedEdges / Math.max(1, edges));
     }
 
     List<Mirror> mirrors() {
@@ -126,8 +133,9 @@ final class SourceBlockBuilder {
         Math.min(
             (long) MAX_UNPACKED_BUCKETS * sizes.bucketEdges(),
             context.heapBytes() / UNPACKED_HEAP_PARTS / threads / UnpackedEdges.EDGE_BYTES);
-    internalRows = new RowSorter(context.weighs());
-    popularRows = new RowSorter(context.weighs());
+    CharArena arena = new CharArena((shared.edges - shared.external.expectedEdges) / threads);
+    internalRows = new RowSorter(context.weighs(), arena);
+    popularRows = new RowSorter(context.weighs(), arena);
   }
 
   /** Drains a bucket into one block, or into several if it has too many sources. */
@@ -282,11 +290,14 @@ final class SourceBlockBuilder {
       chosen += histogram[--least];
     }
     char[] hubSlots = new char[chosen];
+    long hubEdges = 0;
     for (int i = 0, next = 0; next < chosen; i++) {
       if (degrees[i] >= least) {
         hubSlots[next++] = (char) (i + 1);
+        hubEdges += degrees[i];
       }
     }
+    shared.hubEdges.addAndGet(hubEdges);
     return hubSlots;
   }
 

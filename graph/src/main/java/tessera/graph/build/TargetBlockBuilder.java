@@ -9,6 +9,7 @@ import tessera.graph.buffer.EdgeBuffer;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.IdCounts;
 import tessera.graph.ids.RadixSort;
+import tessera.graph.layout.CharArena;
 import tessera.graph.layout.GroupedRows;
 import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.TargetBlock;
@@ -55,12 +56,12 @@ final class TargetBlockBuilder {
   private char[] sortedTargets = new char[0];
   private double[] sortedWeights = new double[0];
 
-  TargetBlockBuilder(BuildContext context, int tiles) {
+  TargetBlockBuilder(BuildContext context, int tiles, CharArena arena) {
     this.context = context;
     hubBlocks = context.sizes().hubBlocks();
     sourceBlocks = hubBlocks + tiles;
     weighted = context.weighs();
-    hubRows = new RowSorter(weighted);
+    hubRows = new RowSorter(weighted, arena);
   }
 
   /** Drains a bucket into blocks, in the order of their keys. */

@@ -20,6 +20,8 @@ public final class GroupedRows {
   private static final int MAX_LENGTH = 8;
 
   private final int rows;
+
+  /** May be shared with other instances. */
   private final char[] pieces;
 
   /** The pieces of length n lie from {@code ends[n - 1]} to {@code ends[n]}. */
@@ -49,7 +51,7 @@ public final class GroupedRows {
    * @param starts row r's edges are those from {@code starts[r]} to {@code starts[r + 1]}
    */
   public static GroupedRows of(
-      int[] starts, int fromRow, int toRow, char[] slots, double @Nullable [] weights) {
+      int[] starts, int fromRow, int toRow, char[] slots, double @Nullable [] weights, CharArena arena) {
     int[] counts = countPieces(starts, fromRow, toRow);
     int[] ends = new int[MAX_LENGTH + 1];
     int[] edgeEnds = new int[MAX_LENGTH + 1];
@@ -57,7 +59,11 @@ public final class GroupedRows {
       ends[length] = ends[length - 1] + counts[length] * (1 + length);
       edgeEnds[length] = edgeEnds[length - 1] + counts[length] * length;
     }
-    char[] pieces = new char[ends[MAX_LENGTH]];
+    CharArena.Slice slice = arena.allocate(ends[MAX_LENGTH]);
+    char[] pieces = slice.array();
+    for (int length = 0; length <= MAX_LENGTH; length++) {
+      ends[length] += slice.start();
+    }
     copyPieces(starts, fromRow, toRow, slots, ends.clone(), pieces);
     double[] grouped =
         weights == null ? null : groupWeights(starts, fromRow, toRow, weights, edgeEnds);
@@ -102,7 +108,7 @@ public final class GroupedRows {
   }
 
   public long bytes() {
-    return 2L * pieces.length
+    return 2L * (ends[MAX_LENGTH] - ends[0])
         + 4L * ends.length
         + (weights == null ? 0 : 8L * weights.length)
         + (scattered == null ? 0 : 4L * rows);
