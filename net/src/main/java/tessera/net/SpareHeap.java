@@ -12,25 +12,41 @@ final class SpareHeap {
   private static final String LEAST_FREE = "MinHeapFreeRatio";
   private static final String MOST_FREE = "MaxHeapFreeRatio";
 
+  /** In percent. With the usual 40, a heap that is 60% live grows to its limit and is all used. */
+  private static final int LEAST_FREE_OF_A_FULL_HEAP = 4;
+
+  /** The JVM's own setting, once it has been changed. */
+  private static int usualLeastFree = -1;
+
   private SpareHeap() {}
 
   /**
-   * Takes a collection's time, during which other threads go on if the launcher's flags are set.
+   * Takes a collection's time, during which other threads go on if the launcher's flags are set. A
+   * heap that stays over a third full grows only as far as it must, until the next call.
    */
   static synchronized void release() {
-    Runtime runtime = Runtime.getRuntime();
-    if (runtime.totalMemory() - runtime.freeMemory() < WORTH_RELEASING_BYTES) {
+    if (usedBytes() < WORTH_RELEASING_BYTES && usualLeastFree < 0) {
       return;
     }
     HotSpotDiagnosticMXBean flags =
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    String leastFree = flags.getVMOption(LEAST_FREE).getValue();
-    String mostFree = flags.getVMOption(MOST_FREE).getValue();
-    // Only for this collection: tables that grow would otherwise be squeezed again and again.
-    flags.setVMOption(LEAST_FREE, "0");
-    flags.setVMOption(MOST_FREE, "15");
-    System.gc();
-    flags.setVMOption(MOST_FREE, mostFree);
-    flags.setVMOption(LEAST_FREE, leastFree);
+    if (usualLeastFree < 0) {
+      usualLeastFree = Integer.parseInt(flags.getVMOption(LEAST_FREE).getValue());
+    }
+    if (usedBytes() >= WORTH_RELEASING_BYTES) {
+      String mostFree = flags.getVMOption(MOST_FREE).getValue();
+      // Only for this collection: tables that grow would otherwise be squeezed again and again.
+      flags.setVMOption(LEAST_FREE, "0");
+      flags.setVMOption(MOST_FREE, "15");
+      System.gc();
+      flags.setVMOption(MOST_FREE, mostFree);
+    }
+    boolean full = usedBytes() > Math.max(WORTH_RELEASING_BYTES, Runtime.getRuntime().maxMemory() / 3);
+    int leastFree = full ? Math.min(usualLeastFree, LEAST_FREE_OF_A_FULL_HEAP) : usualLeastFree;
+    flags.setVMOption(LEAST_FREE, String.valueOf(leastFree));
+  }
+
+  private static long usedBytes() {
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 }

@@ -14,7 +14,7 @@ public final class RangeAssignment {
   /** How much more than its share a worker may get, so that fewer edges travel. Tried in turn. */
   private static final double[] ALLOWANCES = {1.02, 1.04, 1.06, 1.09, 1.12};
 
-  private static final double TIGHT_ALLOWANCE = 1.04;
+  private static final double TIGHT_ALLOWANCE = 1.02;
 
   /** Splits that cover the ids this many times over are in no useful order. */
   private static final double MOST_OVERLAP = 1.5;

@@ -20,7 +20,8 @@ public final class Shares {
   /** The most that a worker gets, in even shares. */
   private static final double MAX_SHARE = 1.2;
 
-  private static final double MAX_TIGHT_SHARE = 1.05;
+  /** The rest of a tight heap is for taking over a lost partition. */
+  private static final double MAX_TIGHT_SHARE = 1.025;
 
   private Shares() {}
 
