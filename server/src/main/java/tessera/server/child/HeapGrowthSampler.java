@@ -8,7 +8,11 @@ import java.util.function.Consumer;
  * full need not be the one that filled it, and the JVM reports the stack of that thread alone.
  */
 final class HeapGrowthSampler implements Runnable {
-  private static final long PERIOD_NANOS = 10_000_000;
+  private static final long MIN_PERIOD_NANOS = 10_000_000;
+  private static final long MAX_PERIOD_NANOS = 100_000_000;
+
+  /** About as fast as a thread can fill fresh memory. A large heap needs looking at less often. */
+  private static final int BYTES_PER_NANO = 2;
 
   /** A sample is taken each time that the heap grows by this fraction, once it is half full. */
   private static final int STEPS = 16;
@@ -25,7 +29,8 @@ final class HeapGrowthSampler implements Runnable {
   public void run() {
     Runtime runtime = Runtime.getRuntime();
     long max = runtime.maxMemory();
-    for (long low = 0; ; LockSupport.parkNanos(PERIOD_NANOS)) {
+    long periodNanos = Math.clamp(max / STEPS / BYTES_PER_NANO, MIN_PERIOD_NANOS, MAX_PERIOD_NANOS);
+    for (long low = 0; ; LockSupport.parkNanos(periodNanos)) {
       long used = runtime.totalMemory() - runtime.freeMemory();
       low = Math.min(low, used);
       if (used > max / 2 && used - low > max / STEPS) {
