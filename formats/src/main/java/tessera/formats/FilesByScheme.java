@@ -11,6 +11,7 @@ import tessera.formats.generate.GeneratedVectors;
 import tessera.formats.generate.Recipes;
 import tessera.formats.local.LocalFiles;
 import tessera.formats.optional.OptionalLibraries;
+import tessera.formats.remote.InterruptibleCall;
 
 /** Passes each call to the store that its location's scheme names. */
 final class FilesByScheme implements FileStore {
@@ -64,6 +65,13 @@ final class FilesByScheme implements FileStore {
     FileStore hdfs = usedHdfs;
     if (hdfs != null) {
       hdfs.avoid(hosts);
+    }
+  }
+
+  @Override
+  public void prepare(String location) {
+    if (usedHdfs == null && scheme(location).equals("hdfs")) {
+      InterruptibleCall.detach(() -> describe(location));
     }
   }
 

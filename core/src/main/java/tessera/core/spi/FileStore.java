@@ -56,6 +56,12 @@ public interface FileStore {
    */
   default void avoid(List<String> hosts) {}
 
+  /**
+   * Says that a location will soon be read, so that a store with slow libraries can load them and
+   * connect meanwhile. Returns at once, and reports no errors.
+   */
+  default void prepare(String location) {}
+
   /** Makes a directory and its parents, durably. It may exist already. */
   void makeDirectory(String directory) throws IOException;
 

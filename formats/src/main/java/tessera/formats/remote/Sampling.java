@@ -12,8 +12,14 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
-/** Takes samples side by side, and does without those that come late. */
+/**
+ * Takes samples side by side, and does without those that come late. The first runs alone, with
+ * hedged requests behind it: in a fresh JVM on one core, many at once would all come late.
+ */
 public final class Sampling {
+  private static final int HEDGES = 3;
+  private static final long MAX_HEDGE_NANOS = 1_000_000_000;
+
   private Sampling() {}
 
   /**
@@ -24,17 +30,27 @@ public final class Sampling {
    */
   public static OptionalDouble mean(
       List<Callable<Double>> samples, Duration forFirst, Duration forNext) throws IOException {
+    if (samples.isEmpty()) {
+      return OptionalDouble.empty();
+    }
     CompletionService<Double> running = new ExecutorCompletionService<>(InterruptibleCall::execute);
-    List<Future<Double>> all = samples.stream().map(running::submit).toList();
+    List<Future<Double>> all = new ArrayList<>();
     List<Double> taken = new ArrayList<>();
     try {
-      while (taken.size() < all.size()) {
-        Duration patience = taken.isEmpty() ? forFirst : forNext;
-        Future<Double> next = running.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
-        if (next == null) {
-          break;
-        }
+      Future<Double> next = null;
+      long hedgeNanos = Math.min(forFirst.toNanos() / HEDGES, MAX_HEDGE_NANOS);
+      long leftNanos = forFirst.toNanos();
+      for (; next == null && all.size() < Math.min(HEDGES, samples.size()); leftNanos -= hedgeNanos) {
+        all.add(running.submit(samples.get(all.size())));
+        next = running.poll(hedgeNanos, TimeUnit.NANOSECONDS);
+      }
+      samples.stream().skip(all.size()).map(running::submit).forEach(all::add);
+      if (next == null) {
+        next = running.poll(leftNanos, TimeUnit.NANOSECONDS);
+      }
+      while (next != null) {
         taken.add(next.get());
+        next = taken.size() < all.size() ? running.poll(forNext.toNanos(), TimeUnit.NANOSECONDS) : null;
       }
       // Sorted, so that the order of arrival cannot change the sum's last bit.
       return taken.stream().mapToDouble(Double::doubleValue).sorted().average();

@@ -31,6 +31,8 @@ public final class GraphProvider implements InputProvider {
     EdgeReader source = Storage.links(environment.files());
     return switch (handle) {
       case Graph graph -> {
+        // Workers would otherwise be idle while the driver lists the input.
+        environment.files().prepare(graph.input().files().locations().getFirst());
         Function<EdgeSource, GraphTable> numeric =
             edges ->
                 new GraphTable(
