@@ -26,10 +26,10 @@ import tessera.protocol.Wire;
  */
 final class ReadStep implements Step {
   /** Once packed edges take this part of the heap, further splits are sampled and dropped. */
-  private static final double KEPT_HEAP = 0.7;
+  private static final double KEPT_HEAP = 0.6;
 
   /** A worker steals splits only while its packed edges take less than this part of the heap. */
-  private static final double STEALING_HEAP = 0.64;
+  private static final double STEALING_HEAP = 0.55;
 
   /**
    * What was in a split.
