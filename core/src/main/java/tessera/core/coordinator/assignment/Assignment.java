@@ -35,7 +35,7 @@ public final class Assignment {
    * @param moving whether the last epoch ended by choice, so that newcomers may take a full share
    */
   public static Owners of(
-      JobMetadata metadata, List<Member> members, boolean moving, ToDoubleFunction<Member> pace) {
+      JobMetadata metadata, List<Member> members, boolean moving, ToDoubleFunction<Member> pace, ToDoubleFunction<Member> heapUse) {
     if (metadata.owners.get().isEmpty()) {
       return first(members, metadata.spec().partitions());
     }
@@ -48,6 +48,7 @@ public final class Assignment {
             members,
             moving && !before.members().containsAll(members),
             pace,
+            heapUse,
             sizes(metadata.inputs.get().get(), before.owners().length));
   }
 
@@ -65,6 +66,7 @@ public final class Assignment {
    *
    * @param even whether survivors also give up what they have beyond an even share
    * @param pace how long a worker takes over a partition, where 1 is usual
+   * @param heapUse the part of a worker's heap that the job's tables take, or 0 if unknown
    * @param sizes how much work each partition is; none is 0
    */
   static Owners next(
@@ -72,6 +74,7 @@ public final class Assignment {
       List<Member> members,
       boolean even,
       ToDoubleFunction<Member> pace,
+      ToDoubleFunction<Member> heapUse,
       double[] sizes) {
     Map<Member, Integer> numbers = new HashMap<>();
     members.forEach(member -> numbers.put(member, numbers.size()));
@@ -82,7 +85,7 @@ public final class Assignment {
     if (even) {
       evenOut(owners, members.size());
     } else {
-      new OrphanPlacement(owners, sizes, members.stream().mapToDouble(pace).toArray())
+      new OrphanPlacement(owners, sizes, members.stream().mapToDouble(pace).toArray(), members.stream().mapToDouble(heapUse).toArray())
           .takeOrphans();
     }
     return new Owners(members, owners, Math.max(before.mostWorkers(), members.size()));

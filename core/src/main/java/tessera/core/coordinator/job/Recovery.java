@@ -1,5 +1,6 @@
 package tessera.core.coordinator.job;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -63,6 +64,9 @@ final class Recovery implements Epoch.Outcome {
   private final StorageFailures storageFailures;
 
   private Map<Member, Double> computeTimes = Map.of();
+
+  /** The highest at the end of any epoch, because tables are smaller while they are reloaded. */
+  private final Map<Member, Double> heapUses = new HashMap<>();
 
   /** Whether the next epoch evens out the partitions, although it follows a fault. */
   private boolean evenOut;
@@ -163,7 +167,8 @@ final class Recovery implements Epoch.Outcome {
             metadata,
             members,
             downtime.isMove() || evenOut,
-            worker -> computeTimes.getOrDefault(worker, 1.0)),
+            worker -> computeTimes.getOrDefault(worker, 1.0),
+ worker -> heapUses.getOrDefault(worker, 0.0)),
         changes);
     evenOut = false;
     cluster.term().write(changes);
@@ -329,6 +334,8 @@ final class Recovery implements Epoch.Outcome {
     if (epoch != null) {
       lastEpochsRound = epoch.round();
       computeTimes = epoch.relativeComputeTimes();
+      selection.heapUses().forEach((worker, use) -> heapUses.merge(worker, use, Math::max));
+      heapUses.keySet().retainAll(epoch.plan.members());
       storageFailures.leaveOutCulprits(epoch.plan.members().size());
       epoch.close(over);
       epoch = null;

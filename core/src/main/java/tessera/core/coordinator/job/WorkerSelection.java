@@ -11,6 +11,7 @@ import tessera.core.metadata.JobMetadata;
 import tessera.protocol.Event.Field;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Member;
+import tessera.protocol.Message;
 
 /**
  * Which of the eligible workers one job should run on: all but the slow ones that it can spare.
@@ -124,6 +125,21 @@ final class WorkerSelection {
     needsEveryone |= any;
     leftAnyOut = false;
     return any;
+  }
+
+  /** For each worker that has reported, the part of its heap that this job's tables take. */
+  Map<Member, Double> heapUses() {
+    Map<Member, Double> uses = new HashMap<>();
+    for (Message.Heartbeat heartbeat : cluster.failureDetector().heartbeats()) {
+      double bytes =
+          heartbeat.jobs().stream()
+              .filter(job -> job.job() == metadata.id)
+              .flatMap(job -> job.tableBytes().values().stream())
+              .mapToLong(Long::longValue)
+              .sum();
+      uses.put(heartbeat.worker(), bytes / Math.max(1, heapBytesOf(heartbeat.worker())));
+    }
+    return uses;
   }
 
   private boolean hasBudget() {
