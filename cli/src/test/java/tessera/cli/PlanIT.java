@@ -82,6 +82,18 @@ class PlanIT {
     }
   }
 
+  /** Workers reported 229 GB of tables for this input: bench/results/cluster/100. */
+  @Test
+  void theMainJobIsPlannedAsItRanOnAHundredMachines() throws Exception {
+    String input = "generated:web?links=40000M&seed=4177";
+    Command command =
+        Command.start(work, "plan", "pagerank", "--input", input, "--workers", 100, "--json");
+    JsonNode plan = Results.json(command.succeeds().out());
+
+    assertThat(plan.get("table_bytes").asLong()).isCloseTo(229_000_000_000L, withinPercentage(8));
+    assertThat(plan.get("advised_workers").asInt()).isBetween(92, 108);
+  }
+
   @Test
   void relaysAreCountedOnceWorkersFormAGrid() throws Exception {
     assertThat((double) plannedTableBytes(129) / plannedTableBytes(128)).isBetween(1.05, 2.0);

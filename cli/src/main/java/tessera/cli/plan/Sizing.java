@@ -9,8 +9,8 @@ record Sizing(Forecast forecast) {
   /** Buffers for the network and for checkpoints, and the JVM's own objects. */
   private static final long WORKER_BYTES = 80 << 20;
 
-  /** Shares are never quite even, and the collector needs room to work. */
-  private static final double ROOM = 1.12;
+  /** The largest share is a tenth above the mean, and the collector needs room to work. */
+  private static final double ROOM = 1.18;
 
   /** Edges load into arrays of 32 MiB, and the last few are mostly empty. */
   private static final long FRAGMENT_BYTES = 64 << 20;

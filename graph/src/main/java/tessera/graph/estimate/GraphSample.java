@@ -148,11 +148,11 @@ public final class GraphSample {
     // ones, and many others by chance, so there a first sighting says little.
     int sampled = (int) Math.min(outDegrees.length, grouped ? busiest / scale : busiest);
     int chance = grouped ? 0 : 1;
-    long edges =
+    long sampledEdges =
         Arrays.stream(outDegrees, outDegrees.length - sampled, outDegrees.length)
             .mapToLong(degree -> degree - chance)
             .sum();
-    return busiest >= sources ? 1 : Math.min(1, scale * edges / edges);
+    return busiest >= sources ? 1 : Math.min(1, scale * sampledEdges / edges);
   }
 
   /** The distinct targets of so many external edges, counted on each worker and added up. */
