@@ -41,7 +41,8 @@ final class SpareHeap {
       System.gc();
       flags.setVMOption(MOST_FREE, mostFree);
     }
-    boolean full = usedBytes() > Math.max(WORTH_RELEASING_BYTES, Runtime.getRuntime().maxMemory() / 3);
+    boolean full =
+        usedBytes() > Math.max(WORTH_RELEASING_BYTES, Runtime.getRuntime().maxMemory() / 3);
     int leastFree = full ? Math.min(usualLeastFree, LEAST_FREE_OF_A_FULL_HEAP) : usualLeastFree;
     flags.setVMOption(LEAST_FREE, String.valueOf(leastFree));
   }

@@ -40,7 +40,9 @@ public final class Sampling {
       Future<Double> next = null;
       long hedgeNanos = Math.min(forFirst.toNanos() / HEDGES, MAX_HEDGE_NANOS);
       long leftNanos = forFirst.toNanos();
-      for (; next == null && all.size() < Math.min(HEDGES, samples.size()); leftNanos -= hedgeNanos) {
+      for (;
+          next == null && all.size() < Math.min(HEDGES, samples.size());
+          leftNanos -= hedgeNanos) {
         all.add(running.submit(samples.get(all.size())));
         next = running.poll(hedgeNanos, TimeUnit.NANOSECONDS);
       }
@@ -50,7 +52,10 @@ public final class Sampling {
       }
       while (next != null) {
         taken.add(next.get());
-        next = taken.size() < all.size() ? running.poll(forNext.toNanos(), TimeUnit.NANOSECONDS) : null;
+        next =
+            taken.size() < all.size()
+                ? running.poll(forNext.toNanos(), TimeUnit.NANOSECONDS)
+                : null;
       }
       // Sorted, so that the order of arrival cannot change the sum's last bit.
       return taken.stream().mapToDouble(Double::doubleValue).sorted().average();

@@ -79,7 +79,8 @@ public final class GroupBuilder {
             .map(PartitionDraft.Block::sources)
             .sorted(Comparator.comparingInt(SourceBlock::tile))
             .toList();
-    List<TargetBlock> targetBlocks = buildTargetBlocks(external, sourceBlocks.size() + 1, shared.edgesFromHubs());
+    List<TargetBlock> targetBlocks =
+        buildTargetBlocks(external, sourceBlocks.size() + 1, shared.edgesFromHubs());
 
     return new GroupDraft(
         inboxes.stream().mapToLong(Inbox::partition).reduce(0, Bits::fold),
@@ -181,7 +182,10 @@ public final class GroupBuilder {
   private List<TargetBlock> buildTargetBlocks(TargetBuckets external, int tiles, long edgesFromHubs)
       throws IOException {
     List<TargetBlockBuilder> builders =
-        Stream.generate(() -> new TargetBlockBuilder(context, tiles, new CharArena(edgesFromHubs / threads.count())))
+        Stream.generate(
+                () ->
+                    new TargetBlockBuilder(
+                        context, tiles, new CharArena(edgesFromHubs / threads.count())))
             .limit(threads.count())
             .toList();
     int count = external.buckets.size();

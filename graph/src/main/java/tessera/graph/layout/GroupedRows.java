@@ -51,7 +51,12 @@ public final class GroupedRows {
    * @param starts row r's edges are those from {@code starts[r]} to {@code starts[r + 1]}
    */
   public static GroupedRows of(
-      int[] starts, int fromRow, int toRow, char[] slots, double @Nullable [] weights, CharArena arena) {
+      int[] starts,
+      int fromRow,
+      int toRow,
+      char[] slots,
+      double @Nullable [] weights,
+      CharArena arena) {
     int[] counts = countPieces(starts, fromRow, toRow);
     int[] ends = new int[MAX_LENGTH + 1];
     int[] edgeEnds = new int[MAX_LENGTH + 1];

@@ -25,6 +25,7 @@ class SharesTest {
   void tightMemoryLimitsWhatTheOthersTakeOver() {
     double[] shares = Shares.of(new int[] {8, 8, 8, 8}, new double[] {3, 0.1, 1, 1}, true);
 
-    assertThat(shares).containsExactly(new double[] {0.25625, 0.23125, 0.25625, 0.25625}, within(1e-9));
+    assertThat(shares)
+        .containsExactly(new double[] {0.25625, 0.23125, 0.25625, 0.25625}, within(1e-9));
   }
 }

@@ -26,7 +26,8 @@ class CharArenaTest {
       Arrays.fill(expected, (char) i);
       CharArena.Slice slice = slices.get(i);
       int end = slice.start() + lengths[i];
-      assertThat(Arrays.equals(slice.array(), slice.start(), end, expected, 0, lengths[i])).isTrue();
+      assertThat(Arrays.equals(slice.array(), slice.start(), end, expected, 0, lengths[i]))
+          .isTrue();
     }
     assertThat(slices.stream().map(CharArena.Slice::array).distinct().count()).isLessThan(10);
   }

@@ -17,6 +17,14 @@ public final class Assignment {
   /** Several partitions a worker let a dead one's load be spread; too many make messages tiny. */
   private static final int PARTITIONS_PER_WORKER = 8;
 
+  /**
+   * Clusters of these sizes have twice as many. Enough survivors can then take one each, so that a
+   * loss costs them half the memory and time, and workers still exchange heavy rounds directly.
+   */
+  private static final int MIN_MEDIUM_CLUSTER = 65;
+
+  private static final int MAX_MEDIUM_CLUSTER = 128;
+
   private static final int LARGE_CLUSTER = 256;
 
   private Assignment() {}
@@ -25,6 +33,9 @@ public final class Assignment {
    * The fewest partitions that each of so many workers starts with, unless the job says otherwise.
    */
   public static int partitionsPerWorker(int workers) {
+    if (workers >= MIN_MEDIUM_CLUSTER && workers <= MAX_MEDIUM_CLUSTER) {
+      return 2 * PARTITIONS_PER_WORKER;
+    }
     return PARTITIONS_PER_WORKER / (workers > LARGE_CLUSTER ? 2 : 1);
   }
 
@@ -35,7 +46,11 @@ public final class Assignment {
    * @param moving whether the last epoch ended by choice, so that newcomers may take a full share
    */
   public static Owners of(
-      JobMetadata metadata, List<Member> members, boolean moving, ToDoubleFunction<Member> pace, ToDoubleFunction<Member> heapUse) {
+      JobMetadata metadata,
+      List<Member> members,
+      boolean moving,
+      ToDoubleFunction<Member> pace,
+      ToDoubleFunction<Member> heapUse) {
     if (metadata.owners.get().isEmpty()) {
       return first(members, metadata.spec().partitions());
     }
@@ -85,7 +100,11 @@ public final class Assignment {
     if (even) {
       evenOut(owners, members.size());
     } else {
-      new OrphanPlacement(owners, sizes, members.stream().mapToDouble(pace).toArray(), members.stream().mapToDouble(heapUse).toArray())
+      new OrphanPlacement(
+              owners,
+              sizes,
+              members.stream().mapToDouble(pace).toArray(),
+              members.stream().mapToDouble(heapUse).toArray())
           .takeOrphans();
     }
     return new Owners(members, owners, Math.max(before.mostWorkers(), members.size()));

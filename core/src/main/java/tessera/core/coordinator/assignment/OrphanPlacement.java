@@ -71,7 +71,8 @@ final class OrphanPlacement {
 
   /** How far beyond the safe part of its heap a worker's tables would be with the partition. */
   private double crowding(int worker, int partition) {
-    return Math.max(0, (loads[worker] + sizes[partition]) * heapUseEachSize[worker] - SAFE_HEAP_USE);
+    return Math.max(
+        0, (loads[worker] + sizes[partition]) * heapUseEachSize[worker] - SAFE_HEAP_USE);
   }
 
   private void give(int partition) {

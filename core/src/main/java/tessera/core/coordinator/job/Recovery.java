@@ -168,7 +168,7 @@ final class Recovery implements Epoch.Outcome {
             members,
             downtime.isMove() || evenOut,
             worker -> computeTimes.getOrDefault(worker, 1.0),
- worker -> heapUses.getOrDefault(worker, 0.0)),
+            worker -> heapUses.getOrDefault(worker, 0.0)),
         changes);
     evenOut = false;
     cluster.term().write(changes);

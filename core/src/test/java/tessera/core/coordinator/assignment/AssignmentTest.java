@@ -16,7 +16,12 @@ class AssignmentTest {
     Owners before = Assignment.first(workers(0, 64), 0);
     Owners after =
         Assignment.next(
-            before, workers(1, 64), false, w -> w.incarnation() <= 8 ? 0.6 : 1, _ -> 0, alike(before));
+            before,
+            workers(1, 64),
+            false,
+            w -> w.incarnation() <= 8 ? 0.6 : 1,
+            _ -> 0,
+            alike(before));
 
     assertThat(moved(before, after)).isEqualTo(8);
     assertThat(Arrays.copyOf(loads(after), 8)).containsOnly(9);
@@ -43,7 +48,12 @@ class AssignmentTest {
     Owners before = Assignment.first(workers(0, 16), 0);
     Owners after =
         Assignment.next(
-            before, workers(1, 16), false, _ -> 1, w -> w.incarnation() <= 8 ? 0.8 : 0.85, alike(before));
+            before,
+            workers(1, 16),
+            false,
+            _ -> 1,
+            w -> w.incarnation() <= 8 ? 0.8 : 0.85,
+            alike(before));
 
     assertThat(Arrays.copyOf(loads(after), 8)).containsOnly(9);
   }
@@ -53,7 +63,12 @@ class AssignmentTest {
     Owners before = Assignment.first(workers(0, 4), 0);
     Owners after =
         Assignment.next(
-            before, workers(1, 4), false, w -> w.incarnation() == 1 ? 0.1 : 1, _ -> 0, alike(before));
+            before,
+            workers(1, 4),
+            false,
+            w -> w.incarnation() == 1 ? 0.1 : 1,
+            _ -> 0,
+            alike(before));
 
     assertThat(loads(after)).containsExactlyInAnyOrder(11, 11, 10);
   }
@@ -93,7 +108,8 @@ class AssignmentTest {
     Arrays.fill(sizes, 8, 16, 0.25);
 
     Owners after =
-        Assignment.next(before, workers(1, 64), false, w -> w.incarnation() == 1 ? 0.8 : 1, _ -> 0, sizes);
+        Assignment.next(
+            before, workers(1, 64), false, w -> w.incarnation() == 1 ? 0.8 : 1, _ -> 0, sizes);
 
     assertThat(loads(after)[0]).isEqualTo(8);
     assertThat(Arrays.stream(loads(after)).max()).hasValue(9);
