@@ -35,6 +35,7 @@ final class FrontierPartition {
   private final DeduplicationLog deduplicationLog;
   private Settings settings;
   private long answeredBytes;
+  private boolean listedThisRound;
 
   FrontierPartition(FrontierTables tables, RankOrder order, Partition partition) {
     this.order = order;
@@ -60,6 +61,7 @@ final class FrontierPartition {
         });
     order.beginRound(partition);
     answeredBytes = 0;
+    listedThisRound = false;
     List<Answer> answers = new ArrayList<>();
     for (Envelope envelope : envelopes) {
       answers.add(
@@ -104,7 +106,7 @@ final class FrontierPartition {
       case Command.Total total -> QueueQueries.total(queues, total);
       case Command.ListQueues list -> ifRoom(() -> QueueQueries.list(queues, list));
       case Command.Search search -> QueueQueries.search(round, queues, search);
-      case Command.ListUrls list -> ifRoom(() -> QueueQueries.listUrls(round, queues, list));
+      case Command.ListUrls list -> listUrls(round, list);
       case Command.Find find -> ifRoom(() -> QueueQueries.find(round, queues, find));
       case Command.ListCrawls list -> ifRoom(() -> QueueQueries.crawls(queues, list, shareBytes));
       case Command.IsActive _ -> new Answer.Activity(settings.active());
@@ -118,6 +120,15 @@ final class FrontierPartition {
     Answer answer = bulky.get();
     answeredBytes += Answer.CODEC.encode(answer).length;
     return answer;
+  }
+
+  /** One page a round, outside the share: a page can be larger than that, and would delay leases. */
+  private Answer listUrls(RoundWrites round, Command.ListUrls list) {
+    if (listedThisRound) {
+      return new Answer.Later();
+    }
+    listedThisRound = true;
+    return QueueQueries.listUrls(round, queues, list);
   }
 
   private void put(RoundWrites round, Command.Item item, long today) {

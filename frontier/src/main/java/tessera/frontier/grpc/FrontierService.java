@@ -33,6 +33,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.security.SecureRandom;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.logging.Level;
@@ -57,11 +58,18 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
   /** So many of the longest ids fit in the 4 MiB that a gRPC client takes by default. */
   private static final int MAX_LISTED_CRAWLS = 5_000;
 
+  /**
+   * A partition lists one page in a round. Listings that waited for theirs at the cluster would take
+   * up the gateway's room for requests, so all but a few wait here.
+   */
+  static final int MAX_LISTING_REQUESTS = 4;
+
   /** Held here because the JDK holds loggers weakly, and would forget the level. */
   private static final Logger FRONTIER_LOG = Logger.getLogger("tessera.frontier");
 
   private final SecureRandom tokens = new SecureRandom();
   private final AtomicLong unacknowledgedBytes = new AtomicLong();
+  private final Semaphore listingRequests = new Semaphore(MAX_LISTING_REQUESTS, true);
   private final Partitions partitions;
   private final Leasing leasing;
   private final ScatterGather scatterGather;
@@ -176,6 +184,7 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
     int size = unsigned(asked.getSize(), USUAL_PAGE);
     new UrlListing(
             partitions,
+ listingRequests,
             search,
             Integer.toUnsignedLong(asked.getStart()),
             size == Integer.MAX_VALUE ? Long.MAX_VALUE : size,

@@ -148,6 +148,16 @@ final class OpenCall {
     }
   }
 
+  /** The same, after first waiting for a permit of a stricter limit. */
+  void askCluster(Semaphore limit, long bytes, Runnable request) {
+    acquire(limit, 1);
+    try {
+      askCluster(bytes, request);
+    } finally {
+      limit.release();
+    }
+  }
+
   private void acquire(Semaphore room, int permits) {
     Waiter waiter = new Waiter();
     context.addListener(waiter, Runnable::run);

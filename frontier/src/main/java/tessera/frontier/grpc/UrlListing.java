@@ -19,6 +19,7 @@ import tessera.frontier.protocol.Command;
  */
 final class UrlListing {
   private final Partitions partitions;
+  private final Semaphore listingRequests;
   private final Command.Search search;
   private final ServerCallStreamObserver<URLItem> out;
   private final OpenCall call = OpenCall.current();
@@ -28,11 +29,13 @@ final class UrlListing {
 
   UrlListing(
       Partitions partitions,
+      Semaphore listingRequests,
       Command.Search search,
       long start,
       long size,
       ServerCallStreamObserver<URLItem> out) {
     this.partitions = partitions;
+    this.listingRequests = listingRequests;
     this.search = search;
     this.out = out;
     toSkip = start;
@@ -49,7 +52,7 @@ final class UrlListing {
   private void run() {
     try {
       List<Map.Entry<Integer, Answer.Totals>> sizes = new ArrayList<>();
-      call.askCluster(
+      call.askCluster(listingRequests,
           Long.MAX_VALUE,
           () ->
               sizes.addAll(
@@ -94,7 +97,7 @@ final class UrlListing {
   private Answer.Page fetch(int partition, long position) {
     Command command = new Command.ListUrls(search.from(position), toSkip, toSend);
     List<Answer.Page> page = new ArrayList<>();
-    call.askCluster(
+    call.askCluster(listingRequests,
         Command.ListUrls.PAGE_BYTES,
         () -> page.add(partitions.ask(partition, command, Answer.Page.class)));
     return page.getFirst();

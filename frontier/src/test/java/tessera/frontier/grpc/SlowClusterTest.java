@@ -5,7 +5,10 @@ import static tessera.frontier.grpc.Stubs.discovered;
 
 import crawlercommons.urlfrontier.URLFrontierGrpc;
 import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
+import crawlercommons.urlfrontier.Urlfrontier.ListUrlParams;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
+import java.util.Iterator;
+import java.util.concurrent.Semaphore;
 import io.grpc.Status;
 import io.grpc.stub.BlockingClientCall;
 import java.time.Duration;
@@ -114,6 +117,48 @@ class SlowClusterTest {
     ahead.add(crowd.getLast());
     assertThat(partitions.ask(0, new Command.Lease(9, all, 1, 0, 0), Answer.Leased.class).urls())
         .isNotEmpty();
+  }
+
+  @Test
+  void pageOfAListingDoesNotDelayALease() {
+    int partitions = 32;
+    FakeFrontier large = new FakeFrontier(partitions);
+    QueueName queue = new QueueName("crawl", "host");
+    List<Command.Item> items =
+        IntStream.range(0, 20)
+            .mapToObj(i -> new Command.Item(new Url(queue, "x:" + i, new byte[100_000]), Optional.empty()))
+            .toList();
+    Command list = new Command.ListUrls(new Command.Search("crawl", Optional.empty(), "", false, 0), 0, 99);
+    Command.Wanted one = new Command.Wanted(Optional.empty(), Optional.empty(), 1, 10_000);
+    List<Command> round = List.of(new Command.Put(items, 0), list, list, new Command.Lease(1, one, 1, 0, 0));
+
+    assertThat(large.call(round.stream().map(each -> Envelope.of(queue.partition(partitions), partitions, each)).toList()))
+        .hasExactlyElementsOfTypes(Answer.Done.class, Answer.Page.class, Answer.Later.class, Answer.Leased.class);
+  }
+
+  @Test
+  void listingsThatWaitForPagesLeaveRoomForOtherCalls() throws Exception {
+    Semaphore pagesAsked = new Semaphore(0);
+    CompletableFuture<Void> pagesAllowed = new CompletableFuture<>();
+    FrontierJob slowToList =
+        envelopes -> {
+          if (envelopes.getFirst().open().orElseThrow() instanceof Command.ListUrls) {
+            pagesAsked.release();
+            pagesAllowed.join();
+          }
+          return frontier.call(envelopes);
+        };
+    try (Stubs stubs = new Stubs(slowToList)) {
+      stubs.put(discovered("http://a.example/"));
+      List<Iterator<URLItem>> listings =
+          IntStream.range(0, 100).mapToObj(_ -> stubs.api.listURLs(ListUrlParams.getDefaultInstance())).toList();
+      pagesAsked.acquire(FrontierService.MAX_LISTING_REQUESTS);
+
+      assertThat(stubs.get()).hasSize(1);
+      assertThat(pagesAsked.availablePermits()).isZero();
+      pagesAllowed.complete(null);
+      listings.forEach(listing -> assertThat(listing).toIterable().hasSize(1));
+    }
   }
 
   @Test
