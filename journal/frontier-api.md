@@ -20,14 +20,31 @@ Partitions are read one after another, which is slower than reading them togethe
 
 A URL that was never fetched needs a date in the listing. The date 0 means "never again", so loading such a listing would silently finish the crawl. It is given as 1.
 
+### Many listings at once
+
+`RATE=10000 THREADS=2 TESSERA_HEAP=1200m bench/frontier/run PACKAGE WORK hostile 40` offers 10,000 new URLs a second beside a client that reads no answers.
+These are single runs, on a machine with a load of 50 to 65 from other work. Every acknowledged URL was stored, and the gateway did not run out of memory.
+
+| Ten times a second, the hostile client calls | p99 of new URLs, alone | Beside it | Leased and completed/s, alone | Beside it |
+|---|--:|--:|--:|--:|
+| `GetURLs` | 153 ms | 980 ms | 9,595 | 68 |
+| `GetURLs` and `ListURLs`, first version | 265 ms | 34,801 ms | 6,946 | 37 |
+| The same, now | 146 ms | 1,113 ms | 10,348 | 44 |
+
+A partition answers one page in a round, and all listings begin at the same partition. So listings queued at the cluster, and held all of the gateway's 64 MiB for requests while they did.
+Now a gateway has at most four listing requests at the cluster, and a page does not use the share of a round that leases need.
+
+**Not fixed:** the fall in leases, which also happens without listings. The likely cause is that large leases use up each partition's share of a round, and a lease that is put off has no priority
+in the next. The benchmark's crawlers also ask for any crawl, so they get some of the hostile client's 100 KB URLs. The two were not separated. Serving leases in the order in which they were first put off would address the first.
+
 ## Limits
 
 `SetCrawlLimit` counts leased URLs as well as finished ones. Otherwise a single `GetURLs` could take a queue far past its limit. Limits are in a table of their own, because few queues have one
 and a queue's record is written again whenever the queue changes.
 
-## What the tests on real processes found
+## A log level that was ignored
 
-`SetLogLevel` passed its unit test and had no effect. The gateway is a child process, and its node filtered the child's entries again by its own level. The node now writes whatever entry a child sends.
+`SetLogLevel` passed its unit test, but a review showed that `DEBUG` could have no effect. The gateway is a child process, and its node filtered the child's entries again by its own level. The node now writes whatever entry a child sends, and `FrontierIT` reads the log.
 
 ## StormCrawler
 

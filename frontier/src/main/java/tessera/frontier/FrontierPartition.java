@@ -122,7 +122,9 @@ final class FrontierPartition {
     return answer;
   }
 
-  /** One page a round, outside the share: a page can be larger than that, and would delay leases. */
+  /**
+   * One page a round, outside the share: a page can be larger than that, and would delay leases.
+   */
   private Answer listUrls(RoundWrites round, Command.ListUrls list) {
     if (listedThisRound) {
       return new Answer.Later();

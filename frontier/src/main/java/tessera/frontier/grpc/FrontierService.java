@@ -59,8 +59,8 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
   private static final int MAX_LISTED_CRAWLS = 5_000;
 
   /**
-   * A partition lists one page in a round. Listings that waited for theirs at the cluster would take
-   * up the gateway's room for requests, so all but a few wait here.
+   * A partition lists one page in a round. Listings that waited for theirs at the cluster would
+   * take up the gateway's room for requests, so all but a few wait here.
    */
   static final int MAX_LISTING_REQUESTS = 4;
 
@@ -184,7 +184,7 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
     int size = unsigned(asked.getSize(), USUAL_PAGE);
     new UrlListing(
             partitions,
- listingRequests,
+            listingRequests,
             search,
             Integer.toUnsignedLong(asked.getStart()),
             size == Integer.MAX_VALUE ? Long.MAX_VALUE : size,

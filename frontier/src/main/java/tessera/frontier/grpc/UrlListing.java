@@ -52,7 +52,8 @@ final class UrlListing {
   private void run() {
     try {
       List<Map.Entry<Integer, Answer.Totals>> sizes = new ArrayList<>();
-      call.askCluster(listingRequests,
+      call.askCluster(
+          listingRequests,
           Long.MAX_VALUE,
           () ->
               sizes.addAll(
@@ -97,7 +98,8 @@ final class UrlListing {
   private Answer.Page fetch(int partition, long position) {
     Command command = new Command.ListUrls(search.from(position), toSkip, toSend);
     List<Answer.Page> page = new ArrayList<>();
-    call.askCluster(listingRequests,
+    call.askCluster(
+        listingRequests,
         Command.ListUrls.PAGE_BYTES,
         () -> page.add(partitions.ask(partition, command, Answer.Page.class)));
     return page.getFirst();

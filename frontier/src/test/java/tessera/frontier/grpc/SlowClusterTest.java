@@ -7,17 +7,17 @@ import crawlercommons.urlfrontier.URLFrontierGrpc;
 import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
 import crawlercommons.urlfrontier.Urlfrontier.ListUrlParams;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
-import java.util.Iterator;
-import java.util.concurrent.Semaphore;
 import io.grpc.Status;
 import io.grpc.stub.BlockingClientCall;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
@@ -126,14 +126,23 @@ class SlowClusterTest {
     QueueName queue = new QueueName("crawl", "host");
     List<Command.Item> items =
         IntStream.range(0, 20)
-            .mapToObj(i -> new Command.Item(new Url(queue, "x:" + i, new byte[100_000]), Optional.empty()))
+            .mapToObj(
+                i ->
+                    new Command.Item(new Url(queue, "x:" + i, new byte[100_000]), Optional.empty()))
             .toList();
-    Command list = new Command.ListUrls(new Command.Search("crawl", Optional.empty(), "", false, 0), 0, 99);
+    Command list =
+        new Command.ListUrls(new Command.Search("crawl", Optional.empty(), "", false, 0), 0, 99);
     Command.Wanted one = new Command.Wanted(Optional.empty(), Optional.empty(), 1, 10_000);
-    List<Command> round = List.of(new Command.Put(items, 0), list, list, new Command.Lease(1, one, 1, 0, 0));
+    List<Command> round =
+        List.of(new Command.Put(items, 0), list, list, new Command.Lease(1, one, 1, 0, 0));
 
-    assertThat(large.call(round.stream().map(each -> Envelope.of(queue.partition(partitions), partitions, each)).toList()))
-        .hasExactlyElementsOfTypes(Answer.Done.class, Answer.Page.class, Answer.Later.class, Answer.Leased.class);
+    assertThat(
+            large.call(
+                round.stream()
+                    .map(each -> Envelope.of(queue.partition(partitions), partitions, each))
+                    .toList()))
+        .hasExactlyElementsOfTypes(
+            Answer.Done.class, Answer.Page.class, Answer.Later.class, Answer.Leased.class);
   }
 
   @Test
@@ -151,7 +160,9 @@ class SlowClusterTest {
     try (Stubs stubs = new Stubs(slowToList)) {
       stubs.put(discovered("http://a.example/"));
       List<Iterator<URLItem>> listings =
-          IntStream.range(0, 100).mapToObj(_ -> stubs.api.listURLs(ListUrlParams.getDefaultInstance())).toList();
+          IntStream.range(0, 100)
+              .mapToObj(_ -> stubs.api.listURLs(ListUrlParams.getDefaultInstance()))
+              .toList();
       pagesAsked.acquire(FrontierService.MAX_LISTING_REQUESTS);
 
       assertThat(stubs.get()).hasSize(1);
