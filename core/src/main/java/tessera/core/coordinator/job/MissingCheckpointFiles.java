@@ -22,13 +22,14 @@ final class MissingCheckpointFiles {
   private static final Logger LOG = LoggerFactory.getLogger(MissingCheckpointFiles.class);
 
   /** How long a batch job waits for a checkpoint's holders before it recomputes instead. */
-  private static final int PATIENCE_TICKS = 12 * Ticks.PER_SECOND;
+  private static final int TIMEOUT_TICKS = 12 * Ticks.PER_SECOND;
 
   private final LeaderContext cluster;
   private final JobMetadata metadata;
   private final CheckpointCoordinator checkpoints;
   private final Downtime downtime;
   private long missedSinceTick = -1;
+  private boolean holdersWereAbsent;
 
   MissingCheckpointFiles(
       LeaderContext cluster,
@@ -60,8 +61,8 @@ final class MissingCheckpointFiles {
     }
   }
 
-  /** Whom the next epoch must wait for, if anyone. */
-  Optional<String> awaited() {
+  /** Whom the next epoch must wait for, if anyone. Discards the checkpoint after the timeout. */
+  Optional<String> awaitHoldersOrDiscard() {
     Optional<Manifest.CheckpointFile> missing =
         metadata
             .checkpoint
@@ -70,30 +71,34 @@ final class MissingCheckpointFiles {
                 manifest ->
                     RestoreCoordinator.outOfReach(manifest, cluster.failureDetector().names()));
     if (missing.isEmpty()) {
+      if (holdersWereAbsent) {
+        resetTimeout();
+      }
       return Optional.empty();
     }
+    holdersWereAbsent = true;
     List<String> absent =
         missing.get().holders().stream()
             .filter(holder -> !cluster.failureDetector().names().contains(holder))
             .toList();
-    return keepWaiting("none of " + absent + " is answering")
-        ? Optional.of("waiting for any of " + absent + ", which hold part of its checkpoint")
+    return keepWaitingOrDiscard("none of " + absent + " is answering")
+        ? Optional.of("waiting for " + absent + ", which hold part of its checkpoint")
         : Optional.empty();
   }
 
-  /** Returns whether to go on waiting. What can be recomputed is not waited for long. */
-  boolean keepWaiting(String why) {
+  /** Returns whether to go on waiting. If not, it has discarded the checkpoint. */
+  boolean keepWaitingOrDiscard(String why) {
     long now = cluster.failureDetector().now();
     missedSinceTick = missedSinceTick < 0 ? now : missedSinceTick;
-    if (metadata.job().serves() || now - missedSinceTick < PATIENCE_TICKS) {
+    if (metadata.job().serves() || now - missedSinceTick < TIMEOUT_TICKS) {
       return true;
     }
-    giveUp(why);
+    discardCheckpoint(why);
     return false;
   }
 
   /** Erases the checkpoint, so that the next epoch starts from the input. */
-  void giveUp(String why) {
+  void discardCheckpoint(String why) {
     String message =
         "the checkpoint cannot be restored, because " + why + "; recomputing from the input";
     LOG.warn("{}: {}", metadata.spec().name(), message);
@@ -104,8 +109,9 @@ final class MissingCheckpointFiles {
     cluster.term().write(metadata.events.flush(changes), checkpoints::erased);
   }
 
-  /** The tables are restored, so a later loss is waited for in full again. */
-  void found() {
+  /** Makes the next wait for missing files a full one. */
+  void resetTimeout() {
+    holdersWereAbsent = false;
     missedSinceTick = -1;
   }
 }

@@ -137,9 +137,13 @@ final class Recovery implements Epoch.Outcome {
       return;
     }
     List<Member> eligible = cluster.exclusions().eligible();
-    Optional<String> lack =
-        Readiness.obstacle(metadata, cluster.failureDetector(), eligible.size(), !hadEpoch)
-            .or(missingCheckpointFiles::awaited)
+    Optional<String> lackOfWorkers =
+        Readiness.obstacle(metadata, cluster.failureDetector(), eligible.size(), !hadEpoch);
+    if (lackOfWorkers.isPresent()) {
+      // After an outage, the first worker to return must not decide that the others are gone.
+      missingCheckpointFiles.resetTimeout();
+    }
+    Optional<String> lack = lackOfWorkers.or(missingCheckpointFiles::awaitHoldersOrDiscard)
             .or(() -> allocation.lackOfMemory(eligible));
     if (lack.isPresent()) {
       allocation.suspend();
@@ -195,11 +199,11 @@ final class Recovery implements Epoch.Outcome {
       String checkpointFile = result.unavailable().getFirst().fileName();
       String why = "no good copy of checkpoint file " + checkpointFile + " is within reach";
       endEpoch();
-      pause(missingCheckpointFiles.keepWaiting(why) ? RESTORE_PAUSE_TICKS : 0);
+      pause(missingCheckpointFiles.keepWaitingOrDiscard(why) ? RESTORE_PAUSE_TICKS : 0);
       broken(why);
     } else {
       downtime.ended(slowestWorker);
-      missingCheckpointFiles.found();
+      missingCheckpointFiles.resetTimeout();
       state = JobState.RUNNING;
     }
   }
@@ -209,7 +213,7 @@ final class Recovery implements Epoch.Outcome {
       failed(MissingCheckpointFiles.irreplaceable(why));
     } else {
       endEpoch();
-      missingCheckpointFiles.giveUp(why);
+      missingCheckpointFiles.discardCheckpoint(why);
       advance();
     }
   }
