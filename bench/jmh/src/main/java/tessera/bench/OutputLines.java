@@ -48,7 +48,7 @@ public class OutputLines {
 
   private static final long FIRST_ID = 1_500_000_000;
   private static final RoundCommand ORDER =
-      new RoundCommand(1, 0, new byte[0], Map.of(), "part-", "", 0);
+      new RoundCommand(1, true, 0, new byte[0], Map.of(), "part-", "", 0);
 
   private final double[] ranks =
       new SplittableRandom(1).doubles(LINES).map(u -> 1e-10 / Math.pow(1 - u, 0.7)).toArray();

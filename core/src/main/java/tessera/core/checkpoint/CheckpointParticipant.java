@@ -115,9 +115,9 @@ public final class CheckpointParticipant {
             holders,
             why -> problem = why);
     CheckpointFileName checkpointFile = new CheckpointFileName(dataset, context.self());
-    return new CheckpointWriter(writing, checkpointFile, /* mayStripe= */ false, /* restarts= */ 0)
-        .write(segments)
-        .orElseThrow();
+    CheckpointFileReport report = new CheckpointWriter(writing, checkpointFile, /* mayStripe= */ false, /* restarts= */ 0).write(segments).orElseThrow();
+ problem = "";
+ return report;
   }
 
   /** Takes the report of a child's subtree, or this worker's own. */

@@ -89,7 +89,7 @@ public final class LiveRounds implements Rounds {
   }
 
   @Override
-  public RoundReport.Outcome run(RoundCommand command, boolean numbered) {
+  public RoundReport.Outcome run(RoundCommand command) {
     List<Request.Call> calls =
         command.kernel() == RoundCommand.SERVE ? scope.call(listener::takeCalls) : List.of();
     if (command.kernel() == RoundCommand.SERVE && handles.steps().haveTablesChanged()) {
@@ -99,15 +99,15 @@ public final class LiveRounds implements Rounds {
     Dispatch dispatch = new Dispatch(job, placement, calls);
     Map<Integer, byte[]> own = dispatch.commands();
 
-    if (!numbered && !staging.isEmpty()) {
+    if (!command.numbered() && !staging.isEmpty()) {
       scope.post(listener::aboutToPass);
     }
-    Report step = runOnWorkers(command, numbered, own);
+    Report step = runOnWorkers(command, own);
     RoundReport report = Wire.decode(RoundReport.class, step.report());
     try {
       RoundResults.check(job, report);
     } catch (RuntimeException e) {
-      throw new Failure.At("round " + command.round(), e);
+      throw new Failure.At(command.label(), e);
     }
     List<Reply> replies = dispatch.replies(report);
     long nanos = scope.nowNanos() - startNanos;
@@ -159,11 +159,10 @@ public final class LiveRounds implements Rounds {
     return staging;
   }
 
-  private Report runOnWorkers(RoundCommand command, boolean numbered, Map<Integer, byte[]> own) {
+  private Report runOnWorkers(RoundCommand command, Map<Integer, byte[]> own) {
     StepKind kind = quietKernels.remove(command.kernel()) ? StepKind.QUIET_ROUND : StepKind.ROUND;
     String place =
-        (numbered ? "round " : "pass after round ")
-            + command.round()
+        command.label()
             + (command.kernel() == RoundCommand.SERVE
                 ? ", serving"
                 : ", kernel " + job.allKernels().get(command.kernel()).name());

@@ -7,6 +7,7 @@ import java.util.Map;
  * The command that starts a round on every worker.
  *
  * @param round its number; for a pass, that of the round before it
+ * @param numbered false for a pass
  * @param kernel the kernel's index, or {@link #SERVE}
  * @param shared encoded values, by index, that were set since the epoch's previous round
  * @param partPrefix the location that a staged output file is named by, with the part's number in
@@ -15,7 +16,8 @@ import java.util.Map;
  */
 public record RoundCommand(
     long round,
-    int kernel,
+ boolean numbered,
+ int kernel,
     byte[] argument,
     Map<Integer, byte[]> shared,
     String partPrefix,
@@ -23,6 +25,11 @@ public record RoundCommand(
     int writingRound) {
   /** In place of a kernel: each service handles the {@link Calls} that a worker alone is told. */
   public static final int SERVE = -1;
+
+  /** How errors and the status name it. */
+  public String label() {
+    return (numbered ? "round " : "pass after round ") + round;
+  }
 
   /** Formats a number for the name of an output file. */
   public static String digitsOf(int partition) {

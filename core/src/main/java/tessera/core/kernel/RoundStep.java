@@ -132,7 +132,7 @@ final class RoundStep implements Step {
             taskContext.job().allOutputs());
     busy.add(index);
     try (files) {
-      thread.at("round " + command.round() + ", partition " + index);
+      thread.at(command.label() + ", partition " + index);
       Optional<RowEncoder> rows =
           published.map(
               each ->
@@ -275,6 +275,6 @@ final class RoundStep implements Step {
   }
 
   private Failure.At at(String where, Throwable cause) {
-    return new Failure.At("round " + command.round() + where, cause);
+    return new Failure.At(command.label() + where, cause);
   }
 }

@@ -118,7 +118,7 @@ final class FakeWorkers {
   Step begin(int worker, int kernelIndex, List<RoundCommand.Call> calls) {
     RoundCommand command =
         new RoundCommand(
-            round, kernelIndex, new byte[0], Map.of(), "part-", partSuffix, writingRound);
+            round, true, kernelIndex, new byte[0], Map.of(), "part-", partSuffix, writingRound);
     List<RoundCommand.Call> own =
         calls.stream().filter(call -> placement.ownerOf(call.partition()) == worker).toList();
     return shares

@@ -196,8 +196,8 @@ public final class ProgramRun implements Controller {
     round += numbered ? 1 : 0;
     long fingerprint = fingerprint(kernel, argument);
     if (replay.isEmpty()) {
-      RoundCommand command = command(kernel, argument);
-      RoundReport.Outcome outcome = rounds.run(command, numbered);
+      RoundCommand command = command(kernel, argument, numbered);
+      RoundReport.Outcome outcome = rounds.run(command);
       unsent.clear();
       observe(
           new Ran(fingerprint, outcome, outcome.parts().length == 0 ? "" : command.partSuffix()));
@@ -217,9 +217,9 @@ public final class ProgramRun implements Controller {
     return fingerprint;
   }
 
-  private RoundCommand command(int kernel, byte[] argument) {
+  private RoundCommand command(int kernel, byte[] argument, boolean numbered) {
     return new RoundCommand(
-        round,
+        round, numbered,
         kernel,
         argument,
         unsent,

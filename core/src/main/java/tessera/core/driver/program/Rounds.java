@@ -17,7 +17,7 @@ public interface Rounds {
   String staging();
 
   /** Runs a round, with waiting outside requests if it is one of serving. */
-  RoundReport.Outcome run(RoundCommand command, boolean numbered);
+  RoundReport.Outcome run(RoundCommand command);
 
   /** The round has reached its barrier, and this is where a checkpoint of it would stand. */
   void reached(long round, boolean numbered, History history);
