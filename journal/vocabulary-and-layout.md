@@ -21,7 +21,7 @@ Commits before these use the old names. The rest of the journal has been changed
 | piece, `Holders` | checkpoint file, `ReplicaSet` | the record | metadata store |
 | `Roster`, go-between | `FailureDetector`, heartbeat relay | seat | rank, or leadership |
 | `Inlet`, `Outlet` | `InputChannel`, `OutputChannel` | parcel, order | message, command |
-| lane | task thread | `Workshop`, `Workbench` | `TaskContext`, `ThreadContext` |
+| lane | task thread | `Workshop`, `Workbench` | `ExecutorContext`, `ThreadContext` |
 | `Tally`, `Holdings` | `Accumulators`, `CachedInputs` | bundle | partition group |
 | ferry, landing, leg | propagation blocking: bin, buffer, pass | fan | mirrored vertex |
 | pledge, `Guard` | quorum constraint, `VoteGuard` | `Poll` | `QuietRoundVote` |

@@ -93,7 +93,7 @@ public sealed interface EpochMessage {
    * @param reports each worker's {@link CheckpointFileReport}, encoded, so that no other worker
    *     need read it
    */
-  record Saved(long checkpoint, List<byte[]> reports) implements EpochMessage {
+  record FilesDurable(long checkpoint, List<byte[]> reports) implements EpochMessage {
     /** The worker whose report came last. */
     public int lastWriter() {
       return Wire.decode(CheckpointFileReport.class, reports.get(reports.size() - 1))

@@ -15,13 +15,13 @@ import tessera.api.Violation;
  * in the metadata store. So the middle of a very long one is cut out.
  */
 public record Failure(Kind kind, String message, String stack) {
-  private static final int MOST_MESSAGE_CHARS = 16 << 10;
-  private static final int MOST_STACK_CHARS = 64 << 10;
+  private static final int MAX_MESSAGE_CHARS = 16 << 10;
+  private static final int MAX_STACK_CHARS = 64 << 10;
   private static final String GAP = " [...] ";
 
   public Failure {
-    message = shortened(message, MOST_MESSAGE_CHARS);
-    stack = shortened(stack, MOST_STACK_CHARS);
+    message = shortened(message, MAX_MESSAGE_CHARS);
+    stack = shortened(stack, MAX_STACK_CHARS);
   }
 
   /** What follows from a failure. */

@@ -153,7 +153,7 @@ public sealed interface Message {
    *
    * @param epoch all before this one have ended
    * @param member whether the worker has, or may yet have, a part in the job
-   * @param settled files of checkpoints before this one may be deleted, except those in {@code
+   * @param deletableBefore files of checkpoints before this one may be deleted, except those in {@code
    *     keep}
    * @param slowHosts machines whose replicas of input and output files are to be avoided
    */
@@ -161,17 +161,17 @@ public sealed interface Message {
       long job,
       long epoch,
       boolean member,
-      long settled,
+      long deletableBefore,
       List<CheckpointFileName> keep,
       List<String> slowHosts) {}
 
   /**
    * What a worker must keep of one directory of checkpoint files.
    *
-   * @param settled files whose names have a lower stamp may be deleted, except those in {@code
+   * @param deletableBefore files whose names have a lower stamp may be deleted, except those in {@code
    *     keep}
    */
-  record Retention(long dataset, long settled, List<CheckpointFileName> keep) {}
+  record Retention(long dataset, long deletableBefore, List<CheckpointFileName> keep) {}
 
   /**
    * A checkpoint file for a worker to copy or check. It is repeated until its result has been

@@ -27,7 +27,7 @@ public record Plan(
     int columns,
     int windowBytes) {
   /** The leader's rank among an epoch's members. */
-  public static final int CONTROLLER = -1;
+  public static final int LEADER = -1;
 
   /**
    * The process that does a member's work.
@@ -51,11 +51,11 @@ public record Plan(
 
   /** Where a member's executor listens, or the controller. */
   public String addressOf(int member) {
-    return member == CONTROLLER ? controller : executors.get(member).address();
+    return member == LEADER ? controller : executors.get(member).address();
   }
 
   /** A member's name; the controller's is empty. */
   public String nameOf(int member) {
-    return member == CONTROLLER ? "" : members.get(member).name();
+    return member == LEADER ? "" : members.get(member).name();
   }
 }

@@ -40,14 +40,14 @@ public record Processes(
       long budgetBytes,
       boolean vectorApi,
       boolean serves) {
-    private static final long MOST_DEFAULT_RESERVATION_BYTES = 256 << 20;
+    private static final long MAX_DEFAULT_RESERVATION_BYTES = 256 << 20;
     private static final int DEFAULT_RESERVATIONS = 16;
 
     /** What must be free for it to start on a worker with so much memory, and is then its own. */
     public long reservation(long memoryBytes) {
       return budgetBytes != JobSpec.DEFAULT_MEMORY
           ? budgetBytes
-          : Math.min(MOST_DEFAULT_RESERVATION_BYTES, memoryBytes / DEFAULT_RESERVATIONS);
+          : Math.min(MAX_DEFAULT_RESERVATION_BYTES, memoryBytes / DEFAULT_RESERVATIONS);
     }
   }
 

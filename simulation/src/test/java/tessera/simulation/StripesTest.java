@@ -343,14 +343,14 @@ class StripesTest {
     }
   }
 
-  private static ClusterShape shape(int workers, int mostDirect) {
+  private static ClusterShape shape(int workers, int maxDirect) {
     return new ClusterShape(
         1,
         workers,
         1,
         0,
         2 * EventQueue.SECOND,
-        new ShuffleSettings(3, mostDirect, 64, IN_FLIGHT_BYTES, ShuffleSettings.DEFAULT.costs()));
+        new ShuffleSettings(3, maxDirect, 64, IN_FLIGHT_BYTES, ShuffleSettings.DEFAULT.costs()));
   }
 
   private static byte[] randomLinks() {

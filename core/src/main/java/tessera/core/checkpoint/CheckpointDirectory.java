@@ -60,16 +60,16 @@ public record CheckpointDirectory(FileStore files, String location) {
   }
 
   /**
-   * Deletes the files of checkpoints before {@code settled}, except those in {@code keep}. This is
+   * Deletes the files of checkpoints before {@code deletableBefore}, except those in {@code keep}. This is
    * safe however late it runs, because later manifests refer only to kept files and newer ones.
    */
-  public void sweep(long settled, Collection<CheckpointFileName> keep) throws IOException {
+  public void sweep(long deletableBefore, Collection<CheckpointFileName> keep) throws IOException {
     Set<CheckpointFileName> kept = new HashSet<>(keep);
     for (FileStore.Entry entry : files.list(location)) {
       if (CheckpointFileName.parse(entry.name())
           .filter(
               checkpointFile ->
-                  checkpointFile.checkpoint() < settled && !kept.contains(checkpointFile))
+                  checkpointFile.checkpoint() < deletableBefore && !kept.contains(checkpointFile))
           .isPresent()) {
         files.delete(entry.location());
       }

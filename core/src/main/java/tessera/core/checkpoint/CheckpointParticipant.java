@@ -22,7 +22,7 @@ import tessera.protocol.spi.Scheduler;
 
 /**
  * A worker's side of the checkpoint protocol, which {@link
- * tessera.core.coordinator.checkpoint.CheckpointCoordinator} describes. It writes this worker's
+ * tessera.core.coordinator.checkpoint.CheckpointState} describes. It writes this worker's
  * checkpoint file in the background, and reports to its parent in the command tree once its whole
  * subtree has done so. If a write fails and no spare holder can take it, it is retried until it
  * succeeds or the epoch ends, and the snapshots stay pinned meanwhile. Runs on the event loop.
@@ -93,7 +93,7 @@ public final class CheckpointParticipant {
                   new CheckpointFileName(checkpoint, context.self()), replaceable, snapshots);
           snapshots.forEach(Snapshot::release);
           byte[] encoded = Wire.encode(CheckpointFileReport.class, report);
-          scope.post(() -> received(new EpochMessage.Saved(checkpoint, List.of(encoded))));
+          scope.post(() -> received(new EpochMessage.FilesDurable(checkpoint, List.of(encoded))));
         });
   }
 
@@ -121,12 +121,12 @@ public final class CheckpointParticipant {
   }
 
   /** Takes the report of a child's subtree, or this worker's own. */
-  public void received(EpochMessage.Saved saved) {
-    reports.addAll(saved.reports());
+  public void received(EpochMessage.FilesDurable durable) {
+    reports.addAll(durable.reports());
     if (++reporters > context.children().length) {
       context
           .streams()
-          .send(context.parent(), new EpochMessage.Saved(saved.checkpoint(), List.copyOf(reports)));
+          .send(context.parent(), new EpochMessage.FilesDurable(durable.checkpoint(), List.copyOf(reports)));
       reports.clear();
       reporters = 0;
     }

@@ -98,7 +98,7 @@ public final class CheckpointStore {
     List<Message.Retention> kept = new ArrayList<>(directive.tables());
     directive
         .jobs()
-        .forEach(job -> kept.add(new Message.Retention(job.job(), job.settled(), job.keep())));
+        .forEach(job -> kept.add(new Message.Retention(job.job(), job.deletableBefore(), job.keep())));
     boolean due = !kept.equals(swept) || ++directivesSinceSweep > DIRECTIVES_BETWEEN_SWEEPS;
     if (sweeping || !due) {
       return;
@@ -178,7 +178,7 @@ public final class CheckpointStore {
       Optional<Message.Retention> listed =
           kept.stream().filter(each -> each.dataset() == job).findFirst();
       if (listed.isPresent()) {
-        onDisk(job).sweep(listed.get().settled(), listed.get().keep());
+        onDisk(job).sweep(listed.get().deletableBefore(), listed.get().keep());
       } else if (job < horizon) {
         files.delete(entry.location());
       }

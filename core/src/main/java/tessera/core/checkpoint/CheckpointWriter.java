@@ -26,15 +26,14 @@ import tessera.protocol.spi.Scheduler;
  *
  * <pre>
  * planned --a pass over the snapshots--> sending --the last append is answered--> durable
- *                                           |--the holder cannot write--> a backup is planned
- *                                           `--it holds up the others---> a backup is planned
+ *                                           |--the holder cannot write--> a hedge is planned
+ *                                           `--it holds up the others---> a hedge is planned
  * </pre>
  *
- * <p>A backup goes to a spare holder, and whichever upload of a slot finishes first is reported (a
+ * <p>A hedged upload goes to a spare holder, and whichever upload of a slot finishes first is reported (a
  * hedged request: Dean and Barroso, "The Tail at Scale"). So a healthy cluster sends no extra byte,
  * and the report names only holders that have synced. The writer's own disk is a holder like any
- * other. If there is no spare, the attempt ends, and the next has fewer stripes. If neither is
- * possible, both are tried again whenever the wait has doubled. {@code faults/model/backups.pml}
+ * other. If there is no spare, the attempt ends, and the next has fewer stripes. If there is no spare and no stripe to drop, it goes on waiting, and looks again whenever the wait has doubled. {@code faults/model/hedging.pml}
  * checks these rules.
  */
 final class CheckpointWriter {
@@ -46,12 +45,12 @@ final class CheckpointWriter {
   private static final int PATIENCE_FACTOR = 2;
 
   /** But never before this long, and the time that its bytes would take at 25 MB/s. */
-  private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MIN_PATIENCE_NANOS = Duration.ofMillis(100).toNanos();
 
   private static final int PATIENCE_NANOS_PER_BYTE = 40;
 
   private static final int FREE_RESTARTS = 3;
-  private static final int MOST_DOUBLINGS = 10;
+  private static final int MAX_DOUBLINGS = 10;
 
   /** {@code status} names a holder that has held the write up for this long. */
   private static final long REPORTED_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
@@ -62,7 +61,7 @@ final class CheckpointWriter {
   private static final int CHUNKS_AHEAD = 96;
 
   /** Stripes may be up to 48 MiB ahead, so that one busy holder does not stop the others. */
-  private static final int MOST_CHUNKS_AHEAD = 384;
+  private static final int MAX_CHUNKS_AHEAD = 384;
 
   /** But by no more than this fraction of the writer's heap. */
   private static final int HEAP_FRACTION = 32;
@@ -71,7 +70,7 @@ final class CheckpointWriter {
    * No cell is larger than a neighbour's window, which tests shrink so that small files are striped
    * too.
    */
-  private static final int LEAST_CELL_BYTES = 16;
+  private static final int MIN_CELL_BYTES = 16;
 
   /** What all the attempts of one worker in one epoch share. */
   record Context(
@@ -88,7 +87,7 @@ final class CheckpointWriter {
     private static final long serialVersionUID = 1;
   }
 
-  /** One copy or stripe. The first upload is to its usual holder, and the rest are backups. */
+  /** One copy or stripe. The first upload is to its usual holder, and the rest are hedges. */
   private record Slot(int index, List<Upload> uploads) {
     Upload latest() {
       return uploads.getLast();
@@ -132,7 +131,7 @@ final class CheckpointWriter {
     scope = context.scope;
     spares = context.spares;
     holders = spares.place(mayStripe);
-    int cellBytes = Math.clamp(context.plan.windowBytes(), LEAST_CELL_BYTES, Payload.CAPACITY);
+    int cellBytes = Math.clamp(context.plan.windowBytes(), MIN_CELL_BYTES, Payload.CAPACITY);
     stripes =
         holders.striped().isEmpty()
             ? new Stripes(1, Payload.CAPACITY)
@@ -203,7 +202,7 @@ final class CheckpointWriter {
         context.plan.executors().get(checkpointFile.writer()).heapBytes()
             / HEAP_FRACTION
             / Payload.CAPACITY;
-    int chunks = striped ? Math.clamp(heapChunks, CHUNKS_AHEAD, MOST_CHUNKS_AHEAD) : CHUNKS_AHEAD;
+    int chunks = striped ? Math.clamp(heapChunks, CHUNKS_AHEAD, MAX_CHUNKS_AHEAD) : CHUNKS_AHEAD;
     rowsAhead = chunks / slots.stream().mapToInt(this::chunksPerRow).sum();
   }
 
@@ -283,16 +282,16 @@ final class CheckpointWriter {
   /** Each restart past the first few needs twice the wait, or a slow write might never finish. */
   private boolean mayRestartFor(Upload upload) {
     return restarts < FREE_RESTARTS
-        || upload.heldUpNanos() > LEAST_PATIENCE_NANOS << Math.min(restarts, MOST_DOUBLINGS);
+        || upload.heldUpNanos() > MIN_PATIENCE_NANOS << Math.min(restarts, MAX_DOUBLINGS);
   }
 
   private long patienceWith(Upload upload) {
     return Math.max(
-        LEAST_PATIENCE_NANOS + PATIENCE_NANOS_PER_BYTE * upload.sentBytes(),
+        MIN_PATIENCE_NANOS + PATIENCE_NANOS_PER_BYTE * upload.sentBytes(),
         PATIENCE_FACTOR * (scope.nowNanos() - begunNanos - upload.heldUpNanos()));
   }
 
-  /** Returns whether a backup was planned. An upload that has had all its bytes may still win. */
+  /** Returns whether a hedged upload was planned. An upload that has had all its bytes may still win. */
   private boolean replace(Slot slot) throws Restart {
     Upload upload = slot.latest();
     // No holder gets two slots, since both would be the same file.

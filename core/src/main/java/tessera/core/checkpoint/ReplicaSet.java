@@ -28,7 +28,7 @@ public record ReplicaSet(List<Integer> copies, List<Integer> striped) {
   public static final int COPIES = 3;
 
   /** The writer, four stripes and their parity. Six stripes would send only 7% less. */
-  private static final int MOST_STRIPED = 6;
+  private static final int MAX_STRIPED = 6;
 
   static ReplicaSet of(List<Member> members, Grid grid, int self) {
     List<Integer> all = IntStream.range(0, members.size()).boxed().toList();
@@ -38,7 +38,7 @@ public record ReplicaSet(List<Integer> copies, List<Integer> striped) {
     boolean nearWillDo =
         nearCopies.size() == anyCopies.size()
             && racks(members, nearCopies) >= racks(members, anyCopies);
-    List<Integer> striped = choose(members, near, self, MOST_STRIPED);
+    List<Integer> striped = choose(members, near, self, MAX_STRIPED);
     if (racks(members, all) > 1) {
       striped = striped.subList(0, racks(members, striped));
     }
@@ -58,7 +58,7 @@ public record ReplicaSet(List<Integer> copies, List<Integer> striped) {
   static List<Integer> spares(int workers, Grid grid, int self) {
     List<Integer> all = IntStream.range(0, workers).mapToObj(i -> (self + i) % workers).toList();
     return Stream.concat(
-            neighbours(all, grid.columns(), self).stream(), all.stream().limit(2 * MOST_STRIPED))
+            neighbours(all, grid.columns(), self).stream(), all.stream().limit(2 * MAX_STRIPED))
         .distinct()
         .toList();
   }
@@ -69,7 +69,7 @@ public record ReplicaSet(List<Integer> copies, List<Integer> striped) {
       return all;
     }
     List<Integer> row = all.stream().filter(other -> other / columns == self / columns).toList();
-    return row.size() >= Math.min(columns, MOST_STRIPED)
+    return row.size() >= Math.min(columns, MAX_STRIPED)
         ? row
         : all.stream().filter(other -> other % columns == self % columns).toList();
   }

@@ -10,8 +10,8 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
-import tessera.core.checkpoint.RestoreCoordinator.BadCopy;
-import tessera.core.checkpoint.RestoreCoordinator.Result;
+import tessera.core.checkpoint.RestorePlan.BadCopy;
+import tessera.core.checkpoint.RestorePlan.Result;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.step.Step;
 import tessera.core.step.TableState;
@@ -24,7 +24,7 @@ import tessera.protocol.Wire;
  */
 public final class RestoreStep implements Step {
   private final TableState tableState;
-  private final RestoreCoordinator.Command command;
+  private final RestorePlan.Command command;
   private final CheckpointReader reader;
   private final Map<CheckpointFileName, Manifest.CheckpointFile> checkpointFiles = new HashMap<>();
   private final Queue<BadCopy> bad = new ConcurrentLinkedQueue<>();
@@ -37,8 +37,8 @@ public final class RestoreStep implements Step {
     this.tableState = tableState;
     this.command =
         command.length == 0
-            ? new RestoreCoordinator.Command(List.of(), List.of(), Map.of())
-            : Wire.decode(RestoreCoordinator.Command.class, command);
+            ? new RestorePlan.Command(List.of(), List.of(), Map.of())
+            : Wire.decode(RestorePlan.Command.class, command);
     reader = CheckpointReader.inEpoch(context, store, this.command.addresses());
     this.command
         .checkpointFiles()

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import tessera.core.checkpoint.RestoreCoordinator.BadCopy;
+import tessera.core.checkpoint.RestorePlan.BadCopy;
 import tessera.protocol.Payload;
 
 /**

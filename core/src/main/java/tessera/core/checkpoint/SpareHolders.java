@@ -18,12 +18,12 @@ import tessera.protocol.Plan;
  * where this worker's files go, and removes nobody from the job. Used by the task that saves.
  */
 final class SpareHolders {
-  private static final long LEAST_AVOIDED_NANOS = Duration.ofSeconds(5).toNanos();
-  private static final long MOST_AVOIDED_NANOS = Duration.ofMinutes(10).toNanos();
-  private static final int MOST_DOUBLINGS = 7;
+  private static final long MIN_AVOIDED_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long MAX_AVOIDED_NANOS = Duration.ofMinutes(10).toNanos();
+  private static final int MAX_DOUBLINGS = 7;
 
-  /** So retries of a slow holder cost at most a tenth of the time. */
-  private static final int AVOIDED_PER_LATE_NANO = 10;
+  /** A slow holder is avoided for this many times the delay that it caused, so retrying it costs at most a tenth of the time. */
+  private static final int AVOIDANCE_FACTOR = 10;
 
   /** An abandoned upload, and how many to the same holder were abandoned in a row before it. */
   private record Abandoned(Upload upload, long atNanos, int earlier) {}
@@ -86,11 +86,11 @@ final class SpareHolders {
   /** The upload has failed, or holds up the others. */
   void avoid(Upload upload) {
     Abandoned last = abandonedByHolder.get(upload.holder());
-    int earlier = last == null ? 0 : Math.min(last.earlier + 1, MOST_DOUBLINGS);
+    int earlier = last == null ? 0 : Math.min(last.earlier + 1, MAX_DOUBLINGS);
     abandonedByHolder.put(upload.holder(), new Abandoned(upload, clock.getAsLong(), earlier));
   }
 
-  /** The holder has finished an upload before any backup did. */
+  /** The holder has finished an upload before any hedged upload did. */
   void stopAvoiding(int holder) {
     abandonedByHolder.remove(holder);
   }
@@ -131,9 +131,9 @@ final class SpareHolders {
     // A write that fails costs little, so a full disk is tried often.
     long nanos =
         abandoned.upload.hasFailed()
-            ? LEAST_AVOIDED_NANOS
-            : Math.max(LEAST_AVOIDED_NANOS << abandoned.earlier, AVOIDED_PER_LATE_NANO * lateNanos);
+            ? MIN_AVOIDED_NANOS
+            : Math.max(MIN_AVOIDED_NANOS << abandoned.earlier, AVOIDANCE_FACTOR * lateNanos);
     return abandoned.upload.unanswered() > 0
-        || clock.getAsLong() - abandoned.atNanos < lateNanos + Math.min(nanos, MOST_AVOIDED_NANOS);
+        || clock.getAsLong() - abandoned.atNanos < lateNanos + Math.min(nanos, MAX_AVOIDED_NANOS);
   }
 }

@@ -7,10 +7,10 @@
  * CheckpointWriter} send its snapshots to the file's {@link tessera.core.checkpoint.ReplicaSet}, or
  * to {@code SpareHolders} if those fail or are slow. Each holder's {@code ReplicaWriter} puts them
  * on disk. From the reports, the leader's {@link
- * tessera.core.coordinator.checkpoint.CheckpointCoordinator} makes the next {@link
+ * tessera.core.coordinator.checkpoint.CheckpointState} makes the next {@link
  * tessera.core.checkpoint.Manifest}.
  *
- * <p><b>Restoring.</b> {@link tessera.core.checkpoint.RestoreCoordinator} tells each worker its
+ * <p><b>Restoring.</b> {@link tessera.core.checkpoint.RestorePlan} tells each worker its
  * part of the manifest. Its {@link tessera.core.checkpoint.RestoreStep} runs a {@code
  * SegmentSearch} for each segment, which reads through {@code CheckpointReader}: from a disk, or by
  * {@code FetchClient} from another worker's {@link tessera.core.checkpoint.CheckpointStore}.

@@ -27,7 +27,7 @@ import tessera.protocol.Wire;
  * and can be cancelled. Runs on the event loop.
  */
 final class Admissions {
-  private static final int MOST_ABORTED = 50;
+  private static final int MAX_ABORTED = 50;
 
   /**
    * An admission that was cancelled or lost its driver. It is not stored, so a new leader forgets
@@ -151,7 +151,7 @@ final class Admissions {
       open.remove(spec.name());
       String detail = state == JobState.FAILED ? failure.message() : "";
       aborted.put(spec.name(), new Aborted(spec.submission(), failure, status(state, detail)));
-      if (aborted.size() > MOST_ABORTED) {
+      if (aborted.size() > MAX_ABORTED) {
         aborted.pollFirstEntry();
       }
       onRefused.accept(failure);

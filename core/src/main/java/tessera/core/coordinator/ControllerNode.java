@@ -236,7 +236,8 @@ public final class ControllerNode {
         failureDetector.refused(address);
         controllers.refused(address);
       } else if (failureDetector.expectsConnectionFrom(address)) {
-        // A closed connection proves nothing, but a port that refuses the next one does.
+        // A closed connection proves nothing, so dial again. If that connection closes unanswered
+        // too (refused, or timed out), the worker is taken for dead.
         environment.scheduler().post(() -> peers.send(address, controllerHeartbeat()));
       }
       if (leader != null) {

@@ -20,7 +20,7 @@ final class Drains {
   private static final String KEY = "drained";
 
   /** Workers that were drained and never came back are forgotten, oldest first, beyond this. */
-  private static final int MOST_REMEMBERED = 2000;
+  private static final int MAX_REMEMBERED = 2000;
 
   private record Listed(List<Member> workers) {}
 
@@ -54,7 +54,7 @@ final class Drains {
     cluster.exclusions().drain(worker);
     drained.removeIf(earlier -> earlier.name().equals(worker.name()));
     drained.add(worker);
-    drained.subList(0, Math.max(0, drained.size() - MOST_REMEMBERED)).clear();
+    drained.subList(0, Math.max(0, drained.size() - MAX_REMEMBERED)).clear();
     cluster.term().write(new Term.Changes().put(KEY, Listed.class, new Listed(drained)));
   }
 

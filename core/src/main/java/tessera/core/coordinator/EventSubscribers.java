@@ -16,7 +16,7 @@ final class EventSubscribers {
   /** Short enough to feel immediate, and long enough that fast rounds share an answer. */
   private static final Duration POLL = Duration.ofMillis(10);
 
-  private static final int MOST_POLLS = 50;
+  private static final int MAX_POLLS = 50;
 
   private final Scheduler scheduler;
   private boolean closed;
@@ -26,7 +26,7 @@ final class EventSubscribers {
   }
 
   void add(JobRun job, long afterSerial, Consumer<Reply> client) {
-    poll(job, afterSerial, client, MOST_POLLS);
+    poll(job, afterSerial, client, MAX_POLLS);
   }
 
   void close() {

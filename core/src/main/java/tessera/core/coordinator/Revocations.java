@@ -18,7 +18,7 @@ import tessera.protocol.spi.Network;
  */
 final class Revocations {
   private static final String KEY = "revoked";
-  private static final int MOST_NAMED = 5;
+  private static final int MAX_NAMED = 5;
 
   /** Of each revoked certificate. Every release must be able to read this, so it never changes. */
   private record Stored(List<Long> serials) {}
@@ -51,7 +51,7 @@ final class Revocations {
           Reply.badInput(
               "these credentials are in use on %d nodes (%s); give those new ones first, or add --force to shut them out"
                   .formatted(
-                      users.size(), String.join(", ", users.stream().limit(MOST_NAMED).toList()))));
+                      users.size(), String.join(", ", users.stream().limit(MAX_NAMED).toList()))));
     } else {
       serials = Stream.concat(serials.stream(), Stream.of(request.serial())).distinct().toList();
       term.write(

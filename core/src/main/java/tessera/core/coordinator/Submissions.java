@@ -37,7 +37,7 @@ import tessera.protocol.Reply;
  * stopped jobs.
  */
 final class Submissions {
-  private static final int MOST_STOPPED = 50;
+  private static final int MAX_STOPPED = 50;
 
   private final LeaderContext cluster;
   private final Jobs jobs;
@@ -255,7 +255,7 @@ final class Submissions {
     List<JobRun> disposable =
         jobs.all().stream().filter(job -> isDisposable(job) && !isReserved(job.name())).toList();
     return Stream.concat(
-            disposable.stream().limit(Math.max(0, disposable.size() - MOST_STOPPED)),
+            disposable.stream().limit(Math.max(0, disposable.size() - MAX_STOPPED)),
             jobs.named(name).stream())
         .toList();
   }

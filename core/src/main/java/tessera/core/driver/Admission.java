@@ -21,7 +21,7 @@ import tessera.protocol.JobSpec;
 
 /** The checks that a job passes before it is recorded. They run on a task of its driver. */
 public final class Admission {
-  private static final long LEAST_MEMORY_BYTES = 32 << 20;
+  private static final long MIN_MEMORY_BYTES = 32 << 20;
 
   private Admission() {}
 
@@ -109,8 +109,8 @@ public final class Admission {
       throw new BadInputException(
           "--partitions takes 1 to 65536, and --checkpoint-every 0 or more");
     }
-    if (spec.memoryBytes() != JobSpec.DEFAULT_MEMORY && spec.memoryBytes() < LEAST_MEMORY_BYTES) {
-      throw new BadInputException("--memory takes at least " + (LEAST_MEMORY_BYTES >> 20) + "m");
+    if (spec.memoryBytes() != JobSpec.DEFAULT_MEMORY && spec.memoryBytes() < MIN_MEMORY_BYTES) {
+      throw new BadInputException("--memory takes at least " + (MIN_MEMORY_BYTES >> 20) + "m");
     }
     Declarations job = Declarations.of(spec, environment.jobs());
     try {

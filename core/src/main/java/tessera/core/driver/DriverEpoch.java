@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import tessera.core.checkpoint.Manifest;
-import tessera.core.checkpoint.RestoreCoordinator;
+import tessera.core.checkpoint.RestorePlan;
 import tessera.core.driver.program.ProgramRun;
 import tessera.core.job.Declarations;
 import tessera.core.kernel.InputProvider;
@@ -43,7 +43,7 @@ public final class DriverEpoch {
     void loaded(List<InputTable.Loaded> inputs);
 
     /** The epoch continues only if the restore was complete. */
-    void restored(RestoreCoordinator.Result result);
+    void restored(RestorePlan.Result result);
 
     void finished(Optional<Publication> publication);
   }
@@ -110,7 +110,7 @@ public final class DriverEpoch {
     List<InputTable.Loaded> inputs = load(tables, start.inputs);
     handles.scope.post(() -> progress.loaded(inputs));
 
-    RestoreCoordinator.Result result = restore(start);
+    RestorePlan.Result result = restore(start);
     handles.scope.post(() -> progress.restored(result));
     if (!result.isWhole()) {
       return;
@@ -194,14 +194,14 @@ public final class DriverEpoch {
   }
 
   /** The step runs without a checkpoint too, and then leaves the tables empty. */
-  private RestoreCoordinator.Result restore(Start start) {
+  private RestorePlan.Result restore(Start start) {
     Map<Integer, byte[]> commands =
         start
             .checkpoint
-            .map(manifest -> RestoreCoordinator.commands(manifest, placement, start.addresses))
+            .map(manifest -> RestorePlan.commands(manifest, placement, start.addresses))
             .orElse(Map.of());
     Report step = handles.steps.run("restoring", StepKind.RESTORE, 0, new byte[0], commands);
-    return Wire.decode(RestoreCoordinator.Result.class, step.report());
+    return Wire.decode(RestorePlan.Result.class, step.report());
   }
 
   private Publication prepare(OutputDirectory directory, ProgramRun program) throws IOException {

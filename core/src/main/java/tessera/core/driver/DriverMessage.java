@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tessera.api.Row;
-import tessera.core.checkpoint.RestoreCoordinator;
+import tessera.core.checkpoint.RestorePlan;
 import tessera.core.driver.program.History;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.output.Claims;
@@ -94,7 +94,7 @@ public final class DriverMessage {
 
   public record Loaded(List<InputTable.Loaded> inputs) implements ToLeader {}
 
-  public record Restored(RestoreCoordinator.Result result) implements ToLeader {}
+  public record Restored(RestorePlan.Result result) implements ToLeader {}
 
   public record OpenTable(String name, boolean latest) implements ToLeader {}
 

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tessera.core.checkpoint.RestoreCoordinator;
+import tessera.core.checkpoint.RestorePlan;
 import tessera.core.driver.program.History;
 import tessera.core.output.Publication;
 import tessera.core.spi.Environment;
@@ -25,7 +25,7 @@ import tessera.protocol.TableInfo;
  * Runs on the driver's event loop, except for the methods of {@link DriverEpoch.StepRunner}.
  */
 public final class LeaderProxy implements DriverEpoch.Progress, DriverEpoch.StepRunner {
-  private static final int MOST_NOTE_CHARS = 16 << 10;
+  private static final int MAX_NOTE_CHARS = 16 << 10;
 
   private final Scope scope;
   private final Consumer<DriverMessage.ToLeader> leader;
@@ -125,7 +125,7 @@ public final class LeaderProxy implements DriverEpoch.Progress, DriverEpoch.Step
   }
 
   @Override
-  public void restored(RestoreCoordinator.Result result) {
+  public void restored(RestorePlan.Result result) {
     leader.accept(new DriverMessage.Restored(result));
   }
 
@@ -150,7 +150,7 @@ public final class LeaderProxy implements DriverEpoch.Progress, DriverEpoch.Step
   @Override
   public void note(String message) {
     leader.accept(
-        new DriverMessage.Note(message.substring(0, Math.min(message.length(), MOST_NOTE_CHARS))));
+        new DriverMessage.Note(message.substring(0, Math.min(message.length(), MAX_NOTE_CHARS))));
   }
 
   @Override

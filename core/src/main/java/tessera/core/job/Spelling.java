@@ -7,14 +7,14 @@ import java.util.stream.IntStream;
 
 /** Finds what a misspelt option was meant to be. */
 public final class Spelling {
-  private static final int MOST_EDITS = 2;
+  private static final int MAX_EDITS = 2;
 
   private Spelling() {}
 
   /** The candidate that is nearest to the word, if any is near. */
   public static Optional<String> nearest(String word, Collection<String> candidates) {
     return candidates.stream()
-        .filter(candidate -> distance(candidate, word) <= MOST_EDITS)
+        .filter(candidate -> distance(candidate, word) <= MAX_EDITS)
         .min(Comparator.comparingInt(candidate -> distance(candidate, word)));
   }
 

@@ -29,7 +29,7 @@ import tessera.protocol.Wire;
 
 /** A worker's share of a job's tables, and the rounds that change them, for one epoch. */
 public final class RoundRunner implements TableState {
-  private final TaskContext taskContext;
+  private final ExecutorContext executorContext;
   private final Parts parts;
   private final Optional<RowCollector> published;
   private final AtomicLong rounds = new AtomicLong();
@@ -44,7 +44,7 @@ public final class RoundRunner implements TableState {
       Optional<RowCollector> published,
       Environment environment) {
     this(
-        new TaskContext(job, placement, worker, inputs),
+        new ExecutorContext(job, placement, worker, inputs),
         new Parts(
             environment.files(),
             job.outputFormat(),
@@ -54,13 +54,13 @@ public final class RoundRunner implements TableState {
         published);
   }
 
-  RoundRunner(TaskContext taskContext, Parts parts) {
-    this(taskContext, parts, Optional.empty());
+  RoundRunner(ExecutorContext executorContext, Parts parts) {
+    this(executorContext, parts, Optional.empty());
   }
 
-  private RoundRunner(TaskContext taskContext, Parts parts, Optional<RowCollector> published) {
+  private RoundRunner(ExecutorContext executorContext, Parts parts, Optional<RowCollector> published) {
     this.published = published;
-    this.taskContext = taskContext;
+    this.executorContext = executorContext;
     this.parts = parts;
   }
 
@@ -75,25 +75,25 @@ public final class RoundRunner implements TableState {
     List<RoundCommand.Call> calls =
         own.length == 0 ? List.of() : Wire.decode(RoundCommand.Calls.class, own).calls();
     rounds.incrementAndGet();
-    return new RoundStep(taskContext, command, calls, parts, published);
+    return new RoundStep(executorContext, command, calls, parts, published);
   }
 
   @Override
   public byte[] answer(byte[] request) {
     ByteBuffer in = ByteBuffer.wrap(request).order(ByteOrder.LITTLE_ENDIAN);
     int input = request.length < Integer.BYTES ? -1 : ~in.getInt(0);
-    if (input >= 0 && input < taskContext.inputs().size()) {
-      return taskContext.inputs().get(input).answer(in.position(Integer.BYTES));
+    if (input >= 0 && input < executorContext.inputs().size()) {
+      return executorContext.inputs().get(input).answer(in.position(Integer.BYTES));
     }
-    List<OwnedTable<?>> tables = taskContext.tables().all();
+    List<OwnedTable<?>> tables = executorContext.tables().all();
     return tables.get(ShuffleMessages.readBelow(in, tables.size())).answer(in);
   }
 
   @Override
   public List<Snapshot> snapshot() {
     List<Snapshot> snapshots = new ArrayList<>();
-    for (OwnedTable<?> table : taskContext.tables().all()) {
-      for (int partition : taskContext.partitions()) {
+    for (OwnedTable<?> table : executorContext.tables().all()) {
+      for (int partition : executorContext.partitions()) {
         snapshots.add(table.partition(partition).snapshot(table.index(), partition));
       }
     }
@@ -106,21 +106,21 @@ public final class RoundRunner implements TableState {
   }
 
   private TablePartition partition(int table, int partition) {
-    return taskContext.tables().all().get(table).partition(partition);
+    return executorContext.tables().all().get(table).partition(partition);
   }
 
   @Override
   public Map<String, Long> bytes() {
     Map<String, Long> bytes = new LinkedHashMap<>();
-    for (OwnedTable<?> table : taskContext.tables().all()) {
-      long total = taskContext.bytesInThreads(table.index());
-      for (int partition : taskContext.partitions()) {
+    for (OwnedTable<?> table : executorContext.tables().all()) {
+      long total = executorContext.bytesInThreads(table.index());
+      for (int partition : executorContext.partitions()) {
         total += table.bytes(partition);
       }
       bytes.put(table.name(), total);
     }
-    for (Input<?> input : taskContext.job().allInputs()) {
-      taskContext
+    for (Input<?> input : executorContext.job().allInputs()) {
+      executorContext
           .inputs()
           .get(input.index())
           .exchange()
@@ -131,7 +131,7 @@ public final class RoundRunner implements TableState {
 
   @Override
   public List<HotKey> hotKeys() {
-    return taskContext.tables().all().stream()
+    return executorContext.tables().all().stream()
         .flatMap(table -> table.sample().hotKeys(table.name(), rounds.get()).stream())
         .toList();
   }

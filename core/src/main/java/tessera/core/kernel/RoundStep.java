@@ -40,7 +40,7 @@ import tessera.protocol.WireException;
  * barrier commits those.
  */
 final class RoundStep implements Step {
-  private final TaskContext taskContext;
+  private final ExecutorContext executorContext;
   private final RoundCommand command;
   private final ServiceCalls calls;
   private final Parts parts;
@@ -51,37 +51,37 @@ final class RoundStep implements Step {
   private volatile String phase = "starting";
 
   RoundStep(
-      TaskContext taskContext,
+      ExecutorContext executorContext,
       RoundCommand command,
       List<RoundCommand.Call> calls,
       Parts parts,
       Optional<RowCollector> published) {
     this.published = published;
-    this.taskContext = taskContext;
+    this.executorContext = executorContext;
     this.command = command;
-    this.calls = new ServiceCalls(taskContext.job(), calls);
+    this.calls = new ServiceCalls(executorContext.job(), calls);
     this.parts = parts;
   }
 
   @Override
   public void send(TaskThreads threads) throws IOException {
     try {
-      command.shared().forEach(taskContext::setShared);
+      command.shared().forEach(executorContext::setShared);
       boolean serving = command.kernel() == RoundCommand.SERVE;
-      int[] partitions = serving ? calls.partitions() : taskContext.partitions();
+      int[] partitions = serving ? calls.partitions() : executorContext.partitions();
       Consumer<Partition> body =
-          serving ? calls::handle : bodyOf(taskContext.job().allKernels().get(command.kernel()));
+          serving ? calls::handle : bodyOf(executorContext.job().allKernels().get(command.kernel()));
       phase =
           serving
               ? "serving"
-              : "in kernel " + taskContext.job().allKernels().get(command.kernel()).name();
+              : "in kernel " + executorContext.job().allKernels().get(command.kernel()).name();
       runKernels(body, partitions, threads);
       phase = "sending updates";
       List<Integer> used = List.copyOf(accumulatorsByThread.keySet());
       threads.forEach(
           used.size(),
-          (thread, item) -> taskContext.threadContext(used.get(item)).endRound(thread));
-      for (PreparedExchange exchange : taskContext.exchanges()) {
+          (thread, item) -> executorContext.threadContext(used.get(item)).endRound(thread));
+      for (PreparedExchange exchange : executorContext.exchanges()) {
         exchange.send(threads);
       }
     } catch (RuntimeException e) {
@@ -105,7 +105,7 @@ final class RoundStep implements Step {
           unstarted.decrementAndGet();
           runKernel(body, partitions[item], thread);
           if (unfinished.decrementAndGet() > 0 && unstarted.get() == 0) {
-            for (PreparedExchange exchange : taskContext.exchanges()) {
+            for (PreparedExchange exchange : executorContext.exchanges()) {
               exchange.useIdleThread(thread, () -> unfinished.get() > 0);
             }
           }
@@ -115,21 +115,21 @@ final class RoundStep implements Step {
   private void runKernel(Consumer<Partition> body, int index, TaskThread thread) {
     Accumulators accumulators =
         accumulatorsByThread.computeIfAbsent(
-            thread.index(), _ -> new Accumulators(taskContext.job()));
+            thread.index(), _ -> new Accumulators(executorContext.job()));
     KernelRun run =
         new KernelRun(
             index,
             thread,
-            taskContext.tables(),
-            taskContext.threadContext(thread.index()),
-            taskContext.illegalCall());
+            executorContext.tables(),
+            executorContext.threadContext(thread.index()),
+            executorContext.illegalCall());
     PartitionParts files =
         new PartitionParts(
             parts,
             command,
             run,
-            taskContext.placement().partitions(),
-            taskContext.job().allOutputs());
+            executorContext.placement().partitions(),
+            executorContext.job().allOutputs());
     busy.add(index);
     try (files) {
       thread.at(command.label() + ", partition " + index);
@@ -137,19 +137,19 @@ final class RoundStep implements Step {
           published.map(
               each ->
                   each.lines(
-                      taskContext.job().declaredOutput().map(files::of),
+                      executorContext.job().declaredOutput().map(files::of),
                       run::checkRunning,
                       thread));
       // Only the main output is published.
       Function<Output, Output.Lines> lines =
           output -> output.index() == 0 && rows.isPresent() ? rows.get() : files.of(output);
-      body.accept(new KernelPartition(taskContext, command.round(), run, accumulators, lines));
+      body.accept(new KernelPartition(executorContext, command.round(), run, accumulators, lines));
       rows.ifPresent(
           each ->
               accumulators.update(
-                  taskContext.job().published().orElseThrow().rows(), each.finish()));
+                  executorContext.job().published().orElseThrow().rows(), each.finish()));
       run.checkHandedOver();
-      taskContext.threadContext(thread.index()).endKernel();
+      executorContext.threadContext(thread.index()).endKernel();
       files.commit(accumulators::addPart);
     } catch (Aborted e) {
       throw e;
@@ -172,7 +172,7 @@ final class RoundStep implements Step {
       ShuffleMessages.Kind kind = ShuffleMessages.readKind(message);
       switch (kind) {
         case UPDATES, REMOVALS, PUTS, ELEMENTS ->
-            addressee(taskContext.tables().all(), message).receive(kind, message);
+            addressee(executorContext.tables().all(), message).receive(kind, message);
         case PREPARED -> exchangeFor(message).receive(message);
         case FRAGMENT -> fragments.receive(message).ifPresent(this::receive);
       }
@@ -193,13 +193,13 @@ final class RoundStep implements Step {
 
   @Override
   public void release(TaskThreads threads) throws IOException {
-    for (PreparedExchange exchange : taskContext.exchanges()) {
+    for (PreparedExchange exchange : executorContext.exchanges()) {
       exchange.release(threads);
     }
   }
 
   private PreparedExchange exchangeFor(ByteBuffer message) {
-    return addressee(taskContext.inputs(), message)
+    return addressee(executorContext.inputs(), message)
         .exchange()
         .orElseThrow(() -> new WireException("values arrived for an input table that takes none"));
   }
@@ -211,14 +211,14 @@ final class RoundStep implements Step {
   @Override
   public byte[] finish(TaskThreads threads) throws IOException {
     try {
-      int[] partitions = taskContext.partitions();
+      int[] partitions = executorContext.partitions();
       phase = "committing";
       threads.forEach(partitions.length, (thread, item) -> commit(partitions[item], thread));
-      taskContext.illegalCall().check();
-      Accumulators total = new Accumulators(taskContext.job());
+      executorContext.illegalCall().check();
+      Accumulators total = new Accumulators(executorContext.job());
       accumulatorsByThread.values().forEach(total::add);
       total.addReplies(calls.replies());
-      for (OwnedTable<?> table : taskContext.tables().all()) {
+      for (OwnedTable<?> table : executorContext.tables().all()) {
         total.addTableMagnitude(table.index(), table.takeMagnitude());
       }
       return Wire.encode(RoundReport.class, total.report());
@@ -230,10 +230,10 @@ final class RoundStep implements Step {
   private void commit(int partition, TaskThread thread) {
     busy.add(partition);
     try {
-      for (PreparedExchange exchange : taskContext.exchanges()) {
+      for (PreparedExchange exchange : executorContext.exchanges()) {
         exchange.finish(partition);
       }
-      for (OwnedTable<?> table : taskContext.tables().all()) {
+      for (OwnedTable<?> table : executorContext.tables().all()) {
         thread.checkAborted();
         table.commit(partition);
       }
@@ -253,7 +253,7 @@ final class RoundStep implements Step {
   @Override
   public byte[] combine(byte[] report, byte[] other) {
     try {
-      Accumulators total = new Accumulators(taskContext.job());
+      Accumulators total = new Accumulators(executorContext.job());
       total.add(Wire.decode(RoundReport.class, report));
       total.add(Wire.decode(RoundReport.class, other));
       return Wire.encode(RoundReport.class, total.report());

@@ -22,10 +22,10 @@ import tessera.protocol.spi.Scheduler;
  */
 public final class EventLog {
   private static final int PAGE_EVENTS = 200;
-  private static final int MOST_PAGES = 100;
-  private static final int MOST_OLD_EVENTS = 1000;
-  private static final int MOST_PER_ANSWER = 5000;
-  private static final int MOST_TEXT = 2000;
+  private static final int MAX_PAGES = 100;
+  private static final int MAX_OLD_EVENTS = 1000;
+  private static final int MAX_PER_ANSWER = 5000;
+  private static final int MAX_TEXT = 2000;
   private static final Set<String> ROUTINE = Set.of("round", "pass", "checkpoint", "note");
 
   /** The page of rarer events from pages that have gone. */
@@ -83,7 +83,7 @@ public final class EventLog {
     count(event);
     listener.accept(event);
     unwritten.add(pages.lastKey());
-    if (pages.size() > MOST_PAGES) {
+    if (pages.size() > MAX_PAGES) {
       dropOldestPage();
     }
   }
@@ -94,7 +94,7 @@ public final class EventLog {
         .filter(page -> !page.isEmpty() && page.getLast().serial() > serial)
         .flatMap(List::stream)
         .filter(event -> event.serial() > serial)
-        .limit(MOST_PER_ANSWER)
+        .limit(MAX_PER_ANSWER)
         .toList();
   }
 
@@ -148,14 +148,14 @@ public final class EventLog {
     List<Event> old = pages.computeIfAbsent(OLD, _ -> new ArrayList<>());
     if (old.addAll(
         oldest.getValue().stream().filter(event -> !ROUTINE.contains(event.kind())).toList())) {
-      old.subList(0, Math.max(0, old.size() - MOST_OLD_EVENTS)).clear();
+      old.subList(0, Math.max(0, old.size() - MAX_OLD_EVENTS)).clear();
       unwritten.add(OLD);
     }
   }
 
   private static Event.Field shortened(Event.Field field) {
-    return field.value().length() <= MOST_TEXT
+    return field.value().length() <= MAX_TEXT
         ? field
-        : Event.Field.of(field.name(), field.value().substring(0, MOST_TEXT) + "...");
+        : Event.Field.of(field.name(), field.value().substring(0, MAX_TEXT) + "...");
   }
 }

@@ -27,8 +27,8 @@ public final class LogFile {
   /** The source of what a job's processes print. Each such entry begins with the job's name. */
   public static final String PRINTED = "printed";
 
-  private static final int MOST_READ_BYTES = 4 << 20;
-  private static final int MOST_SENT_CHARACTERS = 1 << 20;
+  private static final int MAX_READ_BYTES = 4 << 20;
+  private static final int MAX_SENT_CHARACTERS = 1 << 20;
   private static final Pattern ENTRY = Pattern.compile("(?m)^(?=\\d{4}-\\d\\d-\\d\\dT)");
   private static final Pattern HEAD = Pattern.compile("\\S+ \\S+ (\\S+): (?:(\\S+): )?");
 
@@ -54,8 +54,8 @@ public final class LogFile {
 
   private Reply read(Request.Log request) {
     try {
-      byte[] newer = tail(location + ".0", MOST_READ_BYTES);
-      byte[] older = tail(location + ".1", MOST_READ_BYTES - newer.length);
+      byte[] newer = tail(location + ".0", MAX_READ_BYTES);
+      byte[] older = tail(location + ".1", MAX_READ_BYTES - newer.length);
       String text =
           new String(older, StandardCharsets.UTF_8) + new String(newer, StandardCharsets.UTF_8);
       return new Reply.Logged(select(text, request.job(), request.entries()));
@@ -89,7 +89,7 @@ public final class LogFile {
         kept.add(entry.stripTrailing());
         characters += kept.getLast().length();
       }
-      while (!kept.isEmpty() && (kept.size() > most || characters > MOST_SENT_CHARACTERS)) {
+      while (!kept.isEmpty() && (kept.size() > most || characters > MAX_SENT_CHARACTERS)) {
         characters -= kept.remove().length();
       }
     }

@@ -22,7 +22,7 @@ import tessera.protocol.spi.Scheduler;
 public final class ReplicaServer {
   private static final int LOOKUPS_AT_ONCE = 8;
   private static final int SCANS_AT_ONCE = 2;
-  private static final int MOST_WAITING_BYTES = 16 << 20;
+  private static final int MAX_WAITING_BYTES = 16 << 20;
 
   /** Counted for each read, so that their number is bounded too. */
   private static final int READ_BYTES = 4 << 10;
@@ -42,7 +42,7 @@ public final class ReplicaServer {
 
   /** A refusal means that this worker's copy is missing or damaged. */
   public void answer(Request.ReadReplica request, Consumer<Reply> asker) {
-    if (waitingBytes > MOST_WAITING_BYTES) {
+    if (waitingBytes > MAX_WAITING_BYTES) {
       asker.accept(new Reply.Busy());
       return;
     }

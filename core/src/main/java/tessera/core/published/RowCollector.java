@@ -22,7 +22,7 @@ import tessera.protocol.rows.ByteOutput;
  */
 public final class RowCollector {
   /** Of each of the three stages that hold rows. Beyond it they go to a temporary file. */
-  private static final long MOST_MEMORY_BYTES = 32 << 20;
+  private static final long MAX_MEMORY_BYTES = 32 << 20;
 
   private static final int HEAP_FRACTION = 32;
 
@@ -93,7 +93,7 @@ public final class RowCollector {
   private SpillStore newStore() {
     long heapBytes = context.plan().executors().get(context.self()).heapBytes();
     SpillStore made =
-        new SpillStore(services, Math.min(MOST_MEMORY_BYTES, heapBytes / HEAP_FRACTION));
+        new SpillStore(services, Math.min(MAX_MEMORY_BYTES, heapBytes / HEAP_FRACTION));
     var _ = context.scope().ended().thenRun(made::close);
     return made;
   }

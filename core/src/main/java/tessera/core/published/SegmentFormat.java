@@ -27,7 +27,7 @@ final class SegmentFormat {
   static final int BLOCK_BYTES = 1 << 10;
 
   private static final int ENTRY_BYTES = 2 * Integer.BYTES;
-  private static final int MOST_BLOCK_BYTES = 16 << 20;
+  private static final int MAX_BLOCK_BYTES = 16 << 20;
 
   private SegmentFormat() {}
 
@@ -56,7 +56,7 @@ final class SegmentFormat {
         read(file, segmentOffset + (long) block * ENTRY_BYTES, ENTRY_BYTES + Integer.BYTES);
     int start = Bytes.getInt(entry, 0);
     int end = Bytes.getInt(entry, ENTRY_BYTES);
-    if (start < 0 || end < start || end - start > MOST_BLOCK_BYTES) {
+    if (start < 0 || end < start || end - start > MAX_BLOCK_BYTES) {
       throw new IOException("the index of a segment is corrupt");
     }
     byte[] rows = read(file, segmentOffset + start, end - start);

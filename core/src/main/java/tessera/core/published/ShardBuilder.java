@@ -25,7 +25,7 @@ final class ShardBuilder {
 
   private static final int BUCKETS = 1024;
   private static final int BUCKET_CHUNK_BYTES = 4 << 10;
-  private static final int LEAST_BLOCKS = 4;
+  private static final int MIN_BLOCKS = 4;
 
   /** The encoded segments in order, and then that of the greatest rows. */
   record Built(
@@ -86,7 +86,7 @@ final class ShardBuilder {
         new TableInfo.Shard(
             buckets.stream().mapToLong(bucket -> bucket.rows).sum(),
             segments,
-            (int) Math.max(LEAST_BLOCKS, bytes / segments / SegmentFormat.BLOCK_BYTES));
+            (int) Math.max(MIN_BLOCKS, bytes / segments / SegmentFormat.BLOCK_BYTES));
     int maxRowBytes = buckets.stream().mapToInt(bucket -> bucket.maxRowBytes).max().orElseThrow();
     int topCount = Math.clamp(segmentBytes / maxRowBytes, 1, TOP_ROWS);
     TopRows top = new TopRows(topCount);

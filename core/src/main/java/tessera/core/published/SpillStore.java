@@ -15,7 +15,7 @@ import tessera.core.spi.OutputServices;
  */
 final class SpillStore {
   /** The JDK copies through a native buffer as large as the call, which each thread then keeps. */
-  private static final int MOST_BYTES_A_CALL = 1 << 18;
+  private static final int MAX_BYTES_A_CALL = 1 << 18;
 
   /** The position is an index into the chunks in memory, or an offset in the file. */
   record Chunk(boolean spilled, long position, int length, int crc) {}
@@ -83,7 +83,7 @@ final class SpillStore {
   }
 
   private static ByteBuffer slice(byte[] bytes, int from, int to) {
-    return ByteBuffer.wrap(bytes, from, Math.min(to - from, MOST_BYTES_A_CALL));
+    return ByteBuffer.wrap(bytes, from, Math.min(to - from, MAX_BYTES_A_CALL));
   }
 
   private static int checksum(byte[] bytes, int length) {

@@ -31,14 +31,14 @@ import tessera.protocol.rows.TableLayout;
  */
 public final class WriteStep implements Step {
   /** A worker that repairs a file holds one segment in memory. */
-  private static final int MOST_SEGMENT_BYTES = 4 << 20;
+  private static final int MAX_SEGMENT_BYTES = 4 << 20;
 
   /**
    * Segments also follow the exchange's window, which tests shrink so that small tables are cut.
    */
   private static final int WINDOWS_PER_SEGMENT = 8;
 
-  private static final int LEAST_SEGMENT_BYTES = 256;
+  private static final int MIN_SEGMENT_BYTES = 256;
 
   /** What every executor is told. The dataset names the table's directory on the workers. */
   public record Command(long dataset, List<Row.Type> columns) {}
@@ -74,8 +74,8 @@ public final class WriteStep implements Step {
     int segmentBytes =
         Math.clamp(
             (long) WINDOWS_PER_SEGMENT * context.plan().windowBytes(),
-            LEAST_SEGMENT_BYTES,
-            MOST_SEGMENT_BYTES);
+            MIN_SEGMENT_BYTES,
+            MAX_SEGMENT_BYTES);
     builder = new ShardBuilder(command.columns, shards, segmentBytes, stores);
   }
 

@@ -54,7 +54,7 @@ final class PathRepair {
    * When all connections are slow to open, everyone turns to the few nodes that they reached first.
    * Without a limit those would end up connected to the whole cluster.
    */
-  private static final int MOST_DIALLED_FOR_OTHERS = 4;
+  private static final int MAX_DIALLED_FOR_OTHERS = 4;
 
   private static final int UNUSED_TICKS = 10 * Ticks.PER_SECOND;
 
@@ -242,7 +242,7 @@ final class PathRepair {
   private void carry(Message.Detour detour) {
     String to = detour.to();
     if (!connections.has(to) || dialledForOthers.containsKey(to)) {
-      if (dialledForOthers.size() == MOST_DIALLED_FOR_OTHERS && !dialledForOthers.containsKey(to)) {
+      if (dialledForOthers.size() == MAX_DIALLED_FOR_OTHERS && !dialledForOthers.containsKey(to)) {
         return;
       }
       dialledForOthers.put(to, ticks);

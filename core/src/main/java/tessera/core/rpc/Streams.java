@@ -75,7 +75,7 @@ public final class Streams {
   /** Takes an envelope of this job. One from another epoch is dropped. */
   public void received(Connection from, Envelope envelope, Payload payload) {
     int sender = envelope.sender();
-    if (envelope.epoch() != epoch || sender < Plan.CONTROLLER || sender >= plan.members().size()) {
+    if (envelope.epoch() != epoch || sender < Plan.LEADER || sender >= plan.members().size()) {
       return;
     }
     Stream stream = streamTo(sender);
@@ -90,8 +90,8 @@ public final class Streams {
       payloadBytes += payload.length();
       receiver.receive(sender, envelope.body().get(), payload);
     } else {
-      // After a pause, copies wait on several connections, and any may be the one still open. This
-      // one may as well be dead, so the next tick answers again where the last new message came.
+      // A retransmission. After a pause they arrive on several connections, and this one may be
+      // closed by now, so the next tick acknowledges again on that of the last new message.
       stream.acknowledge(from);
       stream.sawResend = true;
     }

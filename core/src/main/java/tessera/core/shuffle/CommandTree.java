@@ -17,7 +17,7 @@ public record CommandTree(int workers, int fanOut) {
   }
 
   public int parentOf(int worker) {
-    return worker == ROOT ? Plan.CONTROLLER : (worker - 1) / fanOut;
+    return worker == ROOT ? Plan.LEADER : (worker - 1) / fanOut;
   }
 
   public int[] childrenOf(int worker) {

@@ -68,10 +68,12 @@ final class GridChannels {
         .distinct();
   }
 
+  /** On the event loop. */
   void received(int source, EpochMessage.Batch header, Payload batch) {
     inputs[header.hop()].received(source, header, batch);
   }
 
+  /** On the event loop. */
   void received(int source, EpochMessage.Credit credit) {
     outputs[source].credit(credit.bytes());
   }

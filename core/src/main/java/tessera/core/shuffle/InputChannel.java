@@ -32,7 +32,7 @@ final class InputChannel {
   /**
    * A completed hop: the bytes that came, and the small batches that the step has yet to handle.
    */
-  record Whole(long bytes, List<Payload> deferred) {}
+  record Completed(long bytes, List<Payload> deferred) {}
 
   private record Arrival(int source, Payload batch) {}
 
@@ -54,12 +54,12 @@ final class InputChannel {
   private int deferredBytes;
 
   private @Nullable Handler handler;
-  private CompletableFuture<Whole> whole = new CompletableFuture<>();
+  private CompletableFuture<Completed> completed = new CompletableFuture<>();
 
-  /** The step that is under way, or else the least that may come next: some take another grid. */
+  /** The active step, or else the lowest that may come next. Steps that use another grid never come here. */
   private long step = 1;
 
-  private boolean underWay;
+  private boolean active;
   private int finishedSources;
   private int unhandled;
   private long bytes;
@@ -79,30 +79,30 @@ final class InputChannel {
   }
 
   /** Starts on the next step. The future completes once the hop is complete. */
-  void open(long number, Handler stepHandler, CompletableFuture<Whole> stepWhole) {
-    if (!turnTo(number)) {
+  void open(long number, Handler stepHandler, CompletableFuture<Completed> stepWhole) {
+    if (!advanceTo(number)) {
       scope.fail(new Violation("step " + number + " was ordered in step " + step));
       return;
     }
     handler = stepHandler;
-    whole = stepWhole;
+    completed = stepWhole;
     early.forEach(arrival -> dispatch(stepHandler, arrival));
     early.clear();
-    closeIfWhole();
+    closeIfComplete();
   }
 
   /** Closes a step in which nobody sent anything, and so nobody gives a count. */
   void closeUnused() {
     if (handler != null) {
       finishedSources = sources;
-      closeIfWhole();
+      closeIfComplete();
     }
   }
 
   void received(int source, EpochMessage.Batch header, Payload batch) {
     arrived[source]++;
     boolean last = header.isLast();
-    if (!turnTo(header.step()) || (last && header.total() != arrived[source])) {
+    if (!advanceTo(header.step()) || (last && header.total() != arrived[source])) {
       scope.fail(new Violation(header + " came as batch " + arrived[source] + " of step " + step));
       return;
     }
@@ -122,13 +122,13 @@ final class InputChannel {
         dispatch(handler, new Arrival(source, batch));
       }
     }
-    closeIfWhole();
+    closeIfComplete();
   }
 
   /** Returns whether this is the step that is now under way. */
-  private boolean turnTo(long number) {
-    if (!underWay && number >= step) {
-      underWay = true;
+  private boolean advanceTo(long number) {
+    if (!active && number >= step) {
+      active = true;
       step = number;
     }
     return number == step;
@@ -147,7 +147,7 @@ final class InputChannel {
   private void handled(int source, int length) {
     credit(source, length);
     unhandled--;
-    closeIfWhole();
+    closeIfComplete();
   }
 
   private void credit(int source, int length) {
@@ -158,18 +158,18 @@ final class InputChannel {
     }
   }
 
-  private void closeIfWhole() {
+  private void closeIfComplete() {
     if (handler != null && finishedSources == sources && unhandled == 0) {
       deferred.forEach(arrival -> credit(arrival.source, arrival.batch.length()));
-      Whole total = new Whole(bytes, deferred.stream().map(Arrival::batch).toList());
+      Completed total = new Completed(bytes, deferred.stream().map(Arrival::batch).toList());
       deferred.clear();
       deferredBytes = 0;
       handler = null;
       finishedSources = 0;
       bytes = 0;
-      underWay = false;
+      active = false;
       step++;
-      whole.complete(total);
+      completed.complete(total);
     }
   }
 }

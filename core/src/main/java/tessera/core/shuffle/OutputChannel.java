@@ -60,6 +60,7 @@ final class OutputChannel {
     batches = 0;
   }
 
+  /** On the event loop: the receiver has handled this many more bytes. */
   void credit(int bytes) {
     CompletableFuture<Boolean> opened;
     synchronized (this) {

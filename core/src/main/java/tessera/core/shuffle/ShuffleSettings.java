@@ -5,12 +5,12 @@ package tessera.core.shuffle;
  * workers take the paths that a thousand would.
  *
  * @param fanOut children of each worker in the tree
- * @param mostDirect the most workers that keep a connection each to every other
+ * @param maxDirect the most workers that keep a connection each to every other
  * @param mostHeardDirectly the most workers that all send heartbeats straight to the controllers
  * @param inFlightBytes what one worker may have unmerged at all its neighbours together
  */
 public record ShuffleSettings(
-    int fanOut, int mostDirect, int mostHeardDirectly, int inFlightBytes, Costs costs) {
+    int fanOut, int maxDirect, int mostHeardDirectly, int inFlightBytes, Costs costs) {
   public static final ShuffleSettings DEFAULT =
       new ShuffleSettings(12, 128, 64, 48 << 20, new Costs(32 << 10, 9));
 
@@ -18,19 +18,18 @@ public record ShuffleSettings(
    * What the parts of an exchange cost in terms of each other, as measured on one-core machines;
    * see journal/relays.md.
    *
-   * @param bytesAMessage how many bytes take as long to relay as a message takes to send
-   * @param messagesAHop how many messages take as long to send as a second hop takes to wait for
+   * @param bytesPerMessage how many bytes take as long to relay as a message takes to send
+   * @param messagesPerHop how many messages take as long to send as a second hop takes to wait for
    */
-  public record Costs(int bytesAMessage, int messagesAHop) {
+  public record Costs(int bytesPerMessage, int messagesPerHop) {
     /** The bytes of a worker's round below which two hops are the quicker. May be negative. */
     long bytesWorthRelaying(int messagesSaved) {
-      return (long) bytesAMessage * (messagesSaved - messagesAHop);
+      return (long) bytesPerMessage * (messagesSaved - messagesPerHop);
     }
   }
 
   /**
-   * The width of the grid. It follows the most workers that a job has had, within reason, because a
-   * change gives every worker new neighbours.
+   * The width of the grid. It is chosen for the most workers that the job has had, unless half of them are gone, because a change gives every worker new neighbours.
    */
   public int columns(int workers, int mostWorkers) {
     int positions = 2 * workers > mostWorkers ? mostWorkers : workers;
@@ -38,7 +37,7 @@ public record ShuffleSettings(
   }
 
   private boolean relayed(int workers) {
-    return workers > mostDirect;
+    return workers > maxDirect;
   }
 
   /** What one worker may have unmerged at one neighbour. */

@@ -13,8 +13,8 @@ import tessera.protocol.Payload;
  * The shuffle protocol: how one worker sends, relays and receives the messages of one step.
  *
  * <pre>
- * sending --its own sending is over: counts to its relays--> relaying
- * relaying --all that it was to relay is passed on: counts to the owners--> receiving
+ * sending --its tasks have ended; it sends its batch counts to its relays--> relaying
+ * relaying --all is relayed; it sends its batch counts to the owners--> receiving
  * receiving --every source's count has come, and that many batches are merged--> complete
  * sending --a vote shows that no worker sent anything--> complete
  * </pre>
@@ -36,9 +36,9 @@ public final class StepShuffle {
   private final StepThreads threads;
   private final long number;
   private final Step step;
-  private final AtomicInteger batchesInHand = new AtomicInteger();
-  private final CompletableFuture<InputChannel.Whole> relayed = new CompletableFuture<>();
-  private final CompletableFuture<InputChannel.Whole> merged = new CompletableFuture<>();
+  private final AtomicInteger batchesInProgress = new AtomicInteger();
+  private final CompletableFuture<InputChannel.Completed> relayed = new CompletableFuture<>();
+  private final CompletableFuture<InputChannel.Completed> merged = new CompletableFuture<>();
 
   private StepShuffle(
       EpochContext context, GridChannels channels, StepThreads threads, long number, Step step) {
@@ -81,7 +81,7 @@ public final class StepShuffle {
 
   /** After the step's sending: whether this worker waits for others, or is itself busy. */
   public Activity receivingActivity() {
-    return batchesInHand.get() > 0 ? Activity.MERGING : Activity.EXCHANGING;
+    return batchesInProgress.get() > 0 ? Activity.MERGING : Activity.EXCHANGING;
   }
 
   /** Waits until the step has received every message, and returns the bytes of all that came in. */
@@ -96,14 +96,14 @@ public final class StepShuffle {
     return bytes + awaitHop(merged);
   }
 
-  /** Ends without counts. Only if every worker's sending is known to be over, and none sent any. */
+  /** From the step's task: ends the step without batch counts. Only if every worker's sending is known to be over, and none sent any. */
   public void closeUnused() {
     context.scope().post(channels::closeUnused);
   }
 
   /** Once a hop is complete none of its input channel's tasks is running, so any slot is free. */
-  private long awaitHop(CompletableFuture<InputChannel.Whole> hop) {
-    InputChannel.Whole whole = context.scope().await(hop);
+  private long awaitHop(CompletableFuture<InputChannel.Completed> hop) {
+    InputChannel.Completed whole = context.scope().await(hop);
     for (Payload batch : whole.deferred()) {
       unpack(batch, 0);
       batch.recycle();
@@ -120,7 +120,7 @@ public final class StepShuffle {
    * Hands the step the messages that are for this worker, and relays those that it does not hold.
    */
   private void unpack(Payload batch, int slot) {
-    batchesInHand.incrementAndGet();
+    batchesInProgress.incrementAndGet();
     int self = context.self();
     OpenBatches onward = channels.relayBatches(slot);
     ByteBuffer message = batch.contents();
@@ -137,6 +137,6 @@ public final class StepShuffle {
         onward.end();
       }
     }
-    batchesInHand.decrementAndGet();
+    batchesInProgress.decrementAndGet();
   }
 }

@@ -15,7 +15,7 @@ import tessera.protocol.HotKey;
  */
 public final class KeySample {
   private static final int SIZE = 2048;
-  private static final int LEAST_SIGHTINGS = 5;
+  private static final int MIN_SIGHTINGS = 5;
 
   private final long[] keys = new long[SIZE];
   private final int[] weights = new int[SIZE];
@@ -65,7 +65,7 @@ public final class KeySample {
     List<Share> shares = new ArrayList<>();
     slotsByKey.forEach(
         (key, slots) -> {
-          if (slots.size() >= LEAST_SIGHTINGS) {
+          if (slots.size() >= MIN_SIGHTINGS) {
             String label = Objects.requireNonNullElse(labels[slots.getFirst()], key.toString());
             shares.add(
                 new Share(label, slots.stream().mapToLong(slot -> weights[slot]).sum() / total));

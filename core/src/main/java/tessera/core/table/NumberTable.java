@@ -12,7 +12,7 @@ import tessera.core.table.primitive.LongMap;
 import tessera.protocol.Placement;
 import tessera.protocol.encoding.Bytes;
 
-/** A table of longs, doubles or vectors: here each value is some longs. */
+/** A table of longs, doubles or vectors: each value is stored as a fixed number of longs. */
 public final class NumberTable extends OwnedTable<NumberPartition> {
   /** How much of a message is unpacked at a time. */
   private static final int BATCH_LONGS = 1 << 10;
@@ -130,7 +130,7 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
     }
   }
 
-  /** To its partition, a put that has won is a removal and an update. */
+  /** Applies each winning put as a removal and an update of its key. The commit applies removals first, whatever the order of these calls. */
   @Override
   void beforeCommit(int index) {
     NumberPartition partition = partition(index);

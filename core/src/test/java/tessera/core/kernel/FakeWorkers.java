@@ -97,7 +97,7 @@ final class FakeWorkers {
     for (int worker = 0; worker < workers; worker++) {
       shares.add(
           new RoundRunner(
-              new TaskContext(
+              new ExecutorContext(
                   job,
                   placement,
                   worker,

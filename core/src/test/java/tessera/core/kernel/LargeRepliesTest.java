@@ -91,6 +91,6 @@ class LargeRepliesTest {
 
   private void save() {
     calls.cut();
-    calls.settle().run();
+    calls.takeReplies().run();
   }
 }

@@ -59,7 +59,7 @@ class StreamsTest {
   private void arrive(FakeConnection on, long epoch, long sequence) {
     streams.received(
         on,
-        new Envelope(1, epoch, Plan.CONTROLLER, sequence, 0, Optional.of(numbered(sequence))),
+        new Envelope(1, epoch, Plan.LEADER, sequence, 0, Optional.of(numbered(sequence))),
         Payload.NONE);
   }
 

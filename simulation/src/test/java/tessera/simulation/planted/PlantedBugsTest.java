@@ -63,8 +63,8 @@ class PlantedBugsTest {
           new PlantedBug(
               "an input channel that expects the steps that took another grid",
               "core/shuffle/InputChannel",
-              "underWay = true; step = number;",
-              "underWay = true;",
+              "active = true; step = number;",
+              "active = true;",
               "NothingReportsAViolation"),
           new PlantedBug(
               "a vote that counts only the last vote",
@@ -91,20 +91,20 @@ class PlantedBugsTest {
               "int at = 2 * cellBytes;",
               "SavedMeansDurable"),
           new PlantedBug(
-              "a report that names a backup which lost the race",
+              "a report that names a hedged upload which lost the race",
               "core/checkpoint/CheckpointWriter",
               "slot.winner().orElseThrow().holder()",
               "slot.latest().holder()",
               "SavedMeansDurable"),
           new PlantedBug(
-              "a backup on a holder that has another part of the checkpoint file",
+              "a hedged upload to a holder that has another part of the checkpoint file",
               "core/checkpoint/CheckpointWriter",
               "slot.index, striped, used)",
               "slot.index, striped, List.of())",
               "SavedMeansDurable"),
           new PlantedBug(
               "old checkpoint files removed before the new manifest is written",
-              "core/coordinator/checkpoint/CheckpointCoordinator",
+              "core/coordinator/checkpoint/CheckpointState",
               "Stream.of(recorded.stream(), recording.stream(),",
               "Stream.of(recording.isEmpty() ? recorded.stream() : recording.stream(),",
               "SavedMeansDurable"),

@@ -44,7 +44,7 @@ public record ClusterShape(
   private static ShuffleSettings cramped(SeededRandom random) {
     return new ShuffleSettings(
         random.between(1, 3),
-        random.oneIn(3) ? ShuffleSettings.DEFAULT.mostDirect() : random.between(1, 3),
+        random.oneIn(3) ? ShuffleSettings.DEFAULT.maxDirect() : random.between(1, 3),
         2,
         (int) random.span(1, 1 << 20),
         new ShuffleSettings.Costs(64, -1));

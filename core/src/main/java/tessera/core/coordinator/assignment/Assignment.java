@@ -111,7 +111,7 @@ public final class Assignment {
   }
 
   /**
-   * All alike but for what the inputs say. Even a partition that they leave empty costs a little.
+   * Each partition's relative size, from its share of the inputs. An empty one still costs a little.
    */
   public static double[] sizes(JobMetadata.Inputs inputs, int partitions) {
     double[] sizes = new double[partitions];

@@ -48,7 +48,7 @@ public final class Catalog {
   /** A retired version stays while clients keep reading it, so that an export can finish. */
   private static final int IDLE_TICKS = 30 * Ticks.PER_SECOND;
 
-  private static final int MOST_RETIRED_TICKS = 3600 * Ticks.PER_SECOND;
+  private static final int MAX_RETIRED_TICKS = 3600 * Ticks.PER_SECOND;
 
   /** The latest version under each name, and the greatest version that there has been. */
   private record Names(Map<String, Long> latest, long lastVersion) {}
@@ -261,7 +261,7 @@ public final class Catalog {
           || id > recorded.lastVersion) {
         version.markLatest();
       } else if (!version.isRemoved()
-          && (version.idleTicks() > IDLE_TICKS || version.retiredTicks() > MOST_RETIRED_TICKS)
+          && (version.idleTicks() > IDLE_TICKS || version.retiredTicks() > MAX_RETIRED_TICKS)
           && !pinned.test(id)
           && !backedUp.contains(id)) {
         Term.Changes changes = new Term.Changes();

@@ -45,7 +45,7 @@ final class TableVersion {
 
   private final Map<CheckpointFileName, Manifest.CheckpointFile> checkpointFiles = new HashMap<>();
   private final Map<String, List<CheckpointFileName>> checkpointFilesByHolder = new HashMap<>();
-  private long settled;
+  private long deletableBefore;
   private long latestTick;
   private long usedTick;
   private boolean removed;
@@ -61,7 +61,7 @@ final class TableVersion {
     this.failureDetector = failureDetector;
     manifests.add(manifest);
     indexCheckpointFiles();
-    settled = term.nextStamp();
+    deletableBefore = term.nextStamp();
     latestTick = failureDetector.now();
     usedTick = latestTick;
     rereplication = new Rereplication(new Repair(), failureDetector, exclusions, term::nextStamp);
@@ -169,7 +169,7 @@ final class TableVersion {
     List<CheckpointFileName> keep =
         new ArrayList<>(checkpointFilesByHolder.getOrDefault(worker.name(), List.of()));
     keep.addAll(rereplication.unfinishedOn(worker));
-    return new Message.Retention(dataset(), settled, keep);
+    return new Message.Retention(dataset(), deletableBefore, keep);
   }
 
   private long dataset() {
@@ -224,13 +224,13 @@ final class TableVersion {
           () -> {
             manifests.removeFirst();
             indexCheckpointFiles();
-            settled = term.nextStamp();
+            deletableBefore = term.nextStamp();
           });
     }
 
     @Override
     public void discardAbandoned() {
-      settled = term.nextStamp();
+      deletableBefore = term.nextStamp();
     }
   }
 }

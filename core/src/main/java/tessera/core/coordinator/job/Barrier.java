@@ -48,7 +48,7 @@ public final class Barrier {
   private final Plan plan;
   private final HopPolicy hopPolicy;
   private final Streams streams;
-  private final Consumer<EpochMessage.Saved> onSaved;
+  private final Consumer<EpochMessage.FilesDurable> onFilesDurable;
   private final Map<Integer, Long> slowestMicros = new TreeMap<>();
   private long step = -1;
   private long startedNanos;
@@ -60,12 +60,12 @@ public final class Barrier {
       Plan plan,
       HopPolicy hopPolicy,
       long epoch,
-      Consumer<EpochMessage.Saved> onSaved) {
+      Consumer<EpochMessage.FilesDurable> onFilesDurable) {
     this.scope = scope;
     this.plan = plan;
     this.hopPolicy = hopPolicy;
-    this.onSaved = onSaved;
-    streams = new Streams(peers, plan, epoch, Plan.CONTROLLER, (_, message, _) -> receive(message));
+    this.onFilesDurable = onFilesDurable;
+    streams = new Streams(peers, plan, epoch, Plan.LEADER, (_, message, _) -> receive(message));
   }
 
   /** Calls back once every worker has left earlier epochs and is in this one. */
@@ -80,7 +80,7 @@ public final class Barrier {
       byte[] common,
       Map<Integer, byte[]> own,
       Consumer<Report> done) {
-    // Loading is heavy, or else over in a few steps.
+    // Only rounds adapt their grid. Loading is heavy or soon over, so it uses the planned one.
     int columns = kind.isRound() ? hopPolicy.columns() : plan.columns();
     issue(
         number -> new EpochMessage.Command(number, columns, kind, input, common, own),
@@ -182,8 +182,8 @@ public final class Barrier {
 
   private void receive(EpochMessage message) {
     Consumer<Report> waiter = open;
-    if (message instanceof EpochMessage.Saved saved) {
-      onSaved.accept(saved);
+    if (message instanceof EpochMessage.FilesDurable durable) {
+      onFilesDurable.accept(durable);
     } else if (message instanceof Report report && report.step() == step && waiter != null) {
       open = null;
       slowestMicros.merge(report.slowest(), report.computeMicros(), Long::sum);

@@ -28,14 +28,14 @@ final class Downtime {
     return interruption != null;
   }
 
-  boolean isMove() {
+  boolean isRebalancing() {
     return interruption != null && !interruption.fault;
   }
 
   /** A fault has ended an epoch. Of several faults, the first is reported as the cause. */
   void faulted(String cause) {
     metadata.events.add("fault", Field.of("cause", cause));
-    if (interruption == null || isMove()) {
+    if (interruption == null || isRebalancing()) {
       interruption = new Interruption(cause, true, scheduler.nowNanos());
     }
   }

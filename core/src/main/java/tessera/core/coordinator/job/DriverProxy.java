@@ -26,7 +26,7 @@ final class DriverProxy implements Launcher.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(DriverProxy.class);
 
   /** The leader holds the history, and writes it to the metadata store with every checkpoint. */
-  private static final long MOST_HISTORY_BYTES = 256 << 20;
+  private static final long MAX_HISTORY_BYTES = 256 << 20;
 
   private static final long WORTH_SHOWING_NANOS = 1_000_000_000;
   private static final long WORTH_LOGGING_NANOS = 100_000_000;
@@ -206,10 +206,10 @@ final class DriverProxy implements Launcher.Listener {
   private void reached(DriverMessage.Reached reached) {
 
     history = history.apply(reached.history());
-    if (history.appliedBytes() > MOST_HISTORY_BYTES) {
+    if (history.appliedBytes() > MAX_HISTORY_BYTES) {
       String message =
           "%s: the aggregates and files that it has seen take over %d MiB, and must be kept for a recovery; run its rounds in Controller.loop, which keeps only the last step's"
-              .formatted(driverPlace, MOST_HISTORY_BYTES >> 20);
+              .formatted(driverPlace, MAX_HISTORY_BYTES >> 20);
       listener.failed(new Failure(Failure.Kind.ERROR, message, ""));
     } else {
       listener.reached(

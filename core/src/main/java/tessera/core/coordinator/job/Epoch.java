@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tessera.core.checkpoint.Manifest;
-import tessera.core.checkpoint.RestoreCoordinator;
+import tessera.core.checkpoint.RestorePlan;
 import tessera.core.coordinator.checkpoint.ChainCompaction;
 import tessera.core.coordinator.membership.BrokenPaths;
 import tessera.core.driver.ConsistentCut;
@@ -43,10 +43,10 @@ import tessera.protocol.spi.Network.Connection;
 final class Epoch {
   /** How an epoch ends, or gets under way. */
   interface Outcome {
-    void restored(RestoreCoordinator.Result result, String slowestWorker);
+    void restored(RestorePlan.Result result, String slowestWorker);
 
     /** A member is dead or out of reach. Whatever was not saved is lost. */
-    void broken(String cause);
+    void epochFailed(String cause);
 
     /** All is saved, so the next epoch loses nothing. */
     void rebalance(String cause);
@@ -65,7 +65,7 @@ final class Epoch {
 
   private final LeaderContext cluster;
   private final JobMetadata metadata;
-  private final CheckpointScheduler checkpointScheduler;
+  private final CheckpointCoordinator checkpointCoordinator;
   private final Calls calls;
 
   private final ExecutorAllocation allocation;
@@ -85,7 +85,7 @@ final class Epoch {
   Epoch(
       LeaderContext cluster,
       JobMetadata metadata,
-      CheckpointScheduler checkpointScheduler,
+      CheckpointCoordinator checkpointCoordinator,
       Calls calls,
       WorkerSelection selection,
       ExecutorAllocation allocation,
@@ -93,7 +93,7 @@ final class Epoch {
     this.allocation = allocation;
     this.cluster = cluster;
     this.metadata = metadata;
-    this.checkpointScheduler = checkpointScheduler;
+    this.checkpointCoordinator = checkpointCoordinator;
     this.calls = calls;
 
     this.outcome = outcome;
@@ -106,9 +106,9 @@ final class Epoch {
     scope = new Scope(cluster.environment().scheduler(), outcome::failed);
     HopPolicy hopPolicy = new HopPolicy(Grid.of(plan), cluster.shuffleSettings().costs());
     barrier =
-        new Barrier(scope, cluster.peers(), plan, hopPolicy, stamp, checkpointScheduler::saved);
+        new Barrier(scope, cluster.peers(), plan, hopPolicy, stamp, checkpointCoordinator::filesDurable);
     paths = new BrokenPaths(cluster.failureDetector(), cluster.exclusions(), plan.members(), stamp);
-    rebalancing = new Rebalancing(cluster, metadata, checkpointScheduler, selection, this, outcome);
+    rebalancing = new Rebalancing(cluster, metadata, checkpointCoordinator, selection, this, outcome);
     tables = new EpochPublishedTables(cluster, metadata);
     driver =
         new DriverProxy(
@@ -133,10 +133,10 @@ final class Epoch {
     barrier.tick();
     Optional<String> deaths = deaths();
     if (deaths.isPresent()) {
-      outcome.broken(deaths.get());
+      outcome.epochFailed(deaths.get());
     } else if (!reportExit() && plan.members().stream().noneMatch(allocation::isSilent)) {
       // A silent executor is left to its worker. It must not be mistaken for a bad path.
-      brokenPaths().ifPresentOrElse(outcome::broken, rebalancing::tick);
+      brokenPaths().ifPresentOrElse(outcome::epochFailed, rebalancing::tick);
     }
   }
 
@@ -178,10 +178,10 @@ final class Epoch {
    * too.
    */
   private Optional<String> brokenPaths() {
-    List<Member> culprits = paths.tick(barrier.unreachable());
+    List<Member> suspects = paths.tick(barrier.unreachable());
     String reason = "could not be reached by all its peers";
-    culprits.forEach(culprit -> cluster.exclusions().suspend(culprit, reason));
-    return culprits.isEmpty() ? Optional.empty() : Optional.of(names(culprits) + " " + reason);
+    suspects.forEach(culprit -> cluster.exclusions().suspend(culprit, reason));
+    return suspects.isEmpty() ? Optional.empty() : Optional.of(names(suspects) + " " + reason);
   }
 
   void close(boolean jobIsOver) {
@@ -242,8 +242,8 @@ final class Epoch {
   }
 
   /** Makes the move that was waiting for a checkpoint, if it has that now. */
-  void moveIfSaved() {
-    rebalancing.moveIfSaved();
+  void rebalanceIfSaved() {
+    rebalancing.rebalanceIfSaved();
   }
 
   /**
@@ -309,10 +309,10 @@ final class Epoch {
     }
 
     @Override
-    public void restored(RestoreCoordinator.Result result) {
+    public void restored(RestorePlan.Result result) {
       if (result.isWhole()) {
         rebalancing.restored();
-        checkpointScheduler.restored(
+        checkpointCoordinator.restored(
             plan.members(),
             barrier,
             new ChainCompaction(plan, stamp, metadata.job().serves()),
@@ -349,9 +349,9 @@ final class Epoch {
           EventFields.withSlowest(results.details(), barrier.takeSlowest()));
       calls.handled(results.replies());
       if (results.hasRows()) {
-        checkpointScheduler.suspend();
+        checkpointCoordinator.suspend();
       } else {
-        checkpointScheduler.reached(cut, numbered);
+        checkpointCoordinator.reached(cut, numbered);
       }
     }
 

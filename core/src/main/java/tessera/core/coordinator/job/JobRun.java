@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 import tessera.core.checkpoint.Manifest;
 import tessera.core.checkpoint.ReplicaSet;
 import tessera.core.coordinator.catalog.Catalog;
-import tessera.core.coordinator.checkpoint.CheckpointCoordinator;
+import tessera.core.coordinator.checkpoint.CheckpointState;
 import tessera.core.coordinator.checkpoint.Rereplication;
 import tessera.core.driver.program.Calls;
 import tessera.core.metadata.JobMetadata;
@@ -107,7 +107,7 @@ public final class JobRun {
             });
   }
 
-  public CheckpointCoordinator checkpoints() {
+  public CheckpointState checkpoints() {
     return recovery.checkpoints();
   }
 
@@ -236,7 +236,7 @@ public final class JobRun {
     }
     // Between epochs every worker keeps what it has loaded, since the next one may want it.
     boolean member = recovery.epoch().map(epoch -> epoch.has(worker)).orElse(!recovery.isOver());
-    CheckpointCoordinator checkpoints = recovery.checkpoints();
+    CheckpointState checkpoints = recovery.checkpoints();
     List<CheckpointFileName> keep = new ArrayList<>(checkpoints.neededFrom(worker.name()));
     keep.addAll(rereplication.unfinishedOn(worker));
     return Optional.of(
@@ -244,7 +244,7 @@ public final class JobRun {
             metadata.id,
             recovery.endedBefore(),
             member,
-            checkpoints.settled(),
+            checkpoints.deletableBefore(),
             keep,
             recovery.slowHosts()));
   }
@@ -351,12 +351,12 @@ public final class JobRun {
 
     @Override
     public void relocate(List<Manifest.Relocation> relocations) {
-      recovery.checkpointScheduler().relocate(relocations);
+      recovery.checkpointCoordinator().relocate(relocations);
     }
 
     @Override
     public void discardAbandoned() {
-      recovery.checkpoints().settle(cluster.term().nextStamp());
+      recovery.checkpoints().allowDeletingBefore(cluster.term().nextStamp());
     }
   }
 

@@ -5,8 +5,8 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.checkpoint.Manifest;
-import tessera.core.checkpoint.RestoreCoordinator;
-import tessera.core.coordinator.checkpoint.CheckpointCoordinator;
+import tessera.core.checkpoint.RestorePlan;
+import tessera.core.coordinator.checkpoint.CheckpointState;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.task.Ticks;
@@ -26,7 +26,7 @@ final class MissingCheckpointFiles {
 
   private final LeaderContext cluster;
   private final JobMetadata metadata;
-  private final CheckpointCoordinator checkpoints;
+  private final CheckpointState checkpoints;
   private final Downtime downtime;
   private long missedSinceTick = -1;
   private boolean holdersWereAbsent;
@@ -34,7 +34,7 @@ final class MissingCheckpointFiles {
   MissingCheckpointFiles(
       LeaderContext cluster,
       JobMetadata metadata,
-      CheckpointCoordinator checkpoints,
+      CheckpointState checkpoints,
       Downtime downtime) {
     this.cluster = cluster;
     this.metadata = metadata;
@@ -52,8 +52,8 @@ final class MissingCheckpointFiles {
   }
 
   /** Emits an event for each missing or corrupt copy that the restore skipped. */
-  void noteBadCopies(RestoreCoordinator.Result result) {
-    for (RestoreCoordinator.BadCopy copy : result.bad()) {
+  void noteBadCopies(RestorePlan.Result result) {
+    for (RestorePlan.BadCopy copy : result.bad()) {
       metadata.events.add(
           "bad_copy",
           Field.of("file", copy.checkpointFile().fileName()),
@@ -69,7 +69,7 @@ final class MissingCheckpointFiles {
             .get()
             .flatMap(
                 manifest ->
-                    RestoreCoordinator.outOfReach(manifest, cluster.failureDetector().names()));
+                    RestorePlan.outOfReach(manifest, cluster.failureDetector().names()));
     if (missing.isEmpty()) {
       if (holdersWereAbsent) {
         resetTimeout();

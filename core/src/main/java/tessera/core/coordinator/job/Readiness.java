@@ -10,7 +10,7 @@ import tessera.protocol.Member;
 /** Whether a job's next epoch can begin with the workers that there are. */
 final class Readiness {
   /** After a restart of everything, workers get this long to find the controller again. */
-  private static final int GATHERING_TICKS = 8 * Ticks.PER_SECOND;
+  private static final int STARTUP_GRACE_TICKS = 8 * Ticks.PER_SECOND;
 
   private Readiness() {}
 
@@ -40,15 +40,15 @@ final class Readiness {
    *
    * @param inherited whether its last epoch was under another leader
    */
-  static Optional<String> obstacle(
+  static Optional<String> waitReason(
       JobMetadata metadata, FailureDetector failureDetector, int eligible, boolean inherited) {
     Optional<JobMetadata.Owners> before = metadata.owners.get();
     int least = neededWorkers(metadata);
     if (eligible < least) {
       return Optional.of("waiting for workers: it needs " + least + " and has " + eligible);
     }
-    boolean gathering = failureDetector.now() < GATHERING_TICKS && before.isPresent() && inherited;
-    if (gathering
+    boolean inStartupGrace = failureDetector.now() < STARTUP_GRACE_TICKS && before.isPresent() && inherited;
+    if (inStartupGrace
         && !before.get().members().stream()
             .map(Member::name)
             .allMatch(failureDetector.names()::contains)) {

@@ -49,7 +49,7 @@ final class Rebalancing {
   private static final int DETECTION_TICKS = 2 * Ticks.PER_SECOND;
 
   /** A slow processor or disk still finishes a round and a checkpoint, and gets this long to. */
-  private static final int LEAST_GRACE_TICKS = 20 * Ticks.PER_SECOND;
+  private static final int MIN_GRACE_TICKS = 20 * Ticks.PER_SECOND;
 
   /** How long a checkpoint may take before a slow disk is blamed for it. */
   private static final int BATCH_CHECKPOINT_TICKS = 10 * Ticks.PER_SECOND;
@@ -71,7 +71,7 @@ final class Rebalancing {
 
   private final LeaderContext cluster;
   private final JobMetadata metadata;
-  private final CheckpointScheduler checkpointScheduler;
+  private final CheckpointCoordinator checkpointCoordinator;
   private final WorkerSelection selection;
   private final Epoch epoch;
   private final Epoch.Outcome outcome;
@@ -98,13 +98,13 @@ final class Rebalancing {
   Rebalancing(
       LeaderContext cluster,
       JobMetadata metadata,
-      CheckpointScheduler checkpointScheduler,
+      CheckpointCoordinator checkpointCoordinator,
       WorkerSelection selection,
       Epoch epoch,
       Epoch.Outcome outcome) {
     this.cluster = cluster;
     this.metadata = metadata;
-    this.checkpointScheduler = checkpointScheduler;
+    this.checkpointCoordinator = checkpointCoordinator;
     this.selection = selection;
     this.epoch = epoch;
     this.outcome = outcome;
@@ -136,45 +136,45 @@ final class Rebalancing {
       move = reasonToMove(cluster.exclusions().eligible()).orElse(null);
     }
     if (move == null) {
-      checkpointScheduler.continueCompaction();
+      checkpointCoordinator.continueCompaction();
     } else if (isDrainBlockedByAFailingDisk(now() - move.sinceTick)) {
       outcome.rebalance(move.cause);
     } else if (heldRound != null
         && now() - move.sinceTick > MOVE_PATIENCE_TICKS
         && !epoch.saveProblem().isEmpty()) {
       giveUp(heldRound);
-    } else if (!checkpointScheduler.isAllSaved() && isRollbackQuicker(move)) {
-      outcome.broken(move.cause);
+    } else if (!checkpointCoordinator.isAllSaved() && isRollbackQuicker(move)) {
+      outcome.epochFailed(move.cause);
     } else {
-      checkpointScheduler.want();
-      moveIfSaved();
+      checkpointCoordinator.requestCheckpoint();
+      rebalanceIfSaved();
     }
   }
 
   /** Lets the next round begin, unless a move is waiting for this barrier to be saved. */
   void leavingBarrier(CompletableFuture<Boolean> allowed) {
     passTick = -1;
-    if (move != null && !checkpointScheduler.isSuspended()) {
+    if (move != null && !checkpointCoordinator.isSuspended()) {
       heldRound = allowed;
     } else {
-      checkpointScheduler.leavingBarrier();
+      checkpointCoordinator.leavingBarrier();
       allowed.complete(true);
     }
   }
 
   /** Makes the move that was waiting for a checkpoint, if it has that now. */
-  void moveIfSaved() {
-    if (move != null && checkpointScheduler.isAllSaved()) {
+  void rebalanceIfSaved() {
+    if (move != null && checkpointCoordinator.isAllSaved()) {
       outcome.rebalance(move.cause);
     }
   }
 
   private void followCheckpoints() {
-    long latest = checkpointScheduler.checkpoints().recorded().map(Manifest::id).orElse(0L);
+    long latest = checkpointCoordinator.checkpoints().recorded().map(Manifest::id).orElse(0L);
     boolean advanced = latest != savedCheckpoint;
     savedCheckpoint = latest;
     savedTick = advanced ? now() : savedTick;
-    savingTicks = advanced || checkpointScheduler.checkpoints().isIdle() ? 0 : savingTicks + 1;
+    savingTicks = advanced || checkpointCoordinator.checkpoints().isIdle() ? 0 : savingTicks + 1;
   }
 
   /**
@@ -207,7 +207,7 @@ final class Rebalancing {
     return now() - pending.sinceTick
         >= (hopeless
             ? unsavedTicks / 2 - DETECTION_TICKS
-            : Math.max(LEAST_GRACE_TICKS, unsavedTicks));
+            : Math.max(MIN_GRACE_TICKS, unsavedTicks));
   }
 
   private Optional<Move> reasonToMove(List<Member> eligible) {

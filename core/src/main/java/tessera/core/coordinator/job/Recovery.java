@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import tessera.core.checkpoint.RestoreCoordinator;
+import tessera.core.checkpoint.RestorePlan;
 import tessera.core.coordinator.assignment.Assignment;
-import tessera.core.coordinator.checkpoint.CheckpointCoordinator;
+import tessera.core.coordinator.checkpoint.CheckpointState;
 import tessera.core.driver.program.Calls;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
@@ -21,8 +21,7 @@ import tessera.protocol.ProcessExit;
 import tessera.protocol.Processes;
 
 /**
- * The recovery protocol: whenever a job's epoch ends early, this begins another from the recorded
- * checkpoint. Runs on the event loop.
+ * The recovery protocol. It begins a job's first epoch, and whenever one ends early, another from the recorded checkpoint. Runs on the event loop.
  *
  * <pre>
  * between epochs --ready--> setting up --restored--> running --the program returns--> over
@@ -31,10 +30,10 @@ import tessera.protocol.Processes;
  * </pre>
  *
  * <p>A failure that another epoch would not cure, or a cancel, leads from any state to "over".
- * Every epoch starts from the metadata store alone, so a fault in the middle of a recovery is just
+ * Every epoch starts from the job's metadata, and needs nothing else from the last epoch, so a fault in the middle of a recovery is just
  * another fault, and a new leader simply starts between epochs.
  *
- * <p>A fault goes through {@link #broken}, {@link #advance}, {@link #begin} and {@link #restored},
+ * <p>A fault goes through {@link #epochFailed}, {@link #tryStartEpoch}, {@link #begin} and {@link #restored},
  * which appear below in that order. Each epoch has a higher stamp than the last, and workers drop
  * all messages of lower ones, so a worker that was wrongly taken for dead can do no harm. {@link
  * tessera.core.driver.DriverEpoch} does the setting up: it reloads lost input, restores the
@@ -58,7 +57,7 @@ final class Recovery implements Epoch.Outcome {
   private final WorkerSelection selection;
   private final ExecutorAllocation allocation;
   private final RetryPolicy retries;
-  private final CheckpointScheduler checkpointScheduler;
+  private final CheckpointCoordinator checkpointCoordinator;
   private final Downtime downtime;
   private final MissingCheckpointFiles missingCheckpointFiles;
   private final StorageFailures storageFailures;
@@ -88,15 +87,15 @@ final class Recovery implements Epoch.Outcome {
     this.calls = calls;
     this.outcome = outcome;
     selection = new WorkerSelection(cluster, metadata);
-    checkpointScheduler =
-        new CheckpointScheduler(cluster, metadata, calls, this::checkpointRecorded);
+    checkpointCoordinator =
+        new CheckpointCoordinator(cluster, metadata, calls, this::checkpointRecorded);
     downtime = new Downtime(cluster.environment().scheduler(), metadata);
     missingCheckpointFiles =
-        new MissingCheckpointFiles(cluster, metadata, checkpointScheduler.checkpoints(), downtime);
+        new MissingCheckpointFiles(cluster, metadata, checkpointCoordinator.checkpoints(), downtime);
     storageFailures = new StorageFailures(cluster);
     allocation = new ExecutorAllocation(cluster, metadata);
     retries = new RetryPolicy(metadata.job().serves());
-    fence();
+    invalidateEpoch();
 
     lastEpochsRound = metadata.lastRound();
     over = metadata.ending.get().isPresent();
@@ -113,22 +112,22 @@ final class Recovery implements Epoch.Outcome {
       epoch.tick();
       storageFailures.due().ifPresent(this::failed);
     } else {
-      advance();
+      tryStartEpoch();
     }
   }
 
   @Override
-  public void broken(String cause) {
+  public void epochFailed(String cause) {
     endEpoch();
     downtime.faulted(cause);
     state = JobState.RECOVERING;
-    advance();
+    tryStartEpoch();
   }
 
   /** Between epochs: begins the next one, or says what it is waiting for. */
-  private void advance() {
+  private void tryStartEpoch() {
     // A write cannot be taken back, so a checkpoint that is being recorded is the one to restore.
-    if (over || checkpointScheduler.checkpoints().isRecording()) {
+    if (over || checkpointCoordinator.checkpoints().isRecording()) {
       return;
     }
     if (metadata.publication.get().isPresent()) {
@@ -138,20 +137,20 @@ final class Recovery implements Epoch.Outcome {
     }
     List<Member> eligible = cluster.exclusions().eligible();
     Optional<String> lackOfWorkers =
-        Readiness.obstacle(metadata, cluster.failureDetector(), eligible.size(), !hadEpoch);
+        Readiness.waitReason(metadata, cluster.failureDetector(), eligible.size(), !hadEpoch);
     if (lackOfWorkers.isPresent()) {
       // After an outage, the first worker to return must not decide that the others are gone.
       missingCheckpointFiles.resetTimeout();
     }
-    Optional<String> lack = lackOfWorkers.or(missingCheckpointFiles::awaitHoldersOrDiscard)
+    Optional<String> waitReason = lackOfWorkers.or(missingCheckpointFiles::awaitHoldersOrDiscard)
             .or(() -> allocation.lackOfMemory(eligible));
-    if (lack.isPresent()) {
+    if (waitReason.isPresent()) {
       allocation.suspend();
       state = JobState.WAITING;
-      if (!lack.get().equals(waitingFor)) {
-        metadata.events.add("waiting", Field.of("message", lack.get()));
+      if (!waitReason.get().equals(waitingFor)) {
+        metadata.events.add("waiting", Field.of("message", waitReason.get()));
       }
-      waitingFor = lack.get();
+      waitingFor = waitReason.get();
     } else if (cluster.failureDetector().now() >= notBeforeTick) {
       allocation
           .acquire(eligible)
@@ -170,7 +169,7 @@ final class Recovery implements Epoch.Outcome {
         Assignment.of(
             metadata,
             members,
-            downtime.isMove() || evenOut,
+            downtime.isRebalancing() || evenOut,
             worker -> computeTimes.getOrDefault(worker, 1.0),
             worker -> heapUses.getOrDefault(worker, 0.0)),
         changes);
@@ -179,19 +178,19 @@ final class Recovery implements Epoch.Outcome {
     state = downtime.isOn() ? JobState.RECOVERING : JobState.RUNNING;
     waitingFor = "";
     hadEpoch = true;
-    epoch = new Epoch(cluster, metadata, checkpointScheduler, calls, selection, allocation, this);
+    epoch = new Epoch(cluster, metadata, checkpointCoordinator, calls, selection, allocation, this);
     endedBefore = epoch.stamp;
-    checkpointScheduler.checkpoints().beginRestore();
+    checkpointCoordinator.checkpoints().beginRestore();
     epoch.start();
   }
 
   @Override
-  public void restored(RestoreCoordinator.Result result, String slowestWorker) {
+  public void restored(RestorePlan.Result result, String slowestWorker) {
     missingCheckpointFiles.noteBadCopies(result);
-    if (!result.isWhole() && checkpointScheduler.checkpoints().isRestoreOutdated()) {
-      broken("its checkpoint was re-replicated during the restore");
+    if (!result.isWhole() && checkpointCoordinator.checkpoints().isRestoreOutdated()) {
+      epochFailed("its checkpoint was re-replicated during the restore");
     } else if (!result.lost().isEmpty()) {
-      lose(
+      checkpointLost(
           "every copy of checkpoint file "
               + result.lost().getFirst().fileName()
               + " is missing or corrupt");
@@ -200,7 +199,7 @@ final class Recovery implements Epoch.Outcome {
       String why = "no good copy of checkpoint file " + checkpointFile + " is within reach";
       endEpoch();
       pause(missingCheckpointFiles.keepWaitingOrDiscard(why) ? RESTORE_PAUSE_TICKS : 0);
-      broken(why);
+      epochFailed(why);
     } else {
       downtime.ended(slowestWorker);
       missingCheckpointFiles.resetTimeout();
@@ -208,13 +207,13 @@ final class Recovery implements Epoch.Outcome {
     }
   }
 
-  private void lose(String why) {
+  private void checkpointLost(String why) {
     if (metadata.job().serves()) {
       failed(MissingCheckpointFiles.irreplaceable(why));
     } else {
       endEpoch();
       missingCheckpointFiles.discardCheckpoint(why);
-      advance();
+      tryStartEpoch();
     }
   }
 
@@ -223,7 +222,7 @@ final class Recovery implements Epoch.Outcome {
     endEpoch();
     downtime.moving(cause);
     state = JobState.RECOVERING;
-    advance();
+    tryStartEpoch();
   }
 
   @Override
@@ -231,7 +230,7 @@ final class Recovery implements Epoch.Outcome {
     outcome.finished(publication);
   }
 
-  /** A worker's failure counts if it is of this epoch, or is of a kind that outlasts its own. */
+  /** Ignores failures of earlier epochs, except violations of the protocol. */
   void reported(Member worker, long failedEpoch, Failure failure) {
     boolean counts = (epoch != null && epoch.stamp == failedEpoch) || failure.isViolation();
     if (counts && !storageFailures.gather(worker, failure)) {
@@ -242,14 +241,14 @@ final class Recovery implements Epoch.Outcome {
   @Override
   public void processExited(String description, ProcessExit exit) {
     if (retries.mayRetry(exit.cause(), round())) {
-      broken(description);
+      epochFailed(description);
     } else {
       failed(RetryPolicy.failure(description, exit));
     }
   }
 
   /**
-   * What every worker is to be asked for. A job that is publishing its output keeps what it has.
+   * The executor that each worker should run. A job that is committing its output keeps those it has.
    */
   Optional<Processes.Request> executorRequest() {
     return allocation.request();
@@ -265,11 +264,11 @@ final class Recovery implements Epoch.Outcome {
         && epoch != null
         && storageFailures.mayRetry(epoch.round())) {
       pause(storageFailures.pauseTicks());
-      broken(failure.message());
+      epochFailed(failure.message());
     } else if (failure.kind() == Failure.Kind.MEMORY && selection.takeBackSlowWorkers()) {
 
       evenOut = true;
-      broken(failure.message() + "; taking the slow workers back");
+      epochFailed(failure.message() + "; taking the slow workers back");
     } else {
       outcome.failed(failure);
     }
@@ -314,19 +313,19 @@ final class Recovery implements Epoch.Outcome {
     return epoch != null ? epoch.round() : lastEpochsRound;
   }
 
-  CheckpointScheduler checkpointScheduler() {
-    return checkpointScheduler;
+  CheckpointCoordinator checkpointCoordinator() {
+    return checkpointCoordinator;
   }
 
-  CheckpointCoordinator checkpoints() {
-    return checkpointScheduler.checkpoints();
+  CheckpointState checkpoints() {
+    return checkpointCoordinator.checkpoints();
   }
 
   private void checkpointRecorded() {
     if (epoch != null) {
-      epoch.moveIfSaved();
+      epoch.rebalanceIfSaved();
     } else {
-      advance();
+      tryStartEpoch();
     }
   }
 
@@ -340,16 +339,16 @@ final class Recovery implements Epoch.Outcome {
       computeTimes = epoch.relativeComputeTimes();
       selection.heapUses().forEach((worker, use) -> heapUses.merge(worker, use, Math::max));
       heapUses.keySet().retainAll(epoch.plan.members());
-      storageFailures.leaveOutCulprits(epoch.plan.members().size());
+      storageFailures.leaveOutSuspects(epoch.plan.members().size());
       epoch.close(over);
       epoch = null;
-      fence();
+      invalidateEpoch();
     }
   }
 
   /** Nothing that an epoch has begun so far will be recorded. */
-  private void fence() {
+  private void invalidateEpoch() {
     endedBefore = cluster.term().nextStamp();
-    checkpointScheduler.epochEnded(endedBefore);
+    checkpointCoordinator.epochEnded(endedBefore);
   }
 }

@@ -34,7 +34,7 @@ final class ResavePolicy {
     this.serves = serves;
   }
 
-  void recorded(Manifest manifest, List<Member> members, long nowNanos) {
+  void filesDurable(Manifest manifest, List<Member> members, long nowNanos) {
     writers = Set.copyOf(members);
     if (manifest.round() > round) {
       intervalNanos = nowNanos - sinceNanos;

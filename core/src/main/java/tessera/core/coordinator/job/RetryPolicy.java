@@ -10,8 +10,8 @@ import tessera.protocol.ProcessExit.Cause;
  * so those fail the job only if several happen with no progress in between.
  */
 public final class RetryPolicy {
-  private static final int MOST_CRASHES = 3;
-  private static final int MOST_KILLS = 6;
+  private static final int MAX_CRASHES = 3;
+  private static final int MAX_KILLS = 6;
 
   private final boolean serves;
   private long furthestRound = -1;
@@ -32,8 +32,8 @@ public final class RetryPolicy {
     }
     return switch (cause) {
       case EXITED, OUT_OF_MEMORY -> false;
-      case CRASHED -> ++crashes < MOST_CRASHES;
-      case KILLED -> serves || ++kills < MOST_KILLS;
+      case CRASHED -> ++crashes < MAX_CRASHES;
+      case KILLED -> serves || ++kills < MAX_KILLS;
     };
   }
 

@@ -17,12 +17,12 @@ import tessera.protocol.Member;
  * are left out of the next.
  */
 final class StorageFailures {
-  private static final int GATHERING_TICKS = 2 * Ticks.PER_SECOND;
+  private static final int STARTUP_GRACE_TICKS = 2 * Ticks.PER_SECOND;
 
   /** If more than one worker in this many fails, it is the store that is at fault. */
   private static final int WORKERS_PER_CULPRIT = 8;
 
-  private static final int MOST_ATTEMPTS = 6;
+  private static final int MAX_ATTEMPTS = 6;
 
   private final LeaderContext cluster;
   private final Map<Member, Failure> failures = new LinkedHashMap<>();
@@ -43,7 +43,7 @@ final class StorageFailures {
       if (cluster.exclusions().eligible().size() < PeerHosts.WORKERS_WITH_ONE_TO_SPARE) {
         return false;
       }
-      dueTick = cluster.failureDetector().now() + GATHERING_TICKS;
+      dueTick = cluster.failureDetector().now() + STARTUP_GRACE_TICKS;
     }
     failures.putIfAbsent(worker, failure);
     return true;
@@ -60,7 +60,7 @@ final class StorageFailures {
   boolean mayRetry(long round) {
     attempts = round > furthestRound ? 1 : attempts + 1;
     furthestRound = Math.max(furthestRound, round);
-    return attempts < MOST_ATTEMPTS;
+    return attempts < MAX_ATTEMPTS;
   }
 
   /** How long to wait before that retry. */
@@ -69,7 +69,7 @@ final class StorageFailures {
   }
 
   /** The epoch has ended, for this reason or another. */
-  void leaveOutCulprits(int workers) {
+  void leaveOutSuspects(int workers) {
     if (failures.size() <= Math.max(1, workers / WORKERS_PER_CULPRIT)) {
       failures
           .keySet()

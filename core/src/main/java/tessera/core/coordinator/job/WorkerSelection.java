@@ -26,7 +26,7 @@ final class WorkerSelection {
   private static final int WORKERS_PER_SPARED = 4;
 
   /** Room is left for buffers, for reloading, and for partitions that do not divide evenly. */
-  private static final double MOST_MEMORY_SHARE = 0.7;
+  private static final double MAX_MEMORY_SHARE = 0.7;
 
   private final LeaderContext cluster;
   private final JobMetadata metadata;
@@ -108,7 +108,7 @@ final class WorkerSelection {
     for (Member worker : slow) {
       long heapBytesLeft = heapBytes - heapBytesOf.applyAsLong(worker);
       if (kept.size() > fewest
-          && tableBytes <= MOST_MEMORY_SHARE * heapBytesLeft
+          && tableBytes <= MAX_MEMORY_SHARE * heapBytesLeft
           && kept.remove(worker)) {
         heapBytes = heapBytesLeft;
       }

@@ -11,7 +11,7 @@
  *   <li>{@code Epoch} watches its members for faults. {@code Rebalancing} may end it to change its
  *       members.
  *   <li>{@code DriverEpoch}, in the driver process, does the epoch's work: load, restore, and run
- *       rounds. Each step goes through the {@code Barrier}, and {@code CheckpointScheduler} takes
+ *       rounds. Each step goes through the {@code Barrier}, and {@code CheckpointCoordinator} takes
  *       checkpoints between steps.
  * </ol>
  */

@@ -17,7 +17,7 @@ public final class Exclusions {
   /** The larger the cluster, the less one worker adds and the more a second fault of its costs. */
   private static final int WORKERS_PER_MULTIPLE = 16;
 
-  private static final int MOST_DOUBLINGS = 6;
+  private static final int MAX_DOUBLINGS = 6;
   private static final long FORGIVEN_AFTER_TICKS = 900L * Ticks.PER_SECOND;
   private static final long FOR_GOOD = Long.MAX_VALUE / 2;
 
@@ -34,7 +34,7 @@ public final class Exclusions {
     if (!isDrained(worker)) {
       int suspensions = suspensions(worker);
       long scale = Math.max(1, failureDetector.names().size() / WORKERS_PER_MULTIPLE);
-      long ticks = (scale * FIRST_SUSPENSION_TICKS) << Math.min(suspensions, MOST_DOUBLINGS);
+      long ticks = (scale * FIRST_SUSPENSION_TICKS) << Math.min(suspensions, MAX_DOUBLINGS);
       byName.put(
           worker.name(),
           new Exclusion(

@@ -79,10 +79,10 @@ public final class SlowMachines {
   private static final double SAMPLE_SECONDS = 0.5;
 
   private static final double EVIDENCE_SECONDS = 1.3;
-  private static final double MOST_EVIDENCE_SECONDS = 2.5;
+  private static final double MAX_EVIDENCE_SECONDS = 2.5;
 
   /** A resource that was in use for less of a sample than this holds nothing up. */
-  private static final double LEAST_BUSY = 0.2;
+  private static final double MIN_BUSY = 0.2;
 
   /** One sample of a disk varies widely with its mix of requests, so the median is of averages. */
   private static final double DISK_AVERAGE_DECAY = 0.97;
@@ -95,7 +95,7 @@ public final class SlowMachines {
    * An outlier is then less evidence, and none against the link if the machine has twice the median
    * traffic.
    */
-  private static final double LOADED_LINK_BYTES_A_SECOND = 10 << 20;
+  private static final double LOADED_LINK_BYTES_PER_SECOND = 10 << 20;
 
   /** A round trip up to this long is no evidence on such a machine. */
   private static final double USUAL_QUEUE_SECONDS = 0.15;
@@ -105,17 +105,17 @@ public final class SlowMachines {
    * data, up to four fifths of a single core. That is work done, and is credited at this rate,
    * measured on one-core VMs.
    */
-  private static final double PROCESSOR_NANOS_A_BYTE = 6;
+  private static final double PROCESSOR_NANOS_PER_BYTE = 6;
 
   /** A shorter measurement says too little about a worker's speed. */
   private static final long MIN_THROUGHPUT_NANOS = 900_000_000;
 
   /** Several jobs on one worker sample the same half seconds, which must count once. */
-  private static final int LEAST_TICKS_BETWEEN_SAMPLES = 3;
+  private static final int MIN_TICKS_BETWEEN_SAMPLES = 3;
 
   private static final int FRESH_TICKS = 15;
   private static final int FIRST_PROBATION_TICKS = 15 * Ticks.PER_SECOND;
-  private static final int MOST_DOUBLINGS = 6;
+  private static final int MAX_DOUBLINGS = 6;
   private static final long FORGIVEN_AFTER_TICKS = 900L * Ticks.PER_SECOND;
 
   /** The larger the cluster, the less one worker adds, and the longer its probation is. */
@@ -126,7 +126,7 @@ public final class SlowMachines {
     final double[] busy = new double[Resource.values().length];
     final double[] cost = new double[Resource.values().length];
     final double[] evidence = new double[Resource.values().length];
-    double linkBytesASecond;
+    double linkBytesPerSecond;
 
     double recentDiskSeconds;
     double recentDiskMib;
@@ -145,7 +145,7 @@ public final class SlowMachines {
     }
 
     boolean hasLoadedLink() {
-      return linkBytesASecond >= LOADED_LINK_BYTES_A_SECOND;
+      return linkBytesPerSecond >= LOADED_LINK_BYTES_PER_SECOND;
     }
 
     /** What the other machines' latest samples are compared with. */
@@ -248,7 +248,7 @@ public final class SlowMachines {
     machine.inEpoch = sample != null;
     if (sample == null
         || sample.equals(machine.sample)
-        || now - machine.sampleTick < LEAST_TICKS_BETWEEN_SAMPLES) {
+        || now - machine.sampleTick < MIN_TICKS_BETWEEN_SAMPLES) {
       return false;
     }
     machine.sample = sample;
@@ -258,7 +258,7 @@ public final class SlowMachines {
     Health.Usage disk = sample.disk();
     // A DataNode writes what it receives. Other use of the disks may be another program's.
     long movedBytes = sample.networkBytes() + Math.min(sample.networkBytes(), disk.work());
-    double processorWork = processor.work() + PROCESSOR_NANOS_A_BYTE * movedBytes;
+    double processorWork = processor.work() + PROCESSOR_NANOS_PER_BYTE * movedBytes;
     measure(
         machine,
         Resource.PROCESSOR,
@@ -276,14 +276,14 @@ public final class SlowMachines {
     measure(
         machine, Resource.LINK, sample.roundTripNanos() > 0 ? 1 : 0, sample.roundTripNanos() / 1e9);
 
-    machine.linkBytesASecond = Math.max(sample.linkBytes(), sample.networkBytes()) * 1e9 / elapsed;
+    machine.linkBytesPerSecond = Math.max(sample.linkBytes(), sample.networkBytes()) * 1e9 / elapsed;
     return true;
   }
 
   /** An idle resource keeps its last cost, so that the last worker to finish can be compared. */
   private static void measure(Machine machine, Resource resource, double busy, double cost) {
     machine.busy[resource.ordinal()] = Math.min(1, busy);
-    if (busy >= LEAST_BUSY) {
+    if (busy >= MIN_BUSY) {
       machine.cost[resource.ordinal()] = cost;
     }
   }
@@ -298,7 +298,7 @@ public final class SlowMachines {
     }
     idleShare = 1 - median(working, each -> each.busy[Resource.PROCESSOR.ordinal()]);
 
-    double hubBytesASecond = 2 * median(working, each -> each.linkBytesASecond);
+    double hubBytesPerSecond = 2 * median(working, each -> each.linkBytesPerSecond);
     Set<Machine> explained = new HashSet<>();
     for (Resource resource : Resource.values()) {
       int index = resource.ordinal();
@@ -310,13 +310,13 @@ public final class SlowMachines {
       // Two workers both measure the path between them, which cannot show whose link is slow.
       boolean ambiguous = widespread || (resource == Resource.LINK && working.size() <= 2);
       for (Machine machine : sampled) {
-        double seconds = SAMPLE_SECONDS * Math.max(LEAST_BUSY, machine.busy[index]);
+        double seconds = SAMPLE_SECONDS * Math.max(MIN_BUSY, machine.busy[index]);
         boolean outlier =
             !ambiguous && isOutlier(machine, resource, slowCost) && explained.add(machine);
         double change =
-            outlier ? seconds * weight(machine, resource, median, hubBytesASecond) : -seconds;
+            outlier ? seconds * weight(machine, resource, median, hubBytesPerSecond) : -seconds;
         machine.evidence[index] =
-            Math.clamp(machine.evidence[index] + change, 0, MOST_EVIDENCE_SECONDS);
+            Math.clamp(machine.evidence[index] + change, 0, MAX_EVIDENCE_SECONDS);
         if (change > 0 && machine.evidence[index] >= EVIDENCE_SECONDS) {
           convict(machine, resource, median, now);
         }
@@ -325,13 +325,13 @@ public final class SlowMachines {
   }
 
   private static boolean isOutlier(Machine machine, Resource resource, double slowCost) {
-    return machine.busy[resource.ordinal()] >= LEAST_BUSY
+    return machine.busy[resource.ordinal()] >= MIN_BUSY
         && machine.cost[resource.ordinal()] >= slowCost;
   }
 
   /** How much an outlier counts: less if a healthy machine could have produced it. */
   private static double weight(
-      Machine machine, Resource resource, double median, double hubBytesASecond) {
+      Machine machine, Resource resource, double median, double hubBytesPerSecond) {
     return switch (resource) {
       case PROCESSOR -> machine.hasLoadedLink() ? 0.5 : 1;
       // Healthy disks stall now and then, and for longer if they are all slow.
@@ -344,7 +344,7 @@ public final class SlowMachines {
         if (!machine.hasLoadedLink()) {
           yield 1;
         }
-        boolean hub = machine.linkBytesASecond > hubBytesASecond;
+        boolean hub = machine.linkBytesPerSecond > hubBytesPerSecond;
         yield hub || machine.cost[resource.ordinal()] < USUAL_QUEUE_SECONDS ? 0 : 0.25;
       }
     };
@@ -364,7 +364,7 @@ public final class SlowMachines {
     }
     long scale = Math.max(1, failureDetector.names().size() / WORKERS_PER_MULTIPLE);
     machine.probationEndTick =
-        now + ((scale * FIRST_PROBATION_TICKS) << Math.min(machine.strikes - 1, MOST_DOUBLINGS));
+        now + ((scale * FIRST_PROBATION_TICKS) << Math.min(machine.strikes - 1, MAX_DOUBLINGS));
   }
 
   /** A job can often live with a slow disk, so that verdict must not hide a worse one. */

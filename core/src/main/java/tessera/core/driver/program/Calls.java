@@ -21,11 +21,11 @@ import tessera.protocol.Request;
  * and so that the answer was current.
  */
 public final class Calls {
-  private static final long MOST_OPEN_BYTES = 96 << 20;
-  private static final long MOST_ROUND_BYTES = 8 << 20;
+  private static final long MAX_OPEN_BYTES = 96 << 20;
+  private static final long MAX_ROUND_BYTES = 8 << 20;
 
   /** No round begins while this much is held back, or a slow checkpoint could fill the heap. */
-  private static final long MOST_HELD_REPLY_BYTES = 64 << 20;
+  private static final long MAX_HELD_REPLY_BYTES = 64 << 20;
 
   /** One client's call. It gets its reply when its round reaches the barrier. */
   private static final class Call {
@@ -58,7 +58,7 @@ public final class Calls {
       client.accept(
           Reply.badInput(
               "a call may hold at most " + Request.Call.MOST_BYTES + " bytes; split it"));
-    } else if (openBytes + call.bytes > MOST_OPEN_BYTES) {
+    } else if (openBytes + call.bytes > MAX_OPEN_BYTES) {
       client.accept(new Reply.Busy());
     } else {
       open.add(call);
@@ -92,19 +92,19 @@ public final class Calls {
   }
 
   /** That checkpoint is being recorded. Returns what to run once it has been. */
-  public Runnable settle() {
-    List<Call> settled = List.copyOf(open.subList(0, covered));
+  public Runnable takeReplies() {
+    List<Call> answered = List.copyOf(open.subList(0, covered));
     open.subList(0, covered).clear();
-    settled.forEach(call -> openBytes -= call.bytes);
-    settled.forEach(call -> heldReplyBytes -= bytesOf(call.reply));
+    answered.forEach(call -> openBytes -= call.bytes);
+    answered.forEach(call -> heldReplyBytes -= bytesOf(call.reply));
     taken -= covered;
     handled -= covered;
     covered = 0;
     offer();
-    return () -> settled.forEach(call -> call.client.accept(call.reply));
+    return () -> answered.forEach(call -> call.client.accept(call.reply));
   }
 
-  /** The epoch has ended, so whatever was not settled never happened. */
+  /** The epoch has ended, so calls that no checkpoint covers are queued again. */
   public void rewind() {
     taken = 0;
     handled = 0;
@@ -128,11 +128,11 @@ public final class Calls {
   }
 
   private void offer() {
-    if (nextRound == null || taken == open.size() || heldReplyBytes >= MOST_HELD_REPLY_BYTES) {
+    if (nextRound == null || taken == open.size() || heldReplyBytes >= MAX_HELD_REPLY_BYTES) {
       return;
     }
     int from = taken;
-    for (long bytes = 0; taken < open.size() && bytes < MOST_ROUND_BYTES; ) {
+    for (long bytes = 0; taken < open.size() && bytes < MAX_ROUND_BYTES; ) {
       bytes += open.get(taken++).bytes;
     }
     CompletableFuture<List<Request.Call>> next = nextRound;

@@ -13,7 +13,7 @@ import tessera.core.table.primitive.LongMap;
  *   <li>Others go to a hash map, which grows while its hit rate suggests that all will fit, and
  *       that each will be updated several times.
  *   <li>If they will not, a map would cost a cache miss for each update and save almost nothing.
- *       Only a small {@link HotKeyCache} is used, until the round has had updates enough.
+ *       Only a small {@link HotKeyCache} is used, until the round has had enough updates to repay a larger map.
  * </ul>
  */
 final class Combiner {
@@ -24,7 +24,7 @@ final class Combiner {
   private static final int ALWAYS_WORTH_ENTRIES = 1 << 19;
 
   /** With fewer updates for each key, a larger map costs more than sending them would. */
-  private static final int LEAST_UPDATES_PER_KEY = 3;
+  private static final int MIN_UPDATES_PER_KEY = 3;
 
   /** Takes entries from the front of an array, which is then reused. */
   interface Sink {
@@ -92,11 +92,11 @@ final class Combiner {
   }
 
   private long keysWorthAMap() {
-    long repaid = Math.max(updates, updatesLastRound) / LEAST_UPDATES_PER_KEY;
+    long repaid = Math.max(updates, updatesLastRound) / MIN_UPDATES_PER_KEY;
     return Math.min(maxEntries, Math.max(ALWAYS_WORTH_ENTRIES, repaid));
   }
 
-  /** A key's first updates may be in the map and its later ones in the range. It leaves once. */
+  /** A key's first updates may be in the map and its later ones in the range. Merging them here sends the key only once. */
   private void drainMap() {
     map.drain(
         (entries, count) ->

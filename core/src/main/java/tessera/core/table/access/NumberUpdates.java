@@ -41,7 +41,7 @@ public final class NumberUpdates implements TableAccess {
   private long batches;
   private int unsampled;
 
-  /** Of all that this round has sent to an exact sum. */
+  /** The total magnitude of this round's updates to an exact sum, for the overflow check. */
   private long magnitude;
 
   NumberUpdates(NumberTable table, Outbox outbox, long maxBytes) {

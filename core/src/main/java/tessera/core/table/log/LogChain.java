@@ -21,7 +21,7 @@ final class LogChain {
   /** A run is at most this fraction of the log, or the least size if that is more. */
   private static final int RUN_FRACTION = 32;
 
-  private static final int LEAST_RUN_LIMIT_BYTES = 64 << 10;
+  private static final int MIN_RUN_LIMIT_BYTES = 64 << 10;
 
   private record Range(long from, long to, long bytes) {}
 
@@ -102,7 +102,7 @@ final class LogChain {
    * The longest run whose oldest segment is at most a quarter of it, so rewriting makes headway.
    */
   private int runToReplace(long newBytes) {
-    long limit = Math.max(LEAST_RUN_LIMIT_BYTES, map.log().recordBytes() / RUN_FRACTION);
+    long limit = Math.max(MIN_RUN_LIMIT_BYTES, map.log().recordBytes() / RUN_FRACTION);
     long total = newBytes;
     int longest = 0;
     for (int run = 1; run <= ranges.size(); run++) {

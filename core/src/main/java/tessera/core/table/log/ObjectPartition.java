@@ -13,7 +13,7 @@ import tessera.core.table.partition.TablePartition;
 
 /** A partition of any keys and values. They stay encoded, except while two values merge. */
 public final class ObjectPartition<K, V> implements TablePartition {
-  private static final int LEAST_BIN_BYTES = 64 << 10;
+  private static final int MIN_BIN_BYTES = 64 << 10;
 
   /** How much a bin grows before it is combined again, so that all combining takes linear time. */
   private static final int GROWTH = 3;
@@ -86,7 +86,7 @@ public final class ObjectPartition<K, V> implements TablePartition {
         bin = new WriteBuffer();
         bins[shard] = bin;
       }
-      if (bin.length() + size > Math.max(LEAST_BIN_BYTES, limits[shard])) {
+      if (bin.length() + size > Math.max(MIN_BIN_BYTES, limits[shard])) {
         combiner.combine(bin);
         long length = bin.length() + size;
         limits[shard] = Math.toIntExact(Math.min(GROWTH * length, length + MAX_GROWTH_BYTES));

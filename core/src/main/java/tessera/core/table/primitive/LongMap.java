@@ -24,7 +24,7 @@ public final class LongMap {
   private static final int FIRST_BUCKET_SLOT = 3;
 
   /** Fewer keys than this are not worth a pass of their own. */
-  private static final int LEAST_PASS = 16;
+  private static final int MIN_PASS = 16;
 
   /** A map up to this size is taken to be in the cache already. */
   private static final int CACHED_LONGS = 4 << 10;
@@ -126,7 +126,7 @@ public final class LongMap {
   public void mergeAll(long[] entries, int count, Fold fold) {
     for (int done = 0; done < count; done += BATCH) {
       int batch = Math.min(BATCH, count - done);
-      if (slots.length > CACHED_LONGS && batch >= LEAST_PASS) {
+      if (slots.length > CACHED_LONGS && batch >= MIN_PASS) {
         mergeInPasses(entries, done * stride, batch, fold);
       } else {
         for (int i = done; i < done + batch; i++) {

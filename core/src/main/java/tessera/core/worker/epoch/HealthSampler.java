@@ -33,7 +33,7 @@ final class HealthSampler {
   private static final int PEERS_PROBED = 3;
   private static final int PADDING_PAYLOADS = 3;
   private static final long SLOW_PADDING_NANOS = 100_000_000;
-  private static final int MOST_PADDED_SAMPLES = 6;
+  private static final int MAX_PADDED_SAMPLES = 6;
 
   private final EpochContext context;
   private final Scheduler scheduler;
@@ -51,7 +51,7 @@ final class HealthSampler {
   private long startLinkBytes;
 
   HealthSampler(EpochContext context, Scheduler scheduler, boolean firstLoad) {
-    paddedSamplesLeft = firstLoad ? MOST_PADDED_SAMPLES : 0;
+    paddedSamplesLeft = firstLoad ? MAX_PADDED_SAMPLES : 0;
     this.context = context;
     this.scheduler = scheduler;
     nextPeer = context.self();

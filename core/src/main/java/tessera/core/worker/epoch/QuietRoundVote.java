@@ -44,7 +44,7 @@ final class QuietRoundVote {
     if (++votes <= children.length) {
       return;
     }
-    if (parent == Plan.CONTROLLER) {
+    if (parent == Plan.LEADER) {
       decided(anySent);
     } else {
       streams.send(parent, new EpochMessage.Vote(anySent));

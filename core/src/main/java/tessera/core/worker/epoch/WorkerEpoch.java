@@ -45,7 +45,7 @@ public final class WorkerEpoch {
   /**
    * Makes ready for the epoch's first envelope.
    *
-   * @param inherited what the previous epoch held, once it has let go
+   * @param inherited the previous epoch's inputs, available once its tasks have ended
    */
   public WorkerEpoch(
       Environment environment,
@@ -124,7 +124,7 @@ public final class WorkerEpoch {
       case Report report -> barrierNode.received(report);
       case EpochMessage.Append append -> checkpoints.received(sender, append, payload);
       case EpochMessage.Appended appended -> checkpoints.received(appended);
-      case EpochMessage.Saved saved -> checkpoints.received(saved);
+      case EpochMessage.FilesDurable durable -> checkpoints.received(durable);
       case EpochMessage.Greeting _ -> {}
     }
   }

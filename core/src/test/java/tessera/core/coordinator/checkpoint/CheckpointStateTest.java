@@ -12,9 +12,9 @@ import tessera.protocol.EpochMessage;
 import tessera.protocol.JobSpec;
 
 /** The automatic interval, for a job whose rounds and checkpoints each take a second. */
-class CheckpointCoordinatorTest {
-  private final CheckpointCoordinator checkpoints =
-      new CheckpointCoordinator(JobSpec.AUTOMATIC, Optional.empty());
+class CheckpointStateTest {
+  private final CheckpointState checkpoints =
+      new CheckpointState(JobSpec.AUTOMATIC, Optional.empty());
   private long seconds;
   private long ids;
 
@@ -59,8 +59,8 @@ class CheckpointCoordinatorTest {
 
   private void save(long round) {
     checkpoints.begin(++ids, round, new byte[0], SECONDS.toNanos(seconds));
-    checkpoints.saved(new EpochMessage.Saved(ids, List.of()));
-    checkpoints.written(SECONDS.toNanos(seconds + 1));
+    checkpoints.filesDurable(new EpochMessage.FilesDurable(ids, List.of()));
+    checkpoints.committed(SECONDS.toNanos(seconds + 1));
   }
 
   private long savedRound() {

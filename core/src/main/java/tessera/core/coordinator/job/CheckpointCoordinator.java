@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 import tessera.core.checkpoint.CheckpointDirectory;
 import tessera.core.checkpoint.Manifest;
 import tessera.core.coordinator.checkpoint.ChainCompaction;
-import tessera.core.coordinator.checkpoint.CheckpointCoordinator;
+import tessera.core.coordinator.checkpoint.CheckpointState;
 import tessera.core.driver.ConsistentCut;
 import tessera.core.driver.EventFields;
 import tessera.core.driver.program.Calls;
@@ -23,17 +23,17 @@ import tessera.protocol.Event.Field;
 import tessera.protocol.Member;
 
 /**
- * Drives one job's {@link CheckpointCoordinator}: decides when to checkpoint, and writes the
+ * Drives one job's {@link CheckpointState}: decides when to checkpoint, and writes the
  * manifest to the metadata store. Only after that write does it emit the event, answer the calls
  * that the checkpoint covers, and let older files be deleted. Runs on the event loop.
  */
-final class CheckpointScheduler {
-  private static final Logger LOG = LoggerFactory.getLogger(CheckpointScheduler.class);
+final class CheckpointCoordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointCoordinator.class);
 
   private final LeaderContext cluster;
   private final JobMetadata metadata;
   private final Calls calls;
-  private final CheckpointCoordinator checkpoints;
+  private final CheckpointState checkpoints;
   private final Runnable onRecorded;
   private final Scope sweeps;
   private final ResavePolicy resavePolicy;
@@ -60,7 +60,7 @@ final class CheckpointScheduler {
 
   private boolean sweeping;
 
-  CheckpointScheduler(
+  CheckpointCoordinator(
       LeaderContext cluster, JobMetadata metadata, Calls calls, Runnable onRecorded) {
     this.cluster = cluster;
     this.metadata = metadata;
@@ -68,7 +68,7 @@ final class CheckpointScheduler {
     this.onRecorded = onRecorded;
     resavePolicy = new ResavePolicy(metadata.job().serves());
     checkpoints =
-        new CheckpointCoordinator(metadata.spec().checkpointEvery(), metadata.checkpoint.get());
+        new CheckpointState(metadata.spec().checkpointEvery(), metadata.checkpoint.get());
     sweeps =
         new Scope(
             cluster.environment().scheduler(),
@@ -80,7 +80,7 @@ final class CheckpointScheduler {
         .ifPresent(manifest -> announce(manifest, 0, Optional.empty()));
   }
 
-  CheckpointCoordinator checkpoints() {
+  CheckpointState checkpoints() {
     return checkpoints;
   }
 
@@ -99,7 +99,7 @@ final class CheckpointScheduler {
     unsaved = false;
     wanted = false;
     resaveNanos = OptionalLong.empty();
-    // Holders may have gone with their disks, so it is saved again by those who are here now.
+    // Some replicas may have been lost with their workers, so the members save the checkpoint again.
     if (from.isPresent() && metadata.spec().savesOnWorkers()) {
       boolean urgent =
           damaged
@@ -109,13 +109,13 @@ final class CheckpointScheduler {
           OptionalLong.of(now() + (urgent ? 0 : resavePolicy.delayNanos(from.get(), members)));
       continueCompaction();
     }
-    consider(false);
+    maybeBegin(false);
   }
 
   void reached(ConsistentCut cut, boolean numbered) {
     currentCut = cut;
     unsaved = true;
-    consider(checkpoints.isDue(cut.round(), numbered, now()));
+    maybeBegin(checkpoints.isDue(cut.round(), numbered, now()));
   }
 
   /**
@@ -135,12 +135,12 @@ final class CheckpointScheduler {
   }
 
   /** Asks for a checkpoint of the next barrier, or of the present one. */
-  void want() {
+  void requestCheckpoint() {
     wanted = true;
-    consider(false);
+    maybeBegin(false);
   }
 
-  /** Keeps taking checkpoints until all files of earlier epochs have been rewritten. */
+  /** Saves a restored checkpoint again when that is due, and then keeps taking checkpoints until all files of earlier epochs have been rewritten. */
   void continueCompaction() {
     boolean due =
         resaveNanos.isPresent()
@@ -149,7 +149,7 @@ final class CheckpointScheduler {
                 && participants.orElseThrow().compaction.unfinished(checkpoints.base());
     if (due) {
       unsaved = true;
-      want();
+      requestCheckpoint();
     }
   }
 
@@ -162,18 +162,18 @@ final class CheckpointScheduler {
    * Every checkpoint file is durable. The checkpoint is saved once the metadata store points at
    * them.
    */
-  void saved(EpochMessage.Saved saved) {
-    Manifest manifest = checkpoints.saved(saved);
+  void filesDurable(EpochMessage.FilesDurable durable) {
+    Manifest manifest = checkpoints.filesDurable(durable);
     // Reports are gathered in the order of their arrival.
     Optional<Field> slowest =
         metadata
             .owners
             .get()
-            .filter(_ -> !saved.reports().isEmpty())
-            .map(owners -> owners.members().get(saved.lastWriter()).name())
+            .filter(_ -> !durable.reports().isEmpty())
+            .map(owners -> owners.members().get(durable.lastWriter()).name())
             .map(EventFields::slowest);
-    resavePolicy.recorded(manifest, participants.orElseThrow().members, now());
-    Runnable answerClients = calls.settle();
+    resavePolicy.filesDurable(manifest, participants.orElseThrow().members, now());
+    Runnable answerClients = calls.takeReplies();
     Term.Changes changes = new Term.Changes();
     metadata.checkpoint.set(manifest, changes);
     cluster
@@ -181,10 +181,10 @@ final class CheckpointScheduler {
         .write(
             metadata.job().serves() ? changes : metadata.events.flush(changes),
             () -> {
-              announce(manifest, checkpoints.written(now()), slowest);
+              announce(manifest, checkpoints.committed(now()), slowest);
               answerClients.run();
               sweepSharedStorage();
-              consider(false);
+              maybeBegin(false);
               onRecorded.run();
             });
   }
@@ -205,15 +205,15 @@ final class CheckpointScheduler {
         .write(
             changes,
             () -> {
-              checkpoints.relocationWritten();
-              checkpoints.settle(cluster.term().nextStamp());
-              consider(false);
+              checkpoints.relocationCommitted();
+              checkpoints.allowDeletingBefore(cluster.term().nextStamp());
+              maybeBegin(false);
               onRecorded.run();
             });
   }
 
-  /** Begins a checkpoint if there is a reason for one, and nothing stands in its way. */
-  private void consider(boolean due) {
+  /** Begins a checkpoint if there is a reason for one. One that is due by the interval is skipped if the last is still in flight. */
+  private void maybeBegin(boolean due) {
     if (currentCut != null
         && unsaved
         && checkpoints.isIdle()
@@ -229,7 +229,7 @@ final class CheckpointScheduler {
     }
   }
 
-  /** Nothing follows a job's last event. If it is resumed, its next run makes up for this one. */
+  /** Emits the checkpoint event, unless the job has ended: no event may follow its last. A resumed job emits it then. */
   private void announce(Manifest manifest, long nanos, Optional<Field> slowest) {
     if (metadata.ending.get().isPresent()) {
       return;

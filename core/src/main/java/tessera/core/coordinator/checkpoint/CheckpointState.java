@@ -30,15 +30,15 @@ import tessera.protocol.Wire;
  * </pre>
  *
  * <ol>
- *   <li>{@link #begin}: at a barrier, {@code CheckpointScheduler} sends {@code Save} down the
+ *   <li>{@link #begin}: at a barrier, {@code CheckpointCoordinator} sends {@code Save} down the
  *       command tree. No message is in flight at a barrier, so the frozen tables are a consistent
  *       cut.
  *   <li>Each worker pins a snapshot of its partitions, and rounds continue. Its {@link
  *       tessera.core.checkpoint.CheckpointParticipant} writes the snapshots as one file to several
- *       disks. {@code Saved} reports are combined on their way up the tree.
- *   <li>{@link #saved}: the reports give the next {@link Manifest}, which also holds the program's
+ *       disks. {@code FilesDurable} reports are combined on their way up the tree.
+ *   <li>{@link #filesDurable}: the reports give the next {@link Manifest}, which also holds the program's
  *       history. One fenced write puts it in the metadata store. That write is the commit point.
- *   <li>{@link #written}: only now are clients told. The next directives let workers delete older
+ *   <li>{@link #committed}: only now are clients told. The next directives let workers delete older
  *       files, except those that {@link #neededFrom} lists.
  * </ol>
  *
@@ -46,11 +46,11 @@ import tessera.protocol.Wire;
  * meanwhile, so a recovery never restores one checkpoint while another replaces it. {@code
  * faults/model/checkpoint.pml} checks these rules.
  */
-public final class CheckpointCoordinator {
-  private static final long LEAST_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long MOST_INTERVAL_NANOS = Duration.ofMinutes(5).toNanos();
+public final class CheckpointState {
+  private static final long MIN_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long MAX_INTERVAL_NANOS = Duration.ofMinutes(5).toNanos();
 
-  /** The automatic interval, in checkpoint durations: saving takes at most 4% of the time. */
+  /** The automatic interval, in checkpoint durations: saving takes 4% of the time, within the limits above. */
   private static final int USUAL_FACTOR = 25;
 
   /**
@@ -77,22 +77,22 @@ public final class CheckpointCoordinator {
   private Manifest base = Manifest.EMPTY;
 
   /**
-   * By holder. It is worked out when a worker asks, which keeps that out of a checkpoint's time.
+   * The files that each holder must keep. A cache, computed lazily so as not to delay a commit.
    */
   private @Nullable Map<String, List<CheckpointFileName>> needed;
 
-  private long settled;
+  private long deletableBefore;
   private long begunNanos;
   private long lastTookNanos;
   private int factor = USUAL_FACTOR;
 
-  public CheckpointCoordinator(int every, Optional<Manifest> recorded) {
+  public CheckpointState(int every, Optional<Manifest> recorded) {
     this.every = every;
     this.recorded = recorded;
-    settled = recorded.map(manifest -> manifest.id() + 1).orElse(0L);
+    deletableBefore = recorded.map(manifest -> manifest.id() + 1).orElse(0L);
   }
 
-  /** The checkpoint that a recovery resumes from. */
+  /** The last committed checkpoint. {@code JobMetadata.checkpoint} is ahead of it during a write. */
   public Optional<Manifest> recorded() {
     return recorded;
   }
@@ -119,7 +119,7 @@ public final class CheckpointCoordinator {
   public void epochEnded(long stamp) {
     saving = Optional.empty();
     base = Manifest.EMPTY;
-    settled = stamp;
+    deletableBefore = stamp;
     endRestore();
   }
 
@@ -162,7 +162,7 @@ public final class CheckpointCoordinator {
     if (every != JobSpec.AUTOMATIC) {
       return every != JobSpec.NEVER && numbered && round % every == 0;
     }
-    long interval = Math.clamp(factor * lastTookNanos, LEAST_INTERVAL_NANOS, MOST_INTERVAL_NANOS);
+    long interval = Math.clamp(factor * lastTookNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     return nowNanos - begunNanos >= interval;
   }
 
@@ -172,11 +172,11 @@ public final class CheckpointCoordinator {
   }
 
   /** Every copy is durable: returns the manifest to record. */
-  public Manifest saved(EpochMessage.Saved saved) {
-    Begun cut = saving.filter(each -> each.id == saved.checkpoint()).orElseThrow();
+  public Manifest filesDurable(EpochMessage.FilesDurable durable) {
+    Begun cut = saving.filter(each -> each.id == durable.checkpoint()).orElseThrow();
     saving = Optional.empty();
     List<CheckpointFileReport> reports =
-        saved.reports().stream()
+        durable.reports().stream()
             .map(each -> Wire.decode(CheckpointFileReport.class, each))
             .toList();
     base = base.next(cut.id, cut.round, cut.history, reports);
@@ -186,9 +186,9 @@ public final class CheckpointCoordinator {
   }
 
   /** The manifest is in the metadata store. Returns the time since the barrier. */
-  public long written(long nowNanos) {
+  public long committed(long nowNanos) {
     recorded = Optional.of(recording.remove());
-    settled = Math.max(settled, recorded.orElseThrow().id() + 1);
+    deletableBefore = Math.max(deletableBefore, recorded.orElseThrow().id() + 1);
     lastTookNanos = nowNanos - begunNanos;
     factor = Math.min(2 * factor, USUAL_FACTOR);
     needed = null;
@@ -205,7 +205,7 @@ public final class CheckpointCoordinator {
   }
 
   /** The metadata store has that manifest. */
-  public void relocationWritten() {
+  public void relocationCommitted() {
     recorded = Optional.of(recording.remove());
     needed = null;
   }
@@ -214,8 +214,8 @@ public final class CheckpointCoordinator {
    * Lets workers delete unlisted files older than the stamp, except those of the checkpoint in
    * flight.
    */
-  public void settle(long stamp) {
-    settled = Math.max(settled, saving.map(Begun::id).orElse(stamp));
+  public void allowDeletingBefore(long stamp) {
+    deletableBefore = Math.max(deletableBefore, saving.map(Begun::id).orElse(stamp));
   }
 
   /** The metadata store no longer has a checkpoint. */
@@ -225,8 +225,8 @@ public final class CheckpointCoordinator {
   }
 
   /** Files of checkpoints before this one may be deleted, unless {@link #neededFrom} lists them. */
-  public long settled() {
-    return settled;
+  public long deletableBefore() {
+    return deletableBefore;
   }
 
   /** The checkpoint files that a worker must keep. */
@@ -239,7 +239,7 @@ public final class CheckpointCoordinator {
 
   /** Work for a task that removes what is no longer needed from shared storage. */
   public Scope.Body sweepOf(CheckpointDirectory shared) {
-    long before = settled;
+    long before = deletableBefore;
     List<CheckpointFileName> keep = neededFrom(Manifest.CheckpointFile.SHARED);
     return () -> shared.sweep(before, keep);
   }

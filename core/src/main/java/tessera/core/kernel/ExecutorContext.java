@@ -18,7 +18,7 @@ import tessera.protocol.Placement;
  * What a worker's kernels work with, kept from round to round: tables, inputs, and a context for
  * each thread.
  */
-final class TaskContext {
+final class ExecutorContext {
   private final Declarations job;
   private final Placement placement;
   private final int worker;
@@ -34,7 +34,7 @@ final class TaskContext {
 
   private record DerivedAt(int index, int partition) {}
 
-  TaskContext(Declarations job, Placement placement, int worker, List<KernelInput> loaded) {
+  ExecutorContext(Declarations job, Placement placement, int worker, List<KernelInput> loaded) {
     this.job = job;
     this.placement = placement;
     this.worker = worker;

@@ -13,7 +13,7 @@ import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
 /** The driver's side of the step that fills every worker's tables from a checkpoint. */
-public final class RestoreCoordinator {
+public final class RestorePlan {
   /** One worker's chains, and the addresses of the live holders of their checkpoint files. */
   record Command(
       List<Manifest.Chain> chains,
@@ -47,7 +47,7 @@ public final class RestoreCoordinator {
     }
   }
 
-  private RestoreCoordinator() {}
+  private RestorePlan() {}
 
   /**
    * What to tell each worker.

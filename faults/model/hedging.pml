@@ -2,7 +2,7 @@
  * Backup writes of one checkpoint file (core.checkpoint.CheckpointWriter and ReplicaWriter).
  *
  * The file has two slots, whose bytes differ, and there are three holders. A slot is sent as two
- * appends. The writer may at any time give an upload up, plan a backup, or start again with another
+ * appends. The writer may at any time give an upload up, plan a hedged upload, or start again with another
  * layout under the same file name. A holder takes one writer's appends in order, and any may fail.
  */
 #define HOLDERS 3
