@@ -153,8 +153,8 @@ public sealed interface Message {
    *
    * @param epoch all before this one have ended
    * @param member whether the worker has, or may yet have, a part in the job
-   * @param deletableBefore files of checkpoints before this one may be deleted, except those in {@code
-   *     keep}
+   * @param deletableBefore files of checkpoints before this one may be deleted, except those in
+   *     {@code keep}
    * @param slowHosts machines whose replicas of input and output files are to be avoided
    */
   record JobDirective(
@@ -168,8 +168,8 @@ public sealed interface Message {
   /**
    * What a worker must keep of one directory of checkpoint files.
    *
-   * @param deletableBefore files whose names have a lower stamp may be deleted, except those in {@code
-   *     keep}
+   * @param deletableBefore files whose names have a lower stamp may be deleted, except those in
+   *     {@code keep}
    */
   record Retention(long dataset, long deletableBefore, List<CheckpointFileName> keep) {}
 

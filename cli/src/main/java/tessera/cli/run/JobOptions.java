@@ -27,7 +27,8 @@ final class JobOptions {
       names = "--checkpoint-every",
       paramLabel = "K",
       converter = Numbers.Natural.class,
-      description = "Saves every K rounds, skipping a turn if still saving; 0 for never. By default Tessera picks the interval.")
+      description =
+          "Saves every K rounds, skipping a turn if still saving; 0 for never. By default Tessera picks the interval.")
   int checkpointEvery = JobSpec.AUTOMATIC;
 
   @Option(

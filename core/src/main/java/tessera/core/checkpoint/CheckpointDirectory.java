@@ -60,8 +60,9 @@ public record CheckpointDirectory(FileStore files, String location) {
   }
 
   /**
-   * Deletes the files of checkpoints before {@code deletableBefore}, except those in {@code keep}. This is
-   * safe however late it runs, because later manifests refer only to kept files and newer ones.
+   * Deletes the files of checkpoints before {@code deletableBefore}, except those in {@code keep}.
+   * This is safe however late it runs, because later manifests refer only to kept files and newer
+   * ones.
    */
   public void sweep(long deletableBefore, Collection<CheckpointFileName> keep) throws IOException {
     Set<CheckpointFileName> kept = new HashSet<>(keep);

@@ -115,9 +115,12 @@ public final class CheckpointParticipant {
             holders,
             why -> problem = why);
     CheckpointFileName checkpointFile = new CheckpointFileName(dataset, context.self());
-    CheckpointFileReport report = new CheckpointWriter(writing, checkpointFile, /* mayStripe= */ false, /* restarts= */ 0).write(segments).orElseThrow();
- problem = "";
- return report;
+    CheckpointFileReport report =
+        new CheckpointWriter(writing, checkpointFile, /* mayStripe= */ false, /* restarts= */ 0)
+            .write(segments)
+            .orElseThrow();
+    problem = "";
+    return report;
   }
 
   /** Takes the report of a child's subtree, or this worker's own. */
@@ -126,7 +129,9 @@ public final class CheckpointParticipant {
     if (++reporters > context.children().length) {
       context
           .streams()
-          .send(context.parent(), new EpochMessage.FilesDurable(durable.checkpoint(), List.copyOf(reports)));
+          .send(
+              context.parent(),
+              new EpochMessage.FilesDurable(durable.checkpoint(), List.copyOf(reports)));
       reports.clear();
       reporters = 0;
     }

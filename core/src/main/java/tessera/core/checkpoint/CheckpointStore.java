@@ -98,7 +98,8 @@ public final class CheckpointStore {
     List<Message.Retention> kept = new ArrayList<>(directive.tables());
     directive
         .jobs()
-        .forEach(job -> kept.add(new Message.Retention(job.job(), job.deletableBefore(), job.keep())));
+        .forEach(
+            job -> kept.add(new Message.Retention(job.job(), job.deletableBefore(), job.keep())));
     boolean due = !kept.equals(swept) || ++directivesSinceSweep > DIRECTIVES_BETWEEN_SWEEPS;
     if (sweeping || !due) {
       return;

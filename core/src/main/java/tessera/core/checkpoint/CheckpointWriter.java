@@ -30,11 +30,12 @@ import tessera.protocol.spi.Scheduler;
  *                                           `--it holds up the others---> a hedge is planned
  * </pre>
  *
- * <p>A hedged upload goes to a spare holder, and whichever upload of a slot finishes first is reported (a
- * hedged request: Dean and Barroso, "The Tail at Scale"). So a healthy cluster sends no extra byte,
- * and the report names only holders that have synced. The writer's own disk is a holder like any
- * other. If there is no spare, the attempt ends, and the next has fewer stripes. If there is no spare and no stripe to drop, it goes on waiting, and looks again whenever the wait has doubled. {@code faults/model/hedging.pml}
- * checks these rules.
+ * <p>A hedged upload goes to a spare holder, and whichever upload of a slot finishes first is
+ * reported (a hedged request: Dean and Barroso, "The Tail at Scale"). So a healthy cluster sends no
+ * extra byte, and the report names only holders that have synced. The writer's own disk is a holder
+ * like any other. If there is no spare, the attempt ends, and the next has fewer stripes. If there
+ * is no spare and no stripe to drop, it goes on waiting, and looks again whenever the wait has
+ * doubled. {@code faults/model/hedging.pml} checks these rules.
  */
 final class CheckpointWriter {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointWriter.class);
@@ -291,7 +292,10 @@ final class CheckpointWriter {
         PATIENCE_FACTOR * (scope.nowNanos() - begunNanos - upload.heldUpNanos()));
   }
 
-  /** Returns whether a hedged upload was planned. An upload that has had all its bytes may still win. */
+  /**
+   * Returns whether a hedged upload was planned. An upload that has had all its bytes may still
+   * win.
+   */
   private boolean replace(Slot slot) throws Restart {
     Upload upload = slot.latest();
     // No holder gets two slots, since both would be the same file.

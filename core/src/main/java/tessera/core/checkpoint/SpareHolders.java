@@ -22,7 +22,10 @@ final class SpareHolders {
   private static final long MAX_AVOIDED_NANOS = Duration.ofMinutes(10).toNanos();
   private static final int MAX_DOUBLINGS = 7;
 
-  /** A slow holder is avoided for this many times the delay that it caused, so retrying it costs at most a tenth of the time. */
+  /**
+   * A slow holder is avoided for this many times the delay that it caused, so retrying it costs at
+   * most a tenth of the time.
+   */
   private static final int AVOIDANCE_FACTOR = 10;
 
   /** An abandoned upload, and how many to the same holder were abandoned in a row before it. */

@@ -10,10 +10,10 @@
  * tessera.core.coordinator.checkpoint.CheckpointState} makes the next {@link
  * tessera.core.checkpoint.Manifest}.
  *
- * <p><b>Restoring.</b> {@link tessera.core.checkpoint.RestorePlan} tells each worker its
- * part of the manifest. Its {@link tessera.core.checkpoint.RestoreStep} runs a {@code
- * SegmentSearch} for each segment, which reads through {@code CheckpointReader}: from a disk, or by
- * {@code FetchClient} from another worker's {@link tessera.core.checkpoint.CheckpointStore}.
+ * <p><b>Restoring.</b> {@link tessera.core.checkpoint.RestorePlan} tells each worker its part of
+ * the manifest. Its {@link tessera.core.checkpoint.RestoreStep} runs a {@code SegmentSearch} for
+ * each segment, which reads through {@code CheckpointReader}: from a disk, or by {@code
+ * FetchClient} from another worker's {@link tessera.core.checkpoint.CheckpointStore}.
  *
  * <p><b>Repairing.</b> The leader's {@link tessera.core.coordinator.checkpoint.Rereplication} has
  * the workers' {@link tessera.core.checkpoint.Replicator}s check and copy checkpoint files, with no

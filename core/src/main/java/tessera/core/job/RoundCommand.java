@@ -16,8 +16,8 @@ import java.util.Map;
  */
 public record RoundCommand(
     long round,
- boolean numbered,
- int kernel,
+    boolean numbered,
+    int kernel,
     byte[] argument,
     Map<Integer, byte[]> shared,
     String partPrefix,

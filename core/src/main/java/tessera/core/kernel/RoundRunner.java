@@ -58,7 +58,8 @@ public final class RoundRunner implements TableState {
     this(executorContext, parts, Optional.empty());
   }
 
-  private RoundRunner(ExecutorContext executorContext, Parts parts, Optional<RowCollector> published) {
+  private RoundRunner(
+      ExecutorContext executorContext, Parts parts, Optional<RowCollector> published) {
     this.published = published;
     this.executorContext = executorContext;
     this.parts = parts;

@@ -70,7 +70,9 @@ final class RoundStep implements Step {
       boolean serving = command.kernel() == RoundCommand.SERVE;
       int[] partitions = serving ? calls.partitions() : executorContext.partitions();
       Consumer<Partition> body =
-          serving ? calls::handle : bodyOf(executorContext.job().allKernels().get(command.kernel()));
+          serving
+              ? calls::handle
+              : bodyOf(executorContext.job().allKernels().get(command.kernel()));
       phase =
           serving
               ? "serving"

@@ -56,7 +56,10 @@ final class InputChannel {
   private @Nullable Handler handler;
   private CompletableFuture<Completed> completed = new CompletableFuture<>();
 
-  /** The active step, or else the lowest that may come next. Steps that use another grid never come here. */
+  /**
+   * The active step, or else the lowest that may come next. Steps that use another grid never come
+   * here.
+   */
   private long step = 1;
 
   private boolean active;

@@ -29,7 +29,8 @@ public record ShuffleSettings(
   }
 
   /**
-   * The width of the grid. It is chosen for the most workers that the job has had, unless half of them are gone, because a change gives every worker new neighbours.
+   * The width of the grid. It is chosen for the most workers that the job has had, unless half of
+   * them are gone, because a change gives every worker new neighbours.
    */
   public int columns(int workers, int mostWorkers) {
     int positions = 2 * workers > mostWorkers ? mostWorkers : workers;

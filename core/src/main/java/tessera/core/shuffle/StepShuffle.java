@@ -96,7 +96,10 @@ public final class StepShuffle {
     return bytes + awaitHop(merged);
   }
 
-  /** From the step's task: ends the step without batch counts. Only if every worker's sending is known to be over, and none sent any. */
+  /**
+   * From the step's task: ends the step without batch counts. Only if every worker's sending is
+   * known to be over, and none sent any.
+   */
   public void closeUnused() {
     context.scope().post(channels::closeUnused);
   }

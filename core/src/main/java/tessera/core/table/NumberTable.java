@@ -130,7 +130,10 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
     }
   }
 
-  /** Applies each winning put as a removal and an update of its key. The commit applies removals first, whatever the order of these calls. */
+  /**
+   * Applies each winning put as a removal and an update of its key. The commit applies removals
+   * first, whatever the order of these calls.
+   */
   @Override
   void beforeCommit(int index) {
     NumberPartition partition = partition(index);

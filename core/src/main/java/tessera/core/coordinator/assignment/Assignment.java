@@ -111,7 +111,8 @@ public final class Assignment {
   }
 
   /**
-   * Each partition's relative size, from its share of the inputs. An empty one still costs a little.
+   * Each partition's relative size, from its share of the inputs. An empty one still costs a
+   * little.
    */
   public static double[] sizes(JobMetadata.Inputs inputs, int partitions) {
     double[] sizes = new double[partitions];

@@ -36,8 +36,9 @@ import tessera.protocol.Wire;
  *   <li>Each worker pins a snapshot of its partitions, and rounds continue. Its {@link
  *       tessera.core.checkpoint.CheckpointParticipant} writes the snapshots as one file to several
  *       disks. {@code FilesDurable} reports are combined on their way up the tree.
- *   <li>{@link #filesDurable}: the reports give the next {@link Manifest}, which also holds the program's
- *       history. One fenced write puts it in the metadata store. That write is the commit point.
+ *   <li>{@link #filesDurable}: the reports give the next {@link Manifest}, which also holds the
+ *       program's history. One fenced write puts it in the metadata store. That write is the commit
+ *       point.
  *   <li>{@link #committed}: only now are clients told. The next directives let workers delete older
  *       files, except those that {@link #neededFrom} lists.
  * </ol>
@@ -50,7 +51,10 @@ public final class CheckpointState {
   private static final long MIN_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MAX_INTERVAL_NANOS = Duration.ofMinutes(5).toNanos();
 
-  /** The automatic interval, in checkpoint durations: saving takes 4% of the time, within the limits above. */
+  /**
+   * The automatic interval, in checkpoint durations: saving takes 4% of the time, within the limits
+   * above.
+   */
   private static final int USUAL_FACTOR = 25;
 
   /**
@@ -76,9 +80,7 @@ public final class CheckpointState {
   private Optional<Begun> saving = Optional.empty();
   private Manifest base = Manifest.EMPTY;
 
-  /**
-   * The files that each holder must keep. A cache, computed lazily so as not to delay a commit.
-   */
+  /** The files that each holder must keep. A cache, computed lazily so as not to delay a commit. */
   private @Nullable Map<String, List<CheckpointFileName>> needed;
 
   private long deletableBefore;
@@ -92,7 +94,9 @@ public final class CheckpointState {
     deletableBefore = recorded.map(manifest -> manifest.id() + 1).orElse(0L);
   }
 
-  /** The last committed checkpoint. {@code JobMetadata.checkpoint} is ahead of it during a write. */
+  /**
+   * The last committed checkpoint. {@code JobMetadata.checkpoint} is ahead of it during a write.
+   */
   public Optional<Manifest> recorded() {
     return recorded;
   }

@@ -23,9 +23,9 @@ import tessera.protocol.Event.Field;
 import tessera.protocol.Member;
 
 /**
- * Drives one job's {@link CheckpointState}: decides when to checkpoint, and writes the
- * manifest to the metadata store. Only after that write does it emit the event, answer the calls
- * that the checkpoint covers, and let older files be deleted. Runs on the event loop.
+ * Drives one job's {@link CheckpointState}: decides when to checkpoint, and writes the manifest to
+ * the metadata store. Only after that write does it emit the event, answer the calls that the
+ * checkpoint covers, and let older files be deleted. Runs on the event loop.
  */
 final class CheckpointCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointCoordinator.class);
@@ -67,8 +67,7 @@ final class CheckpointCoordinator {
     this.calls = calls;
     this.onRecorded = onRecorded;
     resavePolicy = new ResavePolicy(metadata.job().serves());
-    checkpoints =
-        new CheckpointState(metadata.spec().checkpointEvery(), metadata.checkpoint.get());
+    checkpoints = new CheckpointState(metadata.spec().checkpointEvery(), metadata.checkpoint.get());
     sweeps =
         new Scope(
             cluster.environment().scheduler(),
@@ -99,7 +98,8 @@ final class CheckpointCoordinator {
     unsaved = false;
     wanted = false;
     resaveNanos = OptionalLong.empty();
-    // Some replicas may have been lost with their workers, so the members save the checkpoint again.
+    // Some replicas may have been lost with their workers, so the members save the checkpoint
+    // again.
     if (from.isPresent() && metadata.spec().savesOnWorkers()) {
       boolean urgent =
           damaged
@@ -140,7 +140,10 @@ final class CheckpointCoordinator {
     maybeBegin(false);
   }
 
-  /** Saves a restored checkpoint again when that is due, and then keeps taking checkpoints until all files of earlier epochs have been rewritten. */
+  /**
+   * Saves a restored checkpoint again when that is due, and then keeps taking checkpoints until all
+   * files of earlier epochs have been rewritten.
+   */
   void continueCompaction() {
     boolean due =
         resaveNanos.isPresent()
@@ -212,7 +215,10 @@ final class CheckpointCoordinator {
             });
   }
 
-  /** Begins a checkpoint if there is a reason for one. One that is due by the interval is skipped if the last is still in flight. */
+  /**
+   * Begins a checkpoint if there is a reason for one. One that is due by the interval is skipped if
+   * the last is still in flight.
+   */
   private void maybeBegin(boolean due) {
     if (currentCut != null
         && unsaved
@@ -229,7 +235,10 @@ final class CheckpointCoordinator {
     }
   }
 
-  /** Emits the checkpoint event, unless the job has ended: no event may follow its last. A resumed job emits it then. */
+  /**
+   * Emits the checkpoint event, unless the job has ended: no event may follow its last. A resumed
+   * job emits it then.
+   */
   private void announce(Manifest manifest, long nanos, Optional<Field> slowest) {
     if (metadata.ending.get().isPresent()) {
       return;

@@ -106,9 +106,11 @@ final class Epoch {
     scope = new Scope(cluster.environment().scheduler(), outcome::failed);
     HopPolicy hopPolicy = new HopPolicy(Grid.of(plan), cluster.shuffleSettings().costs());
     barrier =
-        new Barrier(scope, cluster.peers(), plan, hopPolicy, stamp, checkpointCoordinator::filesDurable);
+        new Barrier(
+            scope, cluster.peers(), plan, hopPolicy, stamp, checkpointCoordinator::filesDurable);
     paths = new BrokenPaths(cluster.failureDetector(), cluster.exclusions(), plan.members(), stamp);
-    rebalancing = new Rebalancing(cluster, metadata, checkpointCoordinator, selection, this, outcome);
+    rebalancing =
+        new Rebalancing(cluster, metadata, checkpointCoordinator, selection, this, outcome);
     tables = new EpochPublishedTables(cluster, metadata);
     driver =
         new DriverProxy(

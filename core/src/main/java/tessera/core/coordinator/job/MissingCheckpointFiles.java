@@ -32,10 +32,7 @@ final class MissingCheckpointFiles {
   private boolean holdersWereAbsent;
 
   MissingCheckpointFiles(
-      LeaderContext cluster,
-      JobMetadata metadata,
-      CheckpointState checkpoints,
-      Downtime downtime) {
+      LeaderContext cluster, JobMetadata metadata, CheckpointState checkpoints, Downtime downtime) {
     this.cluster = cluster;
     this.metadata = metadata;
     this.checkpoints = checkpoints;
@@ -68,8 +65,7 @@ final class MissingCheckpointFiles {
             .checkpoint
             .get()
             .flatMap(
-                manifest ->
-                    RestorePlan.outOfReach(manifest, cluster.failureDetector().names()));
+                manifest -> RestorePlan.outOfReach(manifest, cluster.failureDetector().names()));
     if (missing.isEmpty()) {
       if (holdersWereAbsent) {
         resetTimeout();

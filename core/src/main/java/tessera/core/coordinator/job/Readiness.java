@@ -47,7 +47,8 @@ final class Readiness {
     if (eligible < least) {
       return Optional.of("waiting for workers: it needs " + least + " and has " + eligible);
     }
-    boolean inStartupGrace = failureDetector.now() < STARTUP_GRACE_TICKS && before.isPresent() && inherited;
+    boolean inStartupGrace =
+        failureDetector.now() < STARTUP_GRACE_TICKS && before.isPresent() && inherited;
     if (inStartupGrace
         && !before.get().members().stream()
             .map(Member::name)

@@ -21,7 +21,8 @@ import tessera.protocol.ProcessExit;
 import tessera.protocol.Processes;
 
 /**
- * The recovery protocol. It begins a job's first epoch, and whenever one ends early, another from the recorded checkpoint. Runs on the event loop.
+ * The recovery protocol. It begins a job's first epoch, and whenever one ends early, another from
+ * the recorded checkpoint. Runs on the event loop.
  *
  * <pre>
  * between epochs --ready--> setting up --restored--> running --the program returns--> over
@@ -30,14 +31,15 @@ import tessera.protocol.Processes;
  * </pre>
  *
  * <p>A failure that another epoch would not cure, or a cancel, leads from any state to "over".
- * Every epoch starts from the job's metadata, and needs nothing else from the last epoch, so a fault in the middle of a recovery is just
- * another fault, and a new leader simply starts between epochs.
+ * Every epoch starts from the job's metadata, and needs nothing else from the last epoch, so a
+ * fault in the middle of a recovery is just another fault, and a new leader simply starts between
+ * epochs.
  *
- * <p>A fault goes through {@link #epochFailed}, {@link #tryStartEpoch}, {@link #begin} and {@link #restored},
- * which appear below in that order. Each epoch has a higher stamp than the last, and workers drop
- * all messages of lower ones, so a worker that was wrongly taken for dead can do no harm. {@link
- * tessera.core.driver.DriverEpoch} does the setting up: it reloads lost input, restores the
- * checkpoint, and replays the program's history.
+ * <p>A fault goes through {@link #epochFailed}, {@link #tryStartEpoch}, {@link #begin} and {@link
+ * #restored}, which appear below in that order. Each epoch has a higher stamp than the last, and
+ * workers drop all messages of lower ones, so a worker that was wrongly taken for dead can do no
+ * harm. {@link tessera.core.driver.DriverEpoch} does the setting up: it reloads lost input,
+ * restores the checkpoint, and replays the program's history.
  */
 final class Recovery implements Epoch.Outcome {
   /** Why there will be no further epoch. */
@@ -91,7 +93,8 @@ final class Recovery implements Epoch.Outcome {
         new CheckpointCoordinator(cluster, metadata, calls, this::checkpointRecorded);
     downtime = new Downtime(cluster.environment().scheduler(), metadata);
     missingCheckpointFiles =
-        new MissingCheckpointFiles(cluster, metadata, checkpointCoordinator.checkpoints(), downtime);
+        new MissingCheckpointFiles(
+            cluster, metadata, checkpointCoordinator.checkpoints(), downtime);
     storageFailures = new StorageFailures(cluster);
     allocation = new ExecutorAllocation(cluster, metadata);
     retries = new RetryPolicy(metadata.job().serves());
@@ -142,7 +145,9 @@ final class Recovery implements Epoch.Outcome {
       // After an outage, the first worker to return must not decide that the others are gone.
       missingCheckpointFiles.resetTimeout();
     }
-    Optional<String> waitReason = lackOfWorkers.or(missingCheckpointFiles::awaitHoldersOrDiscard)
+    Optional<String> waitReason =
+        lackOfWorkers
+            .or(missingCheckpointFiles::awaitHoldersOrDiscard)
             .or(() -> allocation.lackOfMemory(eligible));
     if (waitReason.isPresent()) {
       allocation.suspend();
@@ -248,7 +253,8 @@ final class Recovery implements Epoch.Outcome {
   }
 
   /**
-   * The executor that each worker should run. A job that is committing its output keeps those it has.
+   * The executor that each worker should run. A job that is committing its output keeps those it
+   * has.
    */
   Optional<Processes.Request> executorRequest() {
     return allocation.request();

@@ -276,7 +276,8 @@ public final class SlowMachines {
     measure(
         machine, Resource.LINK, sample.roundTripNanos() > 0 ? 1 : 0, sample.roundTripNanos() / 1e9);
 
-    machine.linkBytesPerSecond = Math.max(sample.linkBytes(), sample.networkBytes()) * 1e9 / elapsed;
+    machine.linkBytesPerSecond =
+        Math.max(sample.linkBytes(), sample.networkBytes()) * 1e9 / elapsed;
     return true;
   }
 

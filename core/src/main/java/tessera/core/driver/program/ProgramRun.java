@@ -219,7 +219,8 @@ public final class ProgramRun implements Controller {
 
   private RoundCommand command(int kernel, byte[] argument, boolean numbered) {
     return new RoundCommand(
-        round, numbered,
+        round,
+        numbered,
         kernel,
         argument,
         unsent,

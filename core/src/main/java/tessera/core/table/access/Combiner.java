@@ -13,7 +13,8 @@ import tessera.core.table.primitive.LongMap;
  *   <li>Others go to a hash map, which grows while its hit rate suggests that all will fit, and
  *       that each will be updated several times.
  *   <li>If they will not, a map would cost a cache miss for each update and save almost nothing.
- *       Only a small {@link HotKeyCache} is used, until the round has had enough updates to repay a larger map.
+ *       Only a small {@link HotKeyCache} is used, until the round has had enough updates to repay a
+ *       larger map.
  * </ul>
  */
 final class Combiner {
@@ -96,7 +97,10 @@ final class Combiner {
     return Math.min(maxEntries, Math.max(ALWAYS_WORTH_ENTRIES, repaid));
   }
 
-  /** A key's first updates may be in the map and its later ones in the range. Merging them here sends the key only once. */
+  /**
+   * A key's first updates may be in the map and its later ones in the range. Merging them here
+   * sends the key only once.
+   */
   private void drainMap() {
     map.drain(
         (entries, count) ->

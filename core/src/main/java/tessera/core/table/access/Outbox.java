@@ -10,7 +10,10 @@ import tessera.core.table.Fragments;
 import tessera.core.table.ShuffleMessages;
 import tessera.protocol.Placement;
 
-/** Sends one thread's messages to other workers, and splits those that are too long. It lasts for the epoch. */
+/**
+ * Sends one thread's messages to other workers, and splits those that are too long. It lasts for
+ * the epoch.
+ */
 final class Outbox {
   private final Placement placement;
   private final int worker;
