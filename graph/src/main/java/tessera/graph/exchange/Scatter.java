@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.core.table.primitive.Fold;
+import tessera.graph.exchange.Bins.Bin;
 import tessera.graph.exchange.ValueHeader.Coding;
 import tessera.graph.ids.Bits;
 import tessera.graph.layout.BlockSizes;
@@ -40,7 +41,7 @@ import tessera.protocol.Placement;
  * PostponedBlocks postponed} until a thread would be idle, and at the latest to the end of {@link
  * #send}. Sums for other workers usually travel in {@link PredictiveCoding}.
  *
- * <p>Bins take 8 bytes an edge. Where that is too much, as in a graph without locality, the target
+ * <p>Bins take 8 bytes an edge, or {@linkplain NarrowBins 4}. Where that is too much, as in a graph without locality, the target
  * blocks take turns at a smaller set of bins, in several <em>passes</em>, and the sources' values
  * are kept for the passes after the first.
  */
@@ -73,13 +74,6 @@ public final class Scatter {
   public record Destination(
       Placement placement, int worker, byte[] prefix, Inbound local, boolean relaysCombine) {}
 
-  /**
-   * A target block, and where its bin is.
-   *
-   * @param histories for each of its blocks of keys; empty where totals are sent as they are
-   */
-  private record Bin(TargetBlock block, int array, int start, List<char[]> histories) {}
-
   private final ExternalEdges edges;
   private final long[] identity;
   private final BlockSizes sizes;
@@ -87,7 +81,7 @@ public final class Scatter {
   private final Destination destination;
 
   private final List<List<Bin>> passes = new ArrayList<>();
-  private final long[][] binArrays;
+  private final Bins bins;
   private final long[][] hubValues;
   private final long[] popularTotals = new long[ExternalEdges.MAX_POPULAR + 1];
   private final long[] mirrorValues;
@@ -103,10 +97,16 @@ public final class Scatter {
   private final long[][] values;
   private final long[][] totals;
 
-  /** The ordinal is how often the kernel sends to the same table before this, in a round. */
+  /**
+   * Allocates the bins.
+   *
+   * @param ordinal how often the kernel sends to the same table before this, in a round
+   * @param graphEdges about how many edges the whole graph has
+   */
   public Scatter(
       PartitionGroup group,
       int ordinal,
+      long graphEdges,
       BlockSizes sizes,
       EdgeFold combiner,
       Destination destination) {
@@ -120,7 +120,7 @@ public final class Scatter {
     sendsDifferences =
         combiner.fold().kind() == Fold.Kind.ADD
             && (!destination.relaysCombine() || keys >= MIN_KEYS_NOT_TO_COMBINE);
-    binArrays = planPasses();
+    List<Integer> lengths = planPasses();
     hubValues = new long[Math.ceilDiv(edges.hubs(), sizes.blockVertices())][];
     Arrays.setAll(hubValues, _ -> neutralSlots(Math.min(edges.hubs(), sizes.blockVertices())));
     Arrays.fill(popularTotals, combiner.fold().identity());
@@ -133,6 +133,16 @@ public final class Scatter {
     int mostKeys = edges.targetBlocks().stream().mapToInt(TargetBlock::keyCount).max().orElse(0);
     values = Stream.generate(() -> neutralSlots(mostSources)).limit(threads).toArray(long[][]::new);
     totals = Stream.generate(() -> neutralSlots(mostKeys)).limit(threads).toArray(long[][]::new);
+    boolean narrow =
+        combiner.fold().isExact()
+            && !combiner.weighted()
+            && passes.size() == 1
+            && graphEdges >= sizes.narrowBinEdges();
+    int slots = Math.max(values[0].length, popularTotals.length);
+    bins =
+        narrow
+            ? new NarrowBins(lengths, scattered.length, threads, slots)
+            : new Bins.Wide(lengths, combiner);
     postponed =
         new PostponedBlocks(
             Stream.generate(() -> neutralSlots(mostSources)).limit(maxPostponed()).toList(),
@@ -157,7 +167,7 @@ public final class Scatter {
 
   /** Takes the values of all sources of one of a partition's blocks. */
   public void scatter(int partition, EdgePartition.Block block, TaskThread thread) {
-    scatterExternal(block.sources(), values(thread));
+    scatterExternal(block.sources(), thread);
     var internal = new PostponedBlocks.Block(partition, block.internal(), values(thread));
     postponed
         .offer(internal)
@@ -183,7 +193,7 @@ public final class Scatter {
         idle.size(),
         (thread, item) -> {
           Arrays.fill(values(thread), combiner.neutral());
-          scatterExternal(idle.get(item), values(thread));
+          scatterExternal(idle.get(item), thread);
         });
     threads.forEach(mirrorValues.length, (thread, mirror) -> sendToMirrors(mirror, thread));
     for (int number = 0; number < passes.size(); number++) {
@@ -191,6 +201,7 @@ public final class Scatter {
       if (number > 0) {
         threads.forEach(blocks.size(), (thread, item) -> binKept(blocks.get(item), pass, thread));
       }
+      threads.forEach(1, (thread, _) -> binPopular(pass, thread));
       threads.forEach(pass.size(), (thread, item) -> sendTotals(pass.get(item), thread));
     }
     if (!postponed.isEmpty()) {
@@ -204,17 +215,18 @@ public final class Scatter {
   public long bytes() {
     long kept = keptValues.length == 0 ? 0 : sources();
     long buffers =
-        Stream.of(binArrays, hubValues, values, totals)
+        Stream.of(hubValues, values, totals)
             .flatMap(Arrays::stream)
             .mapToLong(array -> array.length)
             .sum();
     long remembered =
         passes.stream()
             .flatMap(List::stream)
-            .flatMap(bin -> bin.histories.stream())
+            .flatMap(bin -> bin.histories().stream())
             .mapToLong(history -> history.length)
             .sum();
     return Long.BYTES * (kept + buffers + (long) maxPostponed() * values[0].length)
+        + bins.bytes()
         + Character.BYTES * remembered;
   }
 
@@ -235,9 +247,10 @@ public final class Scatter {
     destination.local().mergeInternal(block.partition(), block.edges(), block.values(), combiner);
   }
 
-  private void scatterExternal(SourceBlock block, long[] bySlot) {
+  private void scatterExternal(SourceBlock block, TaskThread thread) {
+    long[] bySlot = values(thread);
     scattered[block.tile()] = true;
-    bin(block, passes.getFirst(), bySlot);
+    bins.fill(block.tile(), bySlot, block.sources(), passes.getFirst(), thread);
     if (keptValues.length > 0) {
       if (keptValues[block.tile()].length == 0) {
         keptValues[block.tile()] = new long[block.sources()];
@@ -271,22 +284,18 @@ public final class Scatter {
   /** Copying brings the values into the cache far faster than scattered reads would. */
   private void binKept(SourceBlock block, List<Bin> pass, TaskThread thread) {
     System.arraycopy(keptValues[block.tile()], 0, values(thread), 1, block.sources());
-    bin(block, pass, values(thread));
+    bins.fill(block.tile(), values(thread), block.sources(), pass, thread);
   }
 
-  private void bin(SourceBlock block, List<Bin> pass, long[] bySlot) {
-    for (Bin bin : pass) {
-      bin.block.bin(block.tile(), bySlot, combiner, binArrays[bin.array], bin.start);
-    }
+  private void binPopular(List<Bin> pass, TaskThread thread) {
+    bins.fill(TargetBlock.POPULAR_TILE, popularTotals, ExternalEdges.MAX_POPULAR, pass, thread);
   }
 
   private void sendTotals(Bin bin, TaskThread thread) {
-    TargetBlock block = bin.block;
-    long[] array = binArrays[bin.array];
+    TargetBlock block = bin.block();
     long[] sums = totals[thread.index()];
     Arrays.fill(sums, 0, block.keyCount(), combiner.fold().identity());
-    block.bin(TargetBlock.POPULAR_TILE, popularTotals, combiner.unweighted(), array, bin.start);
-    block.accumulate(array, bin.start, combiner, sums);
+    bins.accumulate(bin, sums);
     for (int hubs = 0; hubs < hubValues.length; hubs++) {
       for (GroupedRows rows : block.hubRows().get(hubs)) {
         rows.mergeInto(sums, hubValues[hubs], combiner);
@@ -295,7 +304,7 @@ public final class Scatter {
     int from = 0;
     for (int i = 0; i < block.keys().size(); i++) {
       KeyBlock keys = block.keys().get(i);
-      Coding coding = encode(sums, from, bin.histories.get(i));
+      Coding coding = encode(sums, from, bin.histories().get(i));
       deliver(
           new ValueHeader(
               keys.partition(),
@@ -342,8 +351,8 @@ public final class Scatter {
     }
   }
 
-  /** Gives each target block a pass and a bin, and returns the arrays that hold the bins. */
-  private long[][] planPasses() {
+  /** Gives each target block a pass and a bin, and returns the lengths of the bins' arrays. */
+  private List<Integer> planPasses() {
     long entries = edges.targetBlocks().stream().mapToLong(TargetBlock::binEntries).sum();
     double passEntries = passEntries((double) entries, (double) sources(), sizes);
     List<Integer> lengths = new ArrayList<>(List.of(0));
@@ -369,7 +378,7 @@ public final class Scatter {
       }
       lengths.set(array, Math.max(lengths.get(array), start));
     }
-    return lengths.stream().map(long[]::new).toArray(long[][]::new);
+    return lengths;
   }
 
   /**

@@ -9,9 +9,10 @@ package tessera.graph.layout;
  * @param hubBlocks how many blocks of sources a group treats as hubs
  * @param mirrorDegree the least out-degree of a source that is mirrored
  * @param leastBinEntries so many external edges are always binned in one pass
+ * @param narrowBinEdges a graph with so many edges passes exact sums through bins of 4 bytes
  */
 public record BlockSizes(
-    int blockVertices, int bucketEdges, int hubBlocks, int mirrorDegree, int leastBinEntries) {
+    int blockVertices, int bucketEdges, int hubBlocks, int mirrorDegree, int leastBinEntries, long narrowBinEdges) {
   /** Slots have 16 bits, and count from 1. */
-  public static final BlockSizes DEFAULT = new BlockSizes(65_535, 768 << 10, 2, 1 << 18, 1 << 22);
+  public static final BlockSizes DEFAULT = new BlockSizes(65_535, 768 << 10, 2, 1 << 18, 1 << 22, 1L << 34);
 }

@@ -49,6 +49,16 @@ public record TargetBlock(
     }
   }
 
+  /** The binning phase for entries of 4 bytes. */
+  public void bin(int tile, int[] entries, int[] bins, int binStart) {
+    char[] sources = slots;
+    int mask = entries.length - 1;
+    int to = tileStarts[tile + 1];
+    for (int edge = tileStarts[tile]; edge < to; edge++) {
+      bins[binStart + edge] = entries[sources[edge] & mask];
+    }
+  }
+
   /** The accumulation phase. The length of the totals is a power of two. */
   public void accumulate(long[] bins, int binStart, EdgeFold combiner, long[] totals) {
     char[] numbers = targets;

@@ -57,7 +57,8 @@ class GraphTableTest {
               20 + random.nextInt(3000),
               random.nextInt(3),
               4 + random.nextInt(20),
-              1);
+              1,
+              seed % 2 == 0 ? 0 : Long.MAX_VALUE);
     }
     Probe probe = new Probe(source, input);
     List<GraphTable> all = new ArrayList<>(workers(1 + random.nextInt(5)));
@@ -184,7 +185,7 @@ class GraphTableTest {
   void aGraphWithoutLocalityIsBinnedInPassesThatShareTheirMemory(boolean weighted)
       throws IOException {
     input = weighted ? input.withWeights() : input;
-    sizes = new BlockSizes(4000, 30_000, 1, 1 << 18, 1);
+    sizes = new BlockSizes(4000, 30_000, 1, 1 << 18, 1, 0);
     for (int i = 0; i < 600_000; i++) {
       source.add(i % 4 == 0 ? random.nextInt(100) : random.nextInt(20_000), random.nextInt(90_000));
     }
@@ -216,10 +217,22 @@ class GraphTableTest {
     assertThat(workers.getLast().bytes() > 16 * 50_000).isEqualTo(oneDiffers);
   }
 
+  /** Among the probe's values, some fit 31 bits and some do not. A popular total is among them. */
+  @Test
+  void narrowBinsPassOnSmallAndLargeValuesExactly() throws IOException {
+    sizes = new BlockSizes(500, 3000, 0, 1 << 18, 1 << 22, 0);
+    for (int i = 0; i < 120_000; i++) {
+      source.add(i / 3, i % 10 == 0 ? 77 : random.nextInt(40_000));
+    }
+    FakeSteps steps = new FakeSteps(workers(3), evenly(9, 3), random);
+    table().load(steps, Optional.empty());
+    new Probe(source, input).check(steps);
+  }
+
   /** Each worker has totals for a few of a partition's vertices, in several messages. */
   @Test
   void sparseTotalsAreMergedBlockByBlock() throws IOException {
-    sizes = new BlockSizes(500, 3000, 1, 1 << 18, 1);
+    sizes = new BlockSizes(500, 3000, 1, 1 << 18, 1, 0);
     for (int i = 0; i < 120_000; i++) {
       source.add(i / 2, i % 4 == 0 ? random.nextInt(60_000) : i / 2);
     }

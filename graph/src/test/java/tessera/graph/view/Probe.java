@@ -151,7 +151,7 @@ final class Probe {
     for (Edge edge : edges) {
       if (sends(graph.partitionOf(edge.source()), round)) {
         Received received = all.computeIfAbsent(edge.target(), _ -> new Received());
-        double weighed = fraction(edge.source(), round) * edge.weight();
+        double weighed = value(edge.source(), round) * edge.weight();
         received.sum += Bits.fold(round, edge.source());
         received.exact += (long) Math.rint(weighed * SCALE);
         received.least = Math.min(received.least, weighed);
@@ -168,8 +168,9 @@ final class Probe {
     return round == 1 || partition % 3 > 0;
   }
 
-  private static double fraction(long id, int round) {
-    return Bits.fold(round, id) * 0x1p-63;
+  /** Of either sign, and of up to 20 to 35 bits in an exact sum. */
+  private static double value(long id, int round) {
+    return Math.scalb((double) Bits.fold(round, id), (int) (Bits.fold(id, round) >>> 60) - 63);
   }
 
   private static long mark(long value, double weight) {
@@ -210,8 +211,8 @@ final class Probe {
                 views.view(
                     new KernelRun(partition, thread, tables, threadContext, new IllegalCall()));
         view.sendAlong(sums, vertex -> Bits.fold(number, vertex.id()));
-        view.sendAlong(exact, vertex -> fraction(vertex.id(), number));
-        view.sendAlong(least, vertex -> fraction(vertex.id(), number));
+        view.sendAlong(exact, vertex -> value(vertex.id(), number));
+        view.sendAlong(least, vertex -> value(vertex.id(), number));
       }
     }
 
