@@ -10,6 +10,7 @@ public final class PackedValues {
   private int nextKey;
   private byte[] bytes;
 
+  /** In bits. */
   private int position;
 
   /** The history is that of all the sender's keys in the partition, if the sender keeps one. */
@@ -19,14 +20,14 @@ public final class PackedValues {
     coding = header.coding();
     nextKey = header.firstKey();
     endKey = nextKey + header.count();
-    position = start;
+    position = start * Byte.SIZE;
   }
 
   /** Copies the message, of which nothing has been unpacked, to where it is read from later. */
   void moveTo(byte[] copy, int start, int length) {
-    System.arraycopy(bytes, position, copy, start, length);
+    System.arraycopy(bytes, position / Byte.SIZE, copy, start, length);
     bytes = copy;
-    position = start;
+    position = start * Byte.SIZE;
   }
 
   int nextKey() {
@@ -42,10 +43,12 @@ public final class PackedValues {
    * for the next multiple of eight.
    */
   public void unpack(long[] values, int count) {
-    position = BitPacking.unpack(bytes, position, values, count);
     if (history != null && coding == ValueHeader.Coding.DIFFERENCES) {
-      PredictiveCoding.decode(values, count, history, nextKey);
-    } else if (history != null) {
+      position = PredictiveCoding.unpack(bytes, position, history, nextKey, values, count);
+    } else {
+      position = BitPacking.unpack(bytes, position / Byte.SIZE, values, count) * Byte.SIZE;
+    }
+    if (history != null) {
       PredictiveCoding.remember(values, 0, count, history, nextKey);
     }
     nextKey += count;

@@ -41,9 +41,9 @@ import tessera.protocol.Placement;
  * PostponedBlocks postponed} until a thread would be idle, and at the latest to the end of {@link
  * #send}. Sums for other workers usually travel in {@link PredictiveCoding}.
  *
- * <p>Bins take 8 bytes an edge, or {@linkplain NarrowBins 4}. Where that is too much, as in a graph without locality, the target
- * blocks take turns at a smaller set of bins, in several <em>passes</em>, and the sources' values
- * are kept for the passes after the first.
+ * <p>Bins take 8 bytes an edge, or {@linkplain NarrowBins 4}. Where that is too much, as in a graph
+ * without locality, the target blocks take turns at a smaller set of bins, in several
+ * <em>passes</em>, and the sources' values are kept for the passes after the first.
  */
 public final class Scatter {
   /** One pass is made if it takes at most so many bin entries for each source. */
@@ -304,7 +304,7 @@ public final class Scatter {
     int from = 0;
     for (int i = 0; i < block.keys().size(); i++) {
       KeyBlock keys = block.keys().get(i);
-      Coding coding = encode(sums, from, bin.histories().get(i));
+      char[] history = bin.histories().get(i);
       deliver(
           new ValueHeader(
               keys.partition(),
@@ -312,42 +312,39 @@ public final class Scatter {
               ExternalEdges.TOTALS,
               keys.firstKey(),
               keys.count(),
-              coding,
+              codingOf(sums, from, history),
               ordinal),
           sums,
           from,
+          history,
           thread);
       from += keys.count();
     }
   }
 
-  private static Coding encode(long[] sums, int from, char[] history) {
+  private static Coding codingOf(long[] sums, int from, char[] history) {
     if (history.length == 0) {
       return Coding.PLAIN;
     }
-    if (PredictiveCoding.savesBits(sums, from, history)) {
-      PredictiveCoding.encode(sums, from, history);
-      return Coding.DIFFERENCES;
-    }
-    PredictiveCoding.remember(sums, from, history.length, history, 0);
-    return Coding.REMEMBERED;
+    return PredictiveCoding.savesBits(sums, from, history) ? Coding.DIFFERENCES : Coding.REMEMBERED;
   }
 
   private void sendToMirrors(int mirror, TaskThread thread) {
     for (KeyBlock keys : edges.mirrors().get(mirror).targets()) {
       if (keys.firstKey() == 0) {
         ValueHeader header = new ValueHeader(keys.partition(), identity, mirror + 1, 0, 1);
-        deliver(header, mirrorValues, mirror, thread);
+        deliver(header, mirrorValues, mirror, ValueHeader.NO_HISTORY, thread);
       }
     }
   }
 
-  private void deliver(ValueHeader header, long[] sums, int from, TaskThread thread) {
+  private void deliver(
+      ValueHeader header, long[] sums, int from, char[] history, TaskThread thread) {
     int owner = destination.placement().ownerOf(header.partition());
     if (owner == destination.worker()) {
       destination.local().merge(header, sums, from);
     } else {
-      header.send(destination.prefix(), sums, from, owner, thread);
+      header.send(destination.prefix(), sums, from, history, owner, thread);
     }
   }
 

@@ -9,7 +9,7 @@ import tessera.graph.layout.RelayTable;
 
 /**
  * Says what a message's bare values are for. It follows the caller's prefix, and the values follow
- * it, in {@link BitPacking}.
+ * it, in {@link BitPacking} or {@link PredictiveCoding}.
  *
  * @param groups whose values these are: one, or several that a relay has combined. The keys are
  *     then the distinct keys of them all
@@ -27,6 +27,8 @@ public record ValueHeader(
     Coding coding,
     int ordinal) {
   private static final int FIXED_BYTES = 4 * Integer.BYTES + 2 * Character.BYTES + 1;
+  static final char[] NO_HISTORY = {};
+
   private static final Coding[] CODINGS = Coding.values();
 
   /** What the packed numbers are. */
@@ -63,8 +65,13 @@ public record ValueHeader(
     BitPacking.unpack(message.array(), message.arrayOffset() + message.position(), values, count);
   }
 
-  /** Sends a message with this header and some of the values. */
+  /** Sends a message with this header and some of the values, from a sender without a history. */
   void send(byte[] prefix, long[] values, int from, int owner, TaskThread thread) {
+    send(prefix, values, from, NO_HISTORY, owner, thread);
+  }
+
+  /** The same, and enters the values in the history of their keys unless the coding is plain. */
+  void send(byte[] prefix, long[] values, int from, char[] history, int owner, TaskThread thread) {
     int bytes =
         prefix.length + FIXED_BYTES + Long.BYTES * groups.length + BitPacking.maxBytes(count);
     ByteBuffer message = thread.message(owner, bytes);
@@ -77,7 +84,11 @@ public record ValueHeader(
       message.putInt(ordinal);
     }
     int start = message.arrayOffset() + message.position();
-    int end = BitPacking.pack(values, from, count, message.array(), start);
+    int end =
+        coding == Coding.DIFFERENCES
+            ? PredictiveCoding.pack(values, from, history, message.array(), start)
+            : BitPacking.pack(values, from, count, message.array(), start);
+    PredictiveCoding.remember(values, from, history.length, history, 0);
     message.position(end - message.arrayOffset());
     thread.send();
   }

@@ -12,7 +12,13 @@ package tessera.graph.layout;
  * @param narrowBinEdges a graph with so many edges passes exact sums through bins of 4 bytes
  */
 public record BlockSizes(
-    int blockVertices, int bucketEdges, int hubBlocks, int mirrorDegree, int leastBinEntries, long narrowBinEdges) {
+    int blockVertices,
+    int bucketEdges,
+    int hubBlocks,
+    int mirrorDegree,
+    int leastBinEntries,
+    long narrowBinEdges) {
   /** Slots have 16 bits, and count from 1. */
-  public static final BlockSizes DEFAULT = new BlockSizes(65_535, 768 << 10, 2, 1 << 18, 1 << 22, 1L << 34);
+  public static final BlockSizes DEFAULT =
+      new BlockSizes(65_535, 768 << 10, 2, 1 << 18, 1 << 22, 1L << 34);
 }

@@ -109,7 +109,8 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
               new Scatter(
                   group,
                   earlier,
-                  placement.workers() * local.partitions().stream().mapToLong(EdgePartition::edges).sum(),
+                  placement.workers()
+                      * local.partitions().stream().mapToLong(EdgePartition::edges).sum(),
                   sizes,
                   new EdgeFold(numbers(index).fold(), weighted),
                   new Scatter.Destination(

@@ -8,54 +8,66 @@ import org.junit.jupiter.api.Test;
 
 class PredictiveCodingTest {
   private static final int KEYS = 1001;
+  private static final int START = 3;
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final char[] sender = new char[KEYS];
-  private final char[] receiver = new char[KEYS];
+  private final char[] history = new char[KEYS];
+  private final byte[] bytes = new byte[START + BitPacking.maxBytes(KEYS)];
 
   @Test
   void anyValuesArriveUnchangedWhateverWasSentBefore() {
     long[] extremes = {0, 1, -1, Long.MIN_VALUE, Long.MAX_VALUE, 2047, 2048};
-    for (int round = 0; round < 200; round++) {
+    for (int round = 0; round < 2000; round++) {
       long[] values = new long[KEYS];
+      int leastShift = random.nextInt(Long.SIZE);
+      int extremeOneIn = 1 + random.nextInt(100);
       Arrays.setAll(
           values,
           _ ->
-              random.nextInt(4) == 0
+              random.nextInt(extremeOneIn) == 0
                   ? extremes[random.nextInt(extremes.length)]
-                  : random.nextLong() >> random.nextInt(Long.SIZE));
-      if (random.nextInt(5) == 0) {
-        PredictiveCoding.remember(values, 0, KEYS, sender, 0);
-        PredictiveCoding.remember(values, 0, KEYS, receiver, 0);
-        continue;
-      }
-      long[] sent = values.clone();
-      PredictiveCoding.encode(sent, 0, sender);
-      PredictiveCoding.decode(sent, KEYS, receiver, 0);
+                  : random.nextLong() >>> random.nextInt(leastShift, Long.SIZE));
+      random.nextBytes(bytes);
 
-      assertThat(sent).isEqualTo(values);
-      assertThat(receiver).isEqualTo(sender);
+      int end = PredictiveCoding.pack(values, 0, history, bytes, START);
+
+      assertThat(unpackInParts(Arrays.copyOf(bytes, end))).isEqualTo(values);
+      PredictiveCoding.remember(values, 0, KEYS, history, 0);
     }
   }
 
   @Test
-  void valuesThatHaveConvergedTakeNineBitsLess() {
-    long[] values = random.longs(KEYS, 1L << 29, 1L << 30).toArray();
-    PredictiveCoding.remember(values, 0, KEYS, sender, 0);
-    Arrays.setAll(values, i -> values[i] + random.nextInt(-1000, 1000));
-    assertThat(PredictiveCoding.savesBits(values, 0, sender)).isTrue();
+  void convergedValuesTakeTenBitsLessHoweverTheirSizesDiffer() {
+    long[] values = new long[KEYS];
+    Arrays.setAll(
+        values, key -> (1L << 50 | random.nextLong(1L << 50)) >> (key % 2 == 0 ? 11 : 31));
+    PredictiveCoding.remember(values, 0, KEYS, history, 0);
+    assertThat(PredictiveCoding.savesBits(values, 0, history)).isTrue();
 
-    PredictiveCoding.encode(values, 0, sender);
+    int end = PredictiveCoding.pack(values, 0, history, bytes, 0);
 
-    assertThat(Arrays.stream(values)).allMatch(each -> each >= 0 && each < 1 << 21);
+    assertThat(end * Byte.SIZE).isLessThan(KEYS * ((40 + 20) / 2 - 10));
   }
 
   @Test
   void differencesAreNotUsedAtFirstOrAfterValuesHaveFallenToZero() {
     long[] values = random.longs(KEYS, 1, 1L << 30).toArray();
-    assertThat(PredictiveCoding.savesBits(values, 0, sender)).isFalse();
+    assertThat(PredictiveCoding.savesBits(values, 0, history)).isFalse();
 
-    PredictiveCoding.remember(values, 0, KEYS, sender, 0);
-    assertThat(PredictiveCoding.savesBits(new long[KEYS], 0, sender)).isFalse();
+    PredictiveCoding.remember(values, 0, KEYS, history, 0);
+    assertThat(PredictiveCoding.savesBits(new long[KEYS], 0, history)).isFalse();
+  }
+
+  private long[] unpackInParts(byte[] message) {
+    long[] values = new long[KEYS];
+    long[] part = new long[KEYS];
+    int bit = START * Byte.SIZE;
+    for (int key = 0; key < KEYS; ) {
+      int count = Math.min(KEYS - key, 8 * random.nextInt(20));
+      bit = PredictiveCoding.unpack(message, bit, history, key, part, count);
+      System.arraycopy(part, 0, values, key, count);
+      key += count;
+    }
+    return values;
   }
 }
