@@ -53,6 +53,8 @@
     <test.jvm.options>-Dslf4j.internal.verbosity=ERROR --enable-native-access=ALL-UNNAMED --add-modules=jdk.incubator.vector --add-exports=java.base/jdk.internal.vm=ALL-UNNAMED</test.jvm.options>
     <!-- How many test classes with real processes run at once. "./tessera test" fits it to the machine. -->
     <it.forks>1</it.forks>
+    <!-- All of a user's tests take their ports in turn through this file. See FreePorts. -->
+    <port.counter>${java.io.tmpdir}/tessera-next-port-${user.name}</port.counter>
     <coverage.agent/>
   </properties>
 
@@ -205,7 +207,7 @@
           <configuration>
             <argLine>${test.jvm.options} -XX:+UseParallelGC @{coverage.agent}</argLine>
             <environmentVariables>
-              <TESSERA_PORT_SLICE>${surefire.forkNumber}</TESSERA_PORT_SLICE>
+              <TESSERA_PORT_COUNTER>${port.counter}</TESSERA_PORT_COUNTER>
             </environmentVariables>
           </configuration>
         </plugin>
@@ -215,7 +217,7 @@
           <configuration>
             <forkCount>${it.forks}</forkCount>
             <environmentVariables>
-              <TESSERA_PORT_SLICE>${surefire.forkNumber}</TESSERA_PORT_SLICE>
+              <TESSERA_PORT_COUNTER>${port.counter}</TESSERA_PORT_COUNTER>
             </environmentVariables>
           </configuration>
           <executions>

@@ -1,6 +1,7 @@
 """Some controllers and workers, as real processes on this machine."""
 
 import contextlib
+import fcntl
 import os
 import random
 import signal
@@ -220,10 +221,25 @@ class Cluster:
         return Machine(name, host, disk, enter + line, self.logs / f"{name}.log", self.environment)
 
 
+def _next_ports(count):
+    """Beside the other tests it takes its turn at their counter, as FreePorts.java does."""
+    counter = os.environ.get("TESSERA_PORT_COUNTER")
+    if not counter:
+        return random.SystemRandom().randrange(10000, 30000)
+    with os.fdopen(os.open(counter, os.O_RDWR | os.O_CREAT, 0o644), "r+b", buffering=0) as file:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        first = int.from_bytes(file.read(4), "big")
+        if not 10000 <= first <= 32768 - count:
+            first = 10000
+        file.seek(0)
+        file.write((first + count).to_bytes(4, "big"))
+        return first
+
+
 def free_ports(count):
     """The first of some consecutive free ports, below those that the system hands out."""
     while True:
-        first = random.SystemRandom().randrange(10000, 30000)
+        first = _next_ports(count)
         with contextlib.suppress(OSError):
             for port in range(first, first + count):
                 socket.create_server(("127.0.0.1", port)).close()

@@ -4,13 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import tessera.net.cluster.FreePorts;
 
 /** Folders, ports and commands on the machine that runs the tests. */
@@ -24,15 +21,12 @@ final class Machine {
     return Files.createTempDirectory(TARGET, name);
   }
 
-  /** The first of some free ports in a row, from a range that tests in other JVMs do not use. */
+  /** The first of some free ports in a row. */
   static int freePorts(int count) {
-    while (true) {
-      int first =
-          ThreadLocalRandom.current()
-              .nextInt(FreePorts.range().first(), FreePorts.range().last() - count);
-      if (IntStream.range(first, first + count).allMatch(Machine::isFree)) {
-        return first;
-      }
+    try {
+      return FreePorts.takeConsecutive(count);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -56,14 +50,6 @@ final class Machine {
       return output;
     } catch (IOException | InterruptedException e) {
       throw new AssertionError(e);
-    }
-  }
-
-  static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException _) {
-      return false;
     }
   }
 }

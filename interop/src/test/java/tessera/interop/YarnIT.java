@@ -20,9 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.client.Client;
-import tessera.net.cluster.Address;
-import tessera.net.cluster.ControllerPorts;
-import tessera.net.cluster.FreePorts;
 import tessera.protocol.Status;
 
 /**
@@ -225,21 +222,8 @@ class YarnIT {
 
   /** A port that leaves three controllers their own ports, their dashboards' and ZooKeeper's. */
   private static int firstPort() {
-    while (true) {
-      int first = Machine.freePorts(13);
-      List<Address> controllers =
-          Stream.of(0, 1, 2).map(id -> new Address(Address.LOOPBACK, first + id)).toList();
-      if (ControllerPorts.derive(controllers).stream()
-          .flatMap(ports -> ports.all().stream())
-          .map(Address::port)
-          .allMatch(
-              port ->
-                  port >= FreePorts.range().first()
-                      && port <= FreePorts.range().last()
-                      && Machine.isFree(port))) {
-        return first;
-      }
-    }
+    // ZooKeeper's ports are some hundreds above a controller's own.
+    return Machine.freePorts(700);
   }
 
   private static ProcessBuilder pageRank(String input, Object output) {

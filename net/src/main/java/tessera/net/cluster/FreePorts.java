@@ -1,12 +1,14 @@
 package tessera.net.cluster;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -14,47 +16,60 @@ import java.util.concurrent.ThreadLocalRandom;
  * takes one while the process that listens there is down.
  *
  * <p>Another local cluster still could. So programs that start many side by side, as the tests do,
- * each set {@code TESSERA_PORT_SLICE} to a different number, and get disjoint parts of the range.
+ * set {@code TESSERA_PORT_COUNTER} to one file. Ports are then handed out in order, and none is
+ * given again until the whole range has been used.
  */
 public final class FreePorts {
-  private static final PortRange ALL = new PortRange(10_000, 32_767);
-  private static final int SLICES = 16;
+  private static final int FIRST = 10_000;
+  private static final int END = 32_768;
+  private static final int MAX_ATTEMPTS = 1000;
 
   private FreePorts() {}
 
   public static List<Integer> take(int count) throws IOException {
-    PortRange range = range();
-    List<Integer> ports = new ArrayList<>();
-    for (int attempt = 0; ports.size() < count; attempt++) {
-      if (attempt == range.last() - range.first()) {
-        throw new IOException(
-            "too few free ports between " + range.first() + " and " + range.last());
-      }
-      int port = ThreadLocalRandom.current().nextInt(range.first(), range.last() + 1);
-      if (!ports.contains(port) && isFree(port)) {
-        ports.add(port);
-      }
+    Set<Integer> ports = new LinkedHashSet<>();
+    while (ports.size() < count) {
+      ports.add(takeConsecutive(1));
     }
-    return ports;
+    return List.copyOf(ports);
   }
 
-  /** The ports that this process may choose from. */
-  public static PortRange range() {
-    String slice = System.getenv().getOrDefault("TESSERA_PORT_SLICE", "");
-    if (!slice.matches("[0-9]{1,9}")) {
-      return ALL;
+  /** Returns the first of this many free ports in a row. */
+  public static int takeConsecutive(int count) throws IOException {
+    String counter = System.getenv().getOrDefault("TESSERA_PORT_COUNTER", "");
+    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      int first =
+          counter.isEmpty()
+              ? ThreadLocalRandom.current().nextInt(FIRST, END - count)
+              : advance(counter, count);
+      if (areFree(first, count)) {
+        return first;
+      }
     }
-    int width = (ALL.last() - ALL.first() + 1) / SLICES;
-    int first = ALL.first() + Integer.parseInt(slice) % SLICES * width;
-    return new PortRange(first, first + width - 1);
+    throw new IOException("too few free ports between " + FIRST + " and " + (END - 1));
   }
 
-  private static boolean isFree(int port) throws IOException {
-    try (ServerSocketChannel probe = ServerSocketChannel.open()) {
-      probe.bind(new InetSocketAddress(InetAddress.getByName(Address.LOOPBACK), port));
-      return true;
-    } catch (BindException e) {
-      return false;
+  /** The file holds the next port, as a big-endian int. {@code faults/checker} shares it. */
+  private static synchronized int advance(String counter, int count) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(counter, "rw")) {
+      // Closing the file releases the lock.
+      file.getChannel().lock();
+      int next = file.length() < Integer.BYTES ? FIRST : file.readInt();
+      int first = next < FIRST || next > END - count ? FIRST : next;
+      file.seek(0);
+      file.writeInt(first + count);
+      return first;
     }
+  }
+
+  private static boolean areFree(int first, int count) throws IOException {
+    for (int port = first; port < first + count; port++) {
+      try (ServerSocketChannel probe = ServerSocketChannel.open()) {
+        probe.bind(new InetSocketAddress(InetAddress.getByName(Address.LOOPBACK), port));
+      } catch (BindException e) {
+        return false;
+      }
+    }
+    return true;
   }
 }
