@@ -189,13 +189,21 @@ public final class ControllerNode {
     } else if (leader == null) {
       client.accept(new Reply.NotLeader(controllers.problem()));
     } else if (!asker.isNode() && leader.hasRevoked(asker)) {
-      // The controller that forwarded this has not heard of the revocation yet.
-      client.accept(
-          new Reply.Refused(new Failure(Failure.Kind.ERROR, "these credentials were revoked", "")));
+      client.accept(replyToRevoked(from, asker));
     } else {
       Leader leading = leader;
       open.admit(from, asker, request, client, admitted -> leading.asked(request, admitted));
     }
+  }
+
+  private static Reply replyToRevoked(Connection from, Identity asker) {
+    // Its connection is closed once the revocation is recorded. It may have new credentials by
+    // then, so it is to ask again.
+    if (from.peer().equals(Optional.of(asker))) {
+      return new Reply.Busy();
+    }
+    // The controller that forwarded the request has not heard of the revocation yet.
+    return new Reply.Refused(new Failure(Failure.Kind.ERROR, "these credentials were revoked", ""));
   }
 
   private final class Listener implements Peers.Listener {
