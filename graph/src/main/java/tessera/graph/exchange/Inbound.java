@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tessera.core.table.NumberTable;
 import tessera.core.table.dense.DensePartition;
@@ -43,6 +44,9 @@ public final class Inbound {
 
   /** See {@link PredictiveCoding}. */
   private final Map<Sender, char[]> histories = new ConcurrentHashMap<>();
+
+  /** Counted as they are made: there are thousands, and {@link #bytes} is called often. */
+  private final AtomicLong historyBytes = new AtomicLong();
 
   /** Arrays to unpack into that no thread is using. */
   private final Queue<long[]> spare = new ArrayDeque<>();
@@ -99,7 +103,7 @@ public final class Inbound {
   /** Callable from any thread. */
   public long bytes() {
     return deferred.values().stream().mapToLong(DeferredTotals::bytes).sum()
-        + Character.BYTES * histories.values().stream().mapToLong(each -> each.length).sum();
+        + historyBytes.get();
   }
 
   /** Merges the values, from this position on, that the header describes. */
@@ -133,7 +137,12 @@ public final class Inbound {
       return null;
     }
     Sender sender = new Sender(header.partition(), header.groups()[0], header.ordinal());
-    return histories.computeIfAbsent(sender, _ -> new char[keys]);
+    return histories.computeIfAbsent(sender, _ -> newHistory(keys));
+  }
+
+  private char[] newHistory(int keys) {
+    historyBytes.addAndGet((long) Character.BYTES * keys);
+    return new char[keys];
   }
 
   private int[] verticesOf(ValueHeader header) {
