@@ -49,7 +49,8 @@ final class ProcessorDemand {
   }
 
   private final Scheduler scheduler;
-  private final Set<Thread> taskThreads;
+  private final long loopThreadId;
+ private final Set<Thread> taskThreads;
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final OperatingSystemMXBean system =
       (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -75,7 +76,8 @@ final class ProcessorDemand {
   private long processNanos;
 
   /** The set has every live thread that runs tasks, whether or not it has one now. */
-  ProcessorDemand(Scheduler scheduler, Set<Thread> taskThreads) {
+  ProcessorDemand(Scheduler scheduler, long loopThreadId, Set<Thread> taskThreads) {
+ this.loopThreadId = loopThreadId;
     this.scheduler = scheduler;
     this.taskThreads = taskThreads;
   }
@@ -100,7 +102,7 @@ final class ProcessorDemand {
     long paused =
         1_000_000
             * pausingCollectors.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum();
-    long loop = threads.getCurrentThreadCpuTime();
+    long loop = threads.getThreadCpuTime(loopThreadId);
     long process = system.getProcessCpuTime();
     Period period =
         new Period(

@@ -112,11 +112,13 @@ public final class LeaderProxy implements DriverEpoch.Progress, DriverEpoch.Step
   }
 
   private EpochMessage.Report await(DriverMessage.ToLeader request) {
-    return scope.call(
-        report -> {
+    CompletableFuture<EpochMessage.Report> report = new CompletableFuture<>();
+    scope.dispatch(
+        () -> {
           step = report;
           leader.accept(request);
         });
+    return scope.await(report);
   }
 
   @Override

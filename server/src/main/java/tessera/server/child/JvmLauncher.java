@@ -259,9 +259,7 @@ public final class JvmLauncher implements Launcher {
     private void deliver(byte[] message) {
       int slots = Math.min(QUEUE_SLOTS, 1 + message.length / SLOT_BYTES);
       queue.acquireUninterruptibly(slots);
-      scheduler.post(
-          () -> {
-            queue.release(slots);
+      scheduler.dispatch( () -> { queue.release(slots);
             listener.received(message);
           });
     }
