@@ -1,7 +1,4 @@
 package tessera.net;
-import io.netty.util.concurrent.SingleThreadEventExecutor;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.atomic.AtomicInteger;
 
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.EventExecutor;
@@ -27,9 +24,6 @@ import tessera.protocol.spi.Scheduler;
 /**
  * Real time and threads. The loop is a Netty event loop, so on a machine with one core a frame is
  * read, handled and answered without waking another thread. After {@link #close} nothing runs.
- *
- * <p>Actions run under a lock, so that another thread can {@linkplain #dispatch run one itself}
- * while the loop is idle, as with a strand in Boost.Asio.
  */
 public final class LoopScheduler implements Scheduler, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LoopScheduler.class);
@@ -38,10 +32,6 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   private final ExecutorService tasks = Executors.newCachedThreadPool(this::newTaskThread);
 
   private final Consumer<Throwable> broken;
-  private final ReentrantLock actionLock = new ReentrantLock();
-
-  /** Actions that were posted and have not ended. A dispatched one must not overtake them. */
-  private final AtomicInteger posted = new AtomicInteger();
   private final Set<Thread> taskThreads = ConcurrentHashMap.newKeySet();
 
   // Made on the event loop when first needed: most kinds of process never ask, and should start
@@ -91,38 +81,11 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public void post(Runnable action) {
-    posted.incrementAndGet();
     try {
-      loop.execute(
-          () -> {
-            run(action);
-            posted.decrementAndGet();
-          });
+      loop.execute(() -> run(action));
     } catch (RejectedExecutionException e) {
       LOG.debug("dropped an action posted after closing");
     }
-  }
-
-  @Override
-  public void dispatch(Runnable action) {
-    if (!mayRunHere() || !actionLock.tryLock()) {
-      post(action);
-      return;
-    }
-    try {
-      run(action);
-    } finally {
-      actionLock.unlock();
-    }
-  }
-
-  /** An interrupt that was meant for a task must not break an action. */
-  private boolean mayRunHere() {
-    return posted.get() == 0
-        && !loop.inEventLoop()
-        && !loop.isShuttingDown()
-        && !actionLock.isHeldByCurrentThread()
-        && !Thread.currentThread().isInterrupted();
   }
 
   @Override
@@ -135,13 +98,11 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   }
 
   private void run(Runnable action) {
-    actionLock.lock();
     try {
+
       action.run();
     } catch (Throwable e) {
       broken.accept(e);
-    } finally {
-      actionLock.unlock();
     }
   }
 
@@ -158,7 +119,8 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public <T> T await(CompletableFuture<T> future) {
-    if (loop.inEventLoop() || actionLock.isHeldByCurrentThread()) { throw new IllegalStateException("the loop must never wait");
+    if (loop.inEventLoop()) {
+      throw new IllegalStateException("the loop must never wait");
     }
     return future.join();
   }
@@ -176,8 +138,7 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   @Override
   public MachineCounters counters(int mostTasks) {
     if (processor == null || disks == null || network == null) {
-      long loopThreadId = ((SingleThreadEventExecutor) loop).threadProperties().id();
- processor = new ProcessorDemand(this, loopThreadId, taskThreads);
+      processor = new ProcessorDemand(this, taskThreads);
       disks = new DiskStatistics(Path.of("/"));
       network = new NetworkStatistics(Path.of("/"));
     }

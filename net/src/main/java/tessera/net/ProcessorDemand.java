@@ -49,8 +49,7 @@ final class ProcessorDemand {
   }
 
   private final Scheduler scheduler;
-  private final long loopThreadId;
- private final Set<Thread> taskThreads;
+  private final Set<Thread> taskThreads;
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final OperatingSystemMXBean system =
       (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -76,8 +75,7 @@ final class ProcessorDemand {
   private long processNanos;
 
   /** The set has every live thread that runs tasks, whether or not it has one now. */
-  ProcessorDemand(Scheduler scheduler, long loopThreadId, Set<Thread> taskThreads) {
- this.loopThreadId = loopThreadId;
+  ProcessorDemand(Scheduler scheduler, Set<Thread> taskThreads) {
     this.scheduler = scheduler;
     this.taskThreads = taskThreads;
   }
@@ -102,7 +100,7 @@ final class ProcessorDemand {
     long paused =
         1_000_000
             * pausingCollectors.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum();
-    long loop = threads.getThreadCpuTime(loopThreadId);
+    long loop = threads.getCurrentThreadCpuTime();
     long process = system.getProcessCpuTime();
     Period period =
         new Period(

@@ -112,13 +112,11 @@ public final class LeaderProxy implements DriverEpoch.Progress, DriverEpoch.Step
   }
 
   private EpochMessage.Report await(DriverMessage.ToLeader request) {
-    CompletableFuture<EpochMessage.Report> report = new CompletableFuture<>();
-    scope.dispatch(
-        () -> {
+    return scope.call(
+        report -> {
           step = report;
           leader.accept(request);
         });
-    return scope.await(report);
   }
 
   @Override

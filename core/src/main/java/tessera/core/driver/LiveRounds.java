@@ -126,7 +126,7 @@ public final class LiveRounds implements Rounds {
   @Override
   public void reached(long round, boolean numbered, History history) {
     Results results = latest;
-    scope.dispatch(() -> listener.reached(new ConsistentCut(round, history), numbered, results));
+    scope.post(() -> listener.reached(new ConsistentCut(round, history), numbered, results));
   }
 
   @Override

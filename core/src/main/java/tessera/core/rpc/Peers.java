@@ -153,7 +153,7 @@ public final class Peers {
       }
       try {
         Frames.Frame frame = Frames.decode(bytes, sender.get().role());
-        scheduler.dispatch(() -> Peers.this.received(connection, frame));
+        scheduler.post(() -> Peers.this.received(connection, frame));
       } catch (WireException e) {
         // A client must not be able to fill the log.
         LOG.atLevel(sender.get().isNode() ? Level.WARN : Level.DEBUG)

@@ -96,7 +96,7 @@ final class GridChannels {
     for (int target : targets[hop]) {
       remaining.add(takeJoined(openBatches, target));
     }
-    scope.dispatch(
+    scope.post(
         () -> {
           // Each starts just past itself, so that they do not all turn to one neighbour at once.
           for (int i = 0; i < remaining.size(); i++) {

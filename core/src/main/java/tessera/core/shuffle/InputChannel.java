@@ -143,7 +143,7 @@ final class InputChannel {
         slot -> {
           stepHandler.handle(arrival.batch, slot);
           arrival.batch.recycle();
-          scope.dispatch(() -> handled(arrival.source, length));
+          scope.post(() -> handled(arrival.source, length));
         });
   }
 

@@ -52,7 +52,7 @@ public final class StepShuffle {
   static StepShuffle begin(
       EpochContext context, GridChannels channels, StepThreads threads, long number, Step step) {
     StepShuffle stepShuffle = new StepShuffle(context, channels, threads, number, step);
-    context.scope().dispatch(stepShuffle::openInputChannels);
+    context.scope().post(stepShuffle::openInputChannels);
     threads.begin(number, channels.threadBatches(), step::receive);
     return stepShuffle;
   }

@@ -63,20 +63,12 @@ public final class Scope {
 
   /** Runs the action on the event loop, unless the scope has been aborted by then. */
   public void post(Runnable action) {
-    scheduler.post(unlessAborted(action));
-  }
-
-  /** The same, by {@link Scheduler#dispatch}. For short actions that others are waiting for. */
-  public void dispatch(Runnable action) {
-    scheduler.dispatch(unlessAborted(action));
-  }
-
-  private Runnable unlessAborted(Runnable action) {
-    return () -> {
-      if (!aborted) {
-        action.run();
-      }
-    };
+    scheduler.post(
+        () -> {
+          if (!aborted) {
+            action.run();
+          }
+        });
   }
 
   /** From a task: has the loop begin something, and waits for it to complete the future. */

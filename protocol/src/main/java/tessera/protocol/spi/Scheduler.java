@@ -18,15 +18,6 @@ public interface Scheduler {
   /** Runs an action on the event loop, after those posted before it. Callable from anywhere. */
   void post(Runnable action);
 
-  /**
-   * As {@link #post}, but if the loop is idle the caller's thread may run the action in its place,
-   * which saves waking another thread. Actions still run one at a time and in order. The caller
-   * must hold no lock.
-   */
-  default void dispatch(Runnable action) {
-    post(action);
-  }
-
   /** Runs an action on the event loop once the delay has passed. Callable from anywhere. */
   void schedule(Duration delay, Runnable action);
 

@@ -259,7 +259,9 @@ public final class JvmLauncher implements Launcher {
     private void deliver(byte[] message) {
       int slots = Math.min(QUEUE_SLOTS, 1 + message.length / SLOT_BYTES);
       queue.acquireUninterruptibly(slots);
-      scheduler.dispatch( () -> { queue.release(slots);
+      scheduler.post(
+          () -> {
+            queue.release(slots);
             listener.received(message);
           });
     }

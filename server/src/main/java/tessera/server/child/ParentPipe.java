@@ -81,7 +81,7 @@ public final class ParentPipe implements ParentChannel {
     try {
       while (true) {
         byte[] message = pipe.read(in).bytes();
-        scheduler.dispatch(() -> receiver.accept(message));
+        scheduler.post(() -> receiver.accept(message));
       }
     } catch (IOException _) {
       if (JvmLauncher.isTraining()) {

@@ -46,10 +46,10 @@ final class BarrierNode {
 
   /** From a task: waits for every child's report, and sends them up as one with this worker's. */
   void passUp(Report own, BinaryOperator<byte[]> combiner) {
-    List<Report> gathered = children.length == 0 ? List.of() : awaitChildren();
+    List<Report> gathered = children.length == 0 ? List.of() : context.scope().call(this::gather);
     Report all = gathered.stream().reduce(own, (sum, child) -> combine(sum, child, combiner));
     Frames.checkSize("a round's aggregates and replies", all.report().length);
-    context.scope().dispatch(() -> context.streams().send(context.parent(), all));
+    context.scope().post(() -> context.streams().send(context.parent(), all));
   }
 
   /** Leaves out what is meant only for workers in other subtrees. */
@@ -66,12 +66,6 @@ final class BarrierNode {
       case Save save -> new Save(save.checkpoint(), tree.within(child, save.rewrites()));
       default -> message;
     };
-  }
-
-  private List<Report> awaitChildren() {
-    CompletableFuture<List<Report>> all = new CompletableFuture<>();
-    context.scope().dispatch(() -> gather(all));
-    return context.scope().await(all);
   }
 
   private void gather(CompletableFuture<List<Report>> all) {
