@@ -102,8 +102,7 @@ public final class Inbound {
 
   /** Callable from any thread. */
   public long bytes() {
-    return deferred.values().stream().mapToLong(DeferredTotals::bytes).sum()
-        + historyBytes.get();
+    return deferred.values().stream().mapToLong(DeferredTotals::bytes).sum() + historyBytes.get();
   }
 
   /** Merges the values, from this position on, that the header describes. */
