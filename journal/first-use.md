@@ -51,9 +51,9 @@ Tessera ran on 4 workers of 2 threads, on a busy machine, so the times are rough
 | "There is no published table named X" did not say that a run without `--cluster` starts with none | It does |
 | The Javadoc of `Lines.add(String)` said that a line break is written as it is. That held for a plain job, where it split a row in two, but with `--publish` the job failed | A line break in any field of text output fails the job |
 | Fields with spaces could not be read back from text output | `--output-format tsv`. It refuses a tab in a field, since the reader knows no escapes |
+| A small published table could not be kept whole on each worker, to join with | `Tables.broadcast` builds one copy on each worker, from records or a published table (a00607ba) |
 | The documents were wrong or silent on `--output` with named outputs, the column that `table top` ranks by, and the cost of `getAll` (about 3 microseconds a key) | Corrected |
 
 ## Left
 
-- No broadcast join: a small published table cannot be kept whole on each worker.
 - The `round` event still has `published_rows`, and the `loaded` event does not name the published table.

@@ -4,36 +4,23 @@
 throw-away loop in one process took 1.0 s. 100M updates to 10M string keys took 17.9 s, against 1.4 to 2.1 s. A list that grew was
 decoded and encoded again for every update that reached its owner.
 
-**Results at full size**, at 92625e9, in turn with ce631d0 on 16 cores of a quiet machine. The figures are the seconds of three rounds. Both targets are missed.
+**Results**, at 90fa74cd, in turn with ce631d0 on 16 cores of a quiet AMD EPYC VM, as 4 workers of 4 threads with checkpoints and TLS
+(`bench/updates/run`). The figures are seconds, for three runs each. Totals were checked, and the two builds' outputs had the same digests.
+**All four targets are missed.**
 
 | | ce631d0 | Now | Ratio of medians | Target |
 |---|---|---|--:|--:|
-| 500M updates to 40M long keys | 37.5, 27.9, 29.6 | 16.4, 16.5, 16.1 | **1.8** | 3 |
-| 100M updates to 10M string keys | 55.8, 42.9, 42.2 | 12.7, 12.3, 11.8 | **3.5** | 4 |
+| 3 rounds of 500M updates to 40M long keys | 28.9, 23.3, 22.5 | 12.4, 11.8, 11.1 | **2.0** | 3 |
+| 3 rounds of 100M updates to 10M string keys | 41.2, 36.7, 33.4 | 11.7, 9.9, 11.2 | **3.3** | 4 |
+| 7 rounds of PageRank by `update`, `web` 500M | 12.7, 11.5, 11.4 | 7.6, 5.7, 7.2 | **1.6** | 2.5 |
+| The same, whole process | 18.9, 16.8, 17.0 | 13.7, 10.8, 13.1 | 1.3 | |
+| `components`, `web` 200M with hashed ids, whole process | 26.0, 24.0, 24.0 | 12.8, 12.7, 13.4 | **1.9** | 2.5 |
+| The same, rounds only ([why](components-and-paths.md#components-of-a-graph-with-hashed-ids)) | 14.7, 13.5, 13.9 | 2.5, 2.6, 2.5 | 5.5 | |
 
-**Smaller runs.** The two graph jobs were measured only so. These runs are a fifth of that size
-or less, with `bench/updates/run` on 16 cores of a 32-core machine whose load stood between 27 and 100. Old and new ran in turn on the
-same seeds, three times each. The figures are the seconds of all rounds, cold ones included.
+At 92625e9 the first two ratios were 1.8 and 3.5, in a run where ce631d0 took 29.6 and 42.9 s. On `web` with 100M edges, PageRank by `update` then
+gained nothing (0.9): at that size all keys fit in the old build's blocks. [The examples' figures](graph-jobs.md#measurements) are with those of the graph jobs.
 
-| | ce631d0 | Now | Ratio of medians | Target |
-|---|---|---|--:|--:|
-| 3 rounds of 100M updates to 8M long keys | 5.9, 6.1, 5.6 | 3.2, 3.5, 3.7 | **1.7** | 3 |
-| 3 rounds of 20M updates to 2M string keys | 13.2, 19.6, 31.7 | 4.5, 4.3, 5.5 | 4.3 | 4 |
-| 7 rounds of PageRank by `update`, `web` 100M | 2.3, 2.4, 2.5 | 2.6, 2.4, 3.3 | **0.9** | 2.5 |
-| `components`, `web` 50M with random ids | 3.2, 4.4, 3.6 | 3.7, 4.5, 4.1 | **0.9** | 2.5 |
-
-The two graph jobs gained nothing at this size, where all keys fit in the old build's blocks and maps. At 500M edges they do not, so
-the ratio there may differ. Their outputs were identical to the old build's. The string row is too noisy to call its target met.
-
-| One run of `bench/updates/examples`, whole processes | Plain loop, s | Job, s | Ratio | Target |
-|---|--:|--:|--:|--:|
-| Product of two matrices of side 8,192 | 69.4 | 18.6 | **3.7** | 4 |
-| Logistic regression, 300 batches of 1M examples | 44.1 | 50.3 | **0.9** | 4 |
-
-In the regression a partition fetches and updates a key for every few features that it adds up, at about 300 ns for both, and the plain
-loop pays about 4 ns a feature. One copy of the weights for each worker, instead of each partition, is the next thing to try.
-
-Unless they are in those tables, the figures below are processor time from a sampling profiler, on a 32-core machine whose load
+Unless they are in that table, the figures below are processor time from a sampling profiler, on a 32-core machine whose load
 stood between 40 and 250. They compare methods; they are not speeds.
 
 ## Numbers
@@ -91,6 +78,41 @@ of 64 bins when that has tripled, and at the commit. No decoded value outlives i
   O(n^2). In `ManyWritesTest`, 300,000 elements for one key are each copied fewer than 40 times.
 - **Placement** is still FNV-1a, because saved tables depend on it. `KeyHash` lets the table hash the bytes that it has.
 - **Not done:** values are still boxed to be merged, and a value that grows is still copied once in each round that touches it.
+
+## Where the time goes now
+
+e936cd7e made three changes, which were measured only together, as the step from 1.8 to 2.0 above. A thread that finds a partition busy queues
+its writes instead of waiting (`MergeQueue`). A large map probes four slots of one cache line without a branch. And the hot-key cache is bypassed after all
+while nothing hits, with a sample of each batch to notice a key that turns hot.
+
+Both profiles are flat. The shares are of the workers' processor time after the first round, on a busy machine.
+
+| Long keys | | String keys, at a quarter of the size | |
+|---|--:|---|--:|
+| Merging into the owner's map, half of it cache misses | 38% | Making the key, in the benchmark itself | 10% |
+| Sorting, packing and unpacking | about 15% | Encoding and hashing | 12% |
+| Network and TLS | about 15% | Sorting and copying into messages | 15% |
+| Commit | 10% | Binning and combining on the owner | 17% |
+| | | Network and TLS | about 13% |
+| | | Commit | 7% |
+| | | JIT compiler | 14% |
+
+In the benchmark of long keys the second round takes 3.1 s. The first takes 4.5 s, as it grows the maps and inserts every key, and the third
+4.4 s, as it runs beside a checkpoint.
+
+**Tried without a gain,** and not committed. The machine was busy, so a gain of under a tenth would not have shown.
+
+| Change | Before | After |
+|---|---|---|
+| Merge an update to the kernel's own vertex at once, without a batch, and convert a repeated value to fixed point once. Fastest of 19 rounds, `web` 60M, 4 cores | 0.34, 0.31 s | 0.33, 0.37 s |
+| Hash a batch's keys in the loop that loads their slots, to overlap the two. Nanoseconds an update, in a microbenchmark | 27 to 40 | 35 to 45 |
+| Send objects in 256 KB instead of 1 MB while keys do not repeat. Seconds of three rounds | 14.6, 13.6 | 15.4, 16.5 |
+
+The guess behind the first was again that instructions are the cost. The time moved to the access of the array. A site of the `web` graph can span more than 100,000 ids,
+so those accesses probably miss the core's own cache.
+
+**Arrays as values.** `ByteBuffer`'s bulk copies swap bytes in native code, at a fixed cost for each call. With plain loops (90fa74cd), converting
+the inverted index's lists fell from 7.4 of its 69 core-seconds to under 2.
 
 ## The new operations
 

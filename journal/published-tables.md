@@ -52,7 +52,7 @@ round trip. Publishing the 4M rows took 3.1 and 3.7 s on a cluster that had just
 presumably the metadata store's write on a disk shared with other work; that was not measured apart, nor was a quiet machine.
 
 Later, one run on a quiet 32-core machine with 40M keys met it: 99% within 7.0 ms for the latest version (12.3 while warming up) and 3.2 ms in a snapshot,
-and 3.2M keys a second in batches. Publishing took 6.5 s.
+and 3.2M keys a second in batches. Publishing took 6.5 s. A second such run, at 90fa74cd, gave 7.3 ms (7.9 while warming up), 2.6 ms and 3.4M, with no wrong answer.
 
 ## What the simulator found
 
