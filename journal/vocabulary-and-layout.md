@@ -42,7 +42,18 @@ implementation but no lines (555 added, 503 removed), as the merged one also han
 A search for methods and types that nothing calls found none. Of about 25 runs of six or more identical lines, the longest are
 the unrolled loops of `WeightedSums`, which are [that way for speed](edge-layout.md); the others are mostly declarations and delegation.
 
-The architecture page follows an update through ten files, which call five small helpers. The effect of the reorganization on speed was not measured by itself.
+The effect of the reorganization on speed was not measured by itself.
+
+## A first reader
+
+Someone who had only the repository then explained one update, one checkpoint and one recovery, all three correctly. The update took them
+through 19 files, against 26 before and an aim of about ten; the architecture page lists the ten that matter. They found ten places where the documents
+and the code differed, and 16 comments that gave a reason but left out the fact. Those were rewritten. Of the names that misled them, we changed those
+around checkpoints and recovery: `saved` had meant "not yet committed", and `awaited()` could erase a checkpoint. `Plan`, `Fold`, `Step.send` and the several
+meanings of "controller" and "slot" are left.
+
+They also found bugs. The worst: a batch job's 12 s wait for the holders of its checkpoint ran on through an outage, so the first worker to return
+had the checkpoint discarded (`AbsentHoldersTest`). And a failure in a pass was reported as one in the round before it.
 
 ## What the renaming broke
 
@@ -50,8 +61,10 @@ The compiler cannot check a name inside a string. `EmbeddedEnsembleIT` compared 
 so each of its 12 tests waited 90 s and failed. It now parses the text into the enum. To find others, we listed the strings in tests and scripts
 that occurred in the main sources before the renaming and not after it. None of those was stale.
 
-Running the tests with real processes in several JVMs at once exposed two races. Each JVM trained the start-up caches, and one could replace a jar under
+Running the tests with real processes in several JVMs at once exposed three races. Each JVM trained the start-up caches, and one could replace a jar under
 another's training. And SLF4J printed a warning if two threads began to log at the same instant, where a test expects one line.
+The third was over ports. Each JVM was meant to have its own slice of them, but Maven had replaced the variable that named the slice with nothing, and no test
+noticed. Ports now come in turn from a counter in a shared file, and `FreePortsTest` fails without it.
 
 ## Planted bugs that survive a change
 
