@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 import time
-from typing import Iterator
+from typing import Callable, Iterator
 
 from . import errors
 from ._transport import Transport, path_of
@@ -54,11 +54,14 @@ class Job:
         return self._transport.read(path_of("jobs", self.name))
 
     def cancel(self) -> None:
-        """Returns once the job has stopped."""
-        self._transport.change("POST", path_of("jobs", self.name, "cancel"))
+        """Returns once the job has stopped. A later job that has taken its name is left alone."""
+        if not self._has_successor(self._transport.read):
+            self._transport.change("POST", path_of("jobs", self.name, "cancel"))
 
     def resume(self) -> Job:
         """Continues the job from its checkpoint if it has failed."""
+        if self._has_successor(self._transport.read):
+            raise errors.Refused(f"a later job took the name {self.name}, so this one is gone")
         self._transport.change("POST", path_of("jobs", self.name, "resume"))
         return self
 
@@ -78,14 +81,18 @@ class Job:
         if time.monotonic() >= deadline:
             raise TimeoutError(f"{self.name} has not ended yet, and goes on")
 
-    def _require_same_job(self, deadline: float) -> None:
+    def _has_successor(self, read: Callable[[str], dict]) -> bool:
         """The name of a job that has stopped can be used again."""
-        if self._submission is not None:
-            latest = self._read_until(deadline, path_of("jobs", self.name, "submission"))
-            if latest["submission"] != self._submission:
-                raise errors.OutcomeUnknown(
-                    f"a later job took the name {self.name}; how this one ended is not known"
-                )
+        return (
+            self._submission is not None
+            and read(path_of("jobs", self.name, "submission"))["submission"] != self._submission
+        )
+
+    def _require_same_job(self, deadline: float) -> None:
+        if self._has_successor(lambda path: self._read_until(deadline, path)):
+            raise errors.OutcomeUnknown(
+                f"a later job took the name {self.name}; how this one ended is not known"
+            )
 
     def _require_success(self, progress: dict) -> None:
         if progress["state"] == "cancelled":

@@ -28,12 +28,14 @@ class PublishedTable:
 
     def get(self, key: int | str) -> Any:
         """The key's value, or None if the table does not have it."""
-        answer = self._transport.read(path_of("tables", self.name, "keys", key))
+        answer = self._transport.read(path_of("tables", self.name, "keys", _key_text(key)))
         return _value(answer["columns"], answer["row"])
 
     def get_all(self, keys: Iterable[int | str]) -> list:
         """The values of up to 10,000 keys, in their order, with None for those that are absent."""
-        request = {"keys": [str(key) for key in keys]}
+        if isinstance(keys, (str, bytes)):
+            raise TypeError("get_all takes a list of keys; for one key, use get")
+        request = {"keys": [_key_text(key) for key in keys]}
         answer = self._transport.read(path_of("tables", self.name, "lookup"), request)
         return [_value(answer["columns"], row) for row in answer["rows"]]
 
@@ -64,6 +66,16 @@ class PublishedTable:
         """Removes the table. Jobs that are reading it go on."""
         version = self.info()["version"]
         self._transport.change("DELETE", path_of("tables", self.name, version=version))
+
+
+def _key_text(key: int | str) -> str:
+    """Other types are refused: as text, 17.0 or b"17" would be reported absent."""
+    if isinstance(key, str):
+        return key
+    try:
+        return str(int(operator.index(key)))
+    except TypeError:
+        raise TypeError(f"a key must be an int or a str, not {type(key).__name__}") from None
 
 
 def _value(columns: list[str], row: list | None) -> Any:

@@ -50,6 +50,10 @@ class ClusterTest(unittest.TestCase):
         self.assertEqual(ranks.get(17), expected[17])
         self.assertIsNone(ranks.get(18))
         self.assertEqual(ranks.get_all([2**64 - 1, 18]), [expected[2**64 - 1], None])
+        for mistyped in (17.0, b"17", None):
+            self.assertRaises(TypeError, ranks.get, mistyped)
+            self.assertRaises(TypeError, ranks.get_all, [mistyped])
+        self.assertRaises(TypeError, ranks.get_all, "17")
         self.assertEqual(sorted(ranks.scan()), sorted(expected.items()))
         self.assertIn("ranks", [table["name"] for table in self.cluster.tables()])
         ranks.drop()
@@ -94,6 +98,18 @@ class ClusterTest(unittest.TestCase):
 
         self.cluster.run("components", input="links", publish="labels", name="waiting").wait()
         self.assertRaises(tessera.OutcomeUnknown, first.wait)
+
+    def test_stopped_job_does_not_cancel_its_successor(self):
+        first = self.cluster.run("counters", name="reused")
+        first.cancel()
+        second = self.cluster.run("counters", name="reused")
+        self.addCleanup(second.cancel)
+        second.table("counts").update(1, 7)
+
+        first.cancel()
+
+        self.assertEqual(second.table("counts").get(1), 7)
+        self.assertRaises(tessera.Refused, first.resume)
 
     def test_job_from_a_jar(self):
         jar = os.environ.get("TESSERA_TEST_JAR")
