@@ -15,6 +15,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.jobs.ledger.Ledger;
+import tessera.core.shuffle.ShuffleSettings;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.simulation.workload.LedgerWorkload;
@@ -35,6 +36,15 @@ import tessera.testkit.world.World;
 class PathsTest {
   private static final int WORKERS = 100;
 
+  /** The workers must form a grid: if each talked to all others, no path would ever be new. */
+  private static final ShuffleSettings GRID =
+      new ShuffleSettings(
+          ShuffleSettings.DEFAULT.fanOut(),
+          80,
+          ShuffleSettings.DEFAULT.mostHeardDirectly(),
+          ShuffleSettings.DEFAULT.inFlightBytes(),
+          ShuffleSettings.DEFAULT.costs());
+
   private final LedgerWorkload.Size size = new LedgerWorkload.Size(8, WORKERS, 20, 10 * WORKERS);
 
   @ParameterizedTest
@@ -42,7 +52,7 @@ class PathsTest {
   void aDeathCostsOneEpochAlthoughNoNewPathBetweenWorkersOpens(int victim) {
     SingleJobRun.Ending ending =
         new SingleJobRun(Ledger::new, size.options(), Map.of())
-            .run(WORKERS, WORKERS, victim, stage -> freezePathsAndKill(stage, victim))
+            .run(grid(WORKERS), WORKERS, victim, stage -> freezePathsAndKill(stage, victim))
             .requireDone();
 
     assertThat(Lines.ofParts(ending.files())).isEqualTo(size.lines());
@@ -62,7 +72,7 @@ class PathsTest {
     List<UsedPaths> observed = new ArrayList<>();
     new SingleJobRun(Ledger::new, size.options(), Map.of())
         .run(
-            WORKERS + 1,
+            grid(WORKERS + 1),
             WORKERS,
             1,
             stage -> {
@@ -83,6 +93,7 @@ class PathsTest {
             .mapToLong(Long::longValue)
             .sorted()
             .toArray();
+    assertThat(peers[peers.length / 2]).as("the median").isLessThan(WORKERS / 2);
     assertThat(peers[peers.length - 1]).isLessThanOrEqualTo(2 * peers[peers.length / 2]);
   }
 
@@ -107,6 +118,10 @@ class PathsTest {
           .hasSize(6)
           .allMatch(used -> world.eventQueue().now() - used < 15 * EventQueue.SECOND);
     }
+  }
+
+  private static ClusterShape grid(int workers) {
+    return new ClusterShape(1, workers, 1, 0, 2 * EventQueue.SECOND, GRID);
   }
 
   private static void freezePathsAndKill(SingleJobRun.Stage stage, int victim) {

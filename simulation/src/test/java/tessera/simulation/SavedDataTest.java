@@ -241,10 +241,12 @@ class SavedDataTest {
     start(4);
     worker(1).disk().health().stall(10 * PATIENCE);
     updateEveryKey(SECOND);
+    assertThat(job.events()).noneMatch(event -> event.kind().equals("fault"));
     worker(0).kill();
     List<Reply> replies = new ArrayList<>();
     client.ask(updates(), replies::add);
     world.eventQueue().runFor(30 * SECOND);
+    assertThat(hasEvent("recovery")).as("the restore does not wait for the hung disk").isTrue();
     assertThat(replies).isEmpty();
     assertThat(status().jobs().getFirst().detail()).contains("worker-1", "slow");
 
