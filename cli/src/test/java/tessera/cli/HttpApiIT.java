@@ -201,6 +201,25 @@ class HttpApiIT {
   }
 
   @Test
+  void attachDoesNotReportSuccessForATableThatHasBeenDropped() {
+    List<Object> job =
+        List.of(
+            "run",
+            "components",
+            "--input=generated:web?links=1K&seed=1",
+            "--publish=dropped",
+            "--name=publisher",
+            "--attach");
+    cluster.start(job).succeeds();
+    cluster.start(job).succeeds();
+
+    cluster.client().dropTable("dropped");
+
+    assertThat(cluster.start(job).exitsWith(2).err())
+        .contains("its table dropped has been dropped");
+  }
+
+  @Test
   void attachNeitherReplacesARunningJobNorUndoesACancel() {
     List<Object> job = List.of("run", "counters", "--name=kept", "--attach", "--detach");
     cluster.start(job).succeeds();

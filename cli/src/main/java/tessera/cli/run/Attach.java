@@ -4,9 +4,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
+import tessera.api.BadInputException;
 import tessera.client.Client;
 import tessera.client.RequestException;
+import tessera.core.job.Arguments;
 import tessera.protocol.JobSpec;
+import tessera.protocol.JobState;
 
 /** {@code run --attach}: makes a submission safe for a scheduler to repeat. */
 public final class Attach {
@@ -51,8 +54,23 @@ public final class Attach {
     if (existing.submission() != wanted.submission()) {
       // This also refuses a finished job whose output has since been removed or replaced.
       client.resume(wanted.name());
+      requireItsTable(client, existing);
     }
     return Optional.of(existing);
+  }
+
+  /** A later version will do, since readers are promised only this version or a later one. */
+  private static void requireItsTable(Client client, JobSpec job) {
+    Optional<String> table =
+        new Arguments(job.arguments(), job.directory()).optionalText("--publish");
+    if (table.isPresent()
+        && client.jobs().stream()
+            .anyMatch(each -> each.name().equals(job.name()) && each.state() == JobState.DONE)
+        && client.publishedTables().stream().noneMatch(each -> each.name().equals(table.get()))) {
+      throw new BadInputException(
+          "%s is done, but its table %s has been dropped; to run it again, choose another name"
+              .formatted(job.name(), table.get()));
+    }
   }
 
   static boolean isSameJob(JobSpec one, JobSpec other) {
