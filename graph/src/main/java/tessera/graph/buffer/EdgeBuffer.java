@@ -54,11 +54,36 @@ public final class EdgeBuffer {
 
   /** Visits each batch for the last time, and frees its memory. */
   public void drain(TaskThread thread, Consumer<PackedEdges> reader) {
-    for (Chunk chunk : chunks) {
-      read(chunk, thread, reader);
-      pool.give(chunk);
+    new Part(chunks).drain(thread, reader);
+    chunks.clear();
+  }
+
+  /** Moves the batches into parts of about so many bytes, which any threads may drain. */
+  public List<Part> takeInParts(int bytes) {
+    int each = Math.max(1, bytes / pool.chunkBytes());
+    List<Part> parts = new ArrayList<>();
+    for (int from = 0; from < chunks.size(); from += each) {
+      parts.add(new Part(List.copyOf(chunks.subList(from, Math.min(chunks.size(), from + each)))));
     }
     chunks.clear();
+    return parts;
+  }
+
+  /** Some of a buffer's batches. */
+  public final class Part {
+    private final List<Chunk> own;
+
+    private Part(List<Chunk> own) {
+      this.own = own;
+    }
+
+    /** Visits each batch, and frees its memory. Call it only once. */
+    public void drain(TaskThread thread, Consumer<PackedEdges> reader) {
+      for (Chunk chunk : own) {
+        read(chunk, thread, reader);
+        pool.give(chunk);
+      }
+    }
   }
 
   /** Frees the memory without reading it. */

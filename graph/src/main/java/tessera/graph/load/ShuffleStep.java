@@ -2,8 +2,8 @@ package tessera.graph.load;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -42,6 +42,9 @@ final class ShuffleStep implements Step {
   private static final int MOST_BUCKETS_AT_SENDER = 1024;
 
   private static final int UNWANTED = -1;
+
+  /** Small enough that parts of several splits for one owner fit in its flow control window. */
+  private static final int PART_BYTES = 64 << 10;
 
   private final BuildContext context;
   private final Placement placement;
@@ -121,13 +124,7 @@ final class ShuffleStep implements Step {
     }
     List<Sender> senders =
         Stream.generate(() -> new Sender(verticesOnly)).limit(threads.count()).toList();
-    // Out of the order of their sources, so that sorted input goes to many owners at once.
-    List<EdgeBuffer> mixed =
-        IntStream.range(0, buffers.size())
-            .boxed()
-            .sorted(Comparator.comparingLong(i -> i * Bits.GOLDEN))
-            .map(buffers::get)
-            .toList();
+    List<EdgeBuffer.Part> mixed = interleave(buffers);
     threads.forEach(
         mixed.size(),
         (thread, item) -> senders.get(thread.index()).sendKept(mixed.get(item), thread));
@@ -135,6 +132,25 @@ final class ShuffleStep implements Step {
         splits.size(),
         (thread, item) -> senders.get(thread.index()).sendSplit(splits.get(item), thread));
     threads.forEach(senders.size(), (thread, item) -> senders.get(item).flush(thread));
+  }
+
+  /**
+   * A part of each split in turn. A sorted split has one owner, and the flow control window to one
+   * worker of a large cluster is too small to keep a sender busy.
+   */
+  private static List<EdgeBuffer.Part> interleave(List<EdgeBuffer> splits) {
+    List<List<EdgeBuffer.Part>> parts =
+        splits.stream().map(split -> split.takeInParts(PART_BYTES)).toList();
+    int longest = parts.stream().mapToInt(List::size).max().orElse(0);
+    List<EdgeBuffer.Part> mixed = new ArrayList<>();
+    for (int turn = 0; turn < longest; turn++) {
+      for (List<EdgeBuffer.Part> ofSplit : parts) {
+        if (turn < ofSplit.size()) {
+          mixed.add(ofSplit.get(turn));
+        }
+      }
+    }
+    return mixed;
   }
 
   @Override
@@ -179,9 +195,9 @@ final class ShuffleStep implements Step {
       this.verticesOnly = verticesOnly;
     }
 
-    void sendKept(EdgeBuffer buffer, TaskThread thread) {
+    void sendKept(EdgeBuffer.Part part, TaskThread thread) {
       Distributor.Output output = output(thread);
-      buffer.drain(
+      part.drain(
           thread,
           edges -> {
             int interval = intervals.floor(edges.leastSource());
