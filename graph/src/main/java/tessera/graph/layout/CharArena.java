@@ -6,8 +6,8 @@ package tessera.graph.layout;
  * were old, with all threads stopped.
  */
 public final class CharArena {
-  /** Smaller slabs would be copied as well. */
-  private static final int MIN_SLAB_BYTES = 4 << 20;
+  /** Smaller slabs would be copied as well, in a large heap: its regions have 16 MiB. */
+  private static final int MIN_SLAB_BYTES = 16 << 20;
 
   private static final int MAX_SLAB_BYTES = 32 << 20;
 
@@ -15,7 +15,7 @@ public final class CharArena {
   private static final int HEADER_BYTES = 64;
 
   /** The last slab is half empty on average, so a slab is at most this part of the total. */
-  private static final int MIN_SLABS = 4;
+  private static final int MIN_SLABS = 2;
 
   /** Consecutive elements of an array, from {@code start}. */
   record Slice(char[] array, int start) {}

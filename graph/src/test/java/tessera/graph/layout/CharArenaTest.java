@@ -13,8 +13,8 @@ import tessera.core.table.primitive.Fold;
 class CharArenaTest {
   @Test
   void slicesShareSlabsAndNeverOverlap() {
-    CharArena arena = new CharArena(8 << 20);
-    int[] lengths = new SplittableRandom(1).ints(100, 0, 135_000).toArray();
+    CharArena arena = new CharArena(16 << 20);
+    int[] lengths = new SplittableRandom(1).ints(40, 0, 550_000).toArray();
     List<CharArena.Slice> slices = new ArrayList<>();
     for (int i = 0; i < lengths.length; i++) {
       CharArena.Slice slice = arena.allocate(lengths[i]);
@@ -39,7 +39,7 @@ class CharArenaTest {
 
   @Test
   void rowsSumAlikeWhereverTheyLieInASlab() {
-    CharArena arena = new CharArena(8 << 20);
+    CharArena arena = new CharArena(16 << 20);
     int[] starts = {0, 1, 11};
     char[] slots = {1, 1, 2, 3, 1, 2, 3, 1, 2, 3, 1};
     GroupedRows first = GroupedRows.of(starts, 0, 2, slots, null, arena);
