@@ -93,10 +93,20 @@ public record GraphEstimate(GraphInput input, GraphSample sample) implements Inp
         Scatter.heldValues(binned(workers) / workers, sources() / workers, BlockSizes.DEFAULT);
     // Besides the hubs' values, a thread has a block of values and one of totals.
     entries += (BlockSizes.DEFAULT.hubBlocks() + 2) * blocks;
+    double narrowEntries = hasNarrowBins(workers) ? binned(workers) : 0;
     return workers * entries * Long.BYTES
+        - narrowEntries * Integer.BYTES
         + relayBytes(workers)
         + deferredBytes(workers)
         + historyBytes(workers);
+  }
+
+  /** Taking the values for exact sums, as those of the bundled jobs are. */
+  private boolean hasNarrowBins(int workers) {
+    double entries = binned(workers) / workers;
+    return edges() >= BlockSizes.DEFAULT.narrowBinEdges()
+        && !sample.hasWeights()
+        && Scatter.heldValues(entries, sources() / workers, BlockSizes.DEFAULT) == entries;
   }
 
   /** Sender and receiver each remember the last total for a key that crosses the network. */
