@@ -29,6 +29,9 @@ final class Connections {
   /** When each connection that is still unanswered was dialled. */
   private final Map<Connection, Long> unanswered = new HashMap<>();
 
+  /** Connections that went silent. Each may only be slow, and is kept until its successor opens. */
+  private final Map<String, Connection> fallbacks = new HashMap<>();
+
   private long ticks;
 
   Connections(Network network, Network.Receiver receiver) {
@@ -87,6 +90,9 @@ final class Connections {
    */
   void received(Connection connection, Message message) {
     boolean dialledHere = unanswered.remove(connection) != null;
+    if (dialledHere && addresses.containsKey(connection)) {
+      close(fallbacks.remove(addresses.get(connection)));
+    }
     if (!dialledHere
         && message instanceof Message.Hello(String address)
         && !address.isEmpty()
@@ -105,12 +111,45 @@ final class Connections {
   boolean forget(Connection connection) {
     unanswered.remove(connection);
     String address = addresses.remove(connection);
-    return address != null && byAddress.remove(address, connection);
+    if (address == null || fallbacks.remove(address, connection)) {
+      return false;
+    }
+    boolean sentOn = byAddress.remove(address, connection);
+    if (sentOn) {
+      close(fallbacks.remove(address));
+    }
+    return sentOn;
+  }
+
+  /** Dials the address anew. An open connection becomes the fallback, and can still receive. */
+  void redial(String address) {
+    boolean open = isOpen(address);
+    Connection silent = byAddress.remove(address);
+    close(open ? fallbacks.put(address, silent) : silent);
+    to(address);
+  }
+
+  /**
+   * Abandons a redial of this connection's address, and sends on this connection instead. It is the
+   * fallback, or one that the other end dialled. Returns whether there was such a redial.
+   */
+  boolean reinstate(Connection connection) {
+    String address = addresses.get(connection);
+    if (address == null || !fallbacks.containsKey(address)) {
+      return false;
+    }
+    fallbacks.remove(address);
+    close(byAddress.put(address, connection));
+    return true;
   }
 
   /** Closes the sending connection, and forgets it without waiting for the network to say so. */
   void drop(String address) {
-    Connection connection = byAddress.remove(address);
+    close(byAddress.remove(address));
+    close(fallbacks.remove(address));
+  }
+
+  private void close(@Nullable Connection connection) {
     if (connection != null) {
       addresses.remove(connection);
       connection.close();

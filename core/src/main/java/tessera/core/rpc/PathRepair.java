@@ -1,12 +1,15 @@
 package tessera.core.rpc;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -17,6 +20,7 @@ import tessera.protocol.Identity;
 import tessera.protocol.Message;
 import tessera.protocol.WireException;
 import tessera.protocol.spi.Network.Connection;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * Repairs a network path that has gone silent: it reconnects, and meanwhile takes a detour through
@@ -27,8 +31,12 @@ import tessera.protocol.spi.Network.Connection;
  * dialling --0.5 s: ask the neighbours who is connected--> seeking --0.8 s--> on a detour
  * on a detour --no answer for 1.5 s--> on the next detour
  * dialling or seeking --a frame comes through a third node--> on a detour through that node
- * any state --the direct path answers--> open
+ * any state --the direct path answers, on the old connection or the new--> open
  * </pre>
+ *
+ * <p>The old connection is kept until the new one opens (make before break). On a congested path it
+ * answers first, since a handshake takes several round trips. The timeout was then spurious, and
+ * for a while this node waits longer, as in TCP's Eifel response (RFC 4015).
  *
  * <p>It sees unanswered dials itself. Whoever waits for an answer, such as a stream or a fetch,
  * reports that through {@link #stalled} and has no remedy of its own. Each change of route is
@@ -56,8 +64,14 @@ final class PathRepair {
    */
   private static final int MAX_DIALLED_FOR_OTHERS = 4;
 
+  /** Added to the wait before a reconnection, for a while after one has proved needless. */
+  private static final int CONGESTION_TICKS = 3 * Ticks.PER_SECOND;
+
+  private static final Duration CONGESTION_MEMORY = Duration.ofSeconds(30);
+
   private static final int UNUSED_TICKS = 10 * Ticks.PER_SECOND;
 
+  private final Scheduler scheduler;
   private final String self;
   private final Connections connections;
   private final Peers.Listener listener;
@@ -73,8 +87,10 @@ final class PathRepair {
   private List<String> controllers = List.of();
   private long ticks;
   private int turn;
+  private OptionalLong congestedUntilNanos = OptionalLong.empty();
 
-  PathRepair(String self, Connections connections, Peers.Listener listener) {
+  PathRepair(Scheduler scheduler, String self, Connections connections, Peers.Listener listener) {
+    this.scheduler = scheduler;
     this.self = self;
     this.connections = connections;
     this.listener = listener;
@@ -119,8 +135,13 @@ final class PathRepair {
 
   /** Called at every tick while something sent to the address has had no answer for so long. */
   void stalled(String address, int stalledTicks) {
-    if (isTimeToReconnect(stalledTicks)) {
-      reconnect(address);
+    boolean congested = congestedUntilNanos.stream().anyMatch(end -> scheduler.nowNanos() < end);
+    if (congested && stalledTicks == FIRST_RECONNECT_TICKS) {
+      noteCongestion();
+    }
+    if (isTimeToReconnect(stalledTicks - (congested ? CONGESTION_TICKS : 0))) {
+      connections.redial(address);
+      lost(address, false);
     }
     boolean open = connections.isOpen(address);
     if (stalledTicks >= DETOUR_TICKS || !open) {
@@ -139,6 +160,15 @@ final class PathRepair {
               : neighbours().stream()
                   .filter(each -> !stalledUntilTicks.containsKey(each))
                   .toList());
+    }
+  }
+
+  /** An answer has come on this connection, so it works in both directions. */
+  void answered(Connection connection) {
+    if (connections.reinstate(connection)) {
+      noteCongestion();
+      // What was sent since then went to the abandoned dial.
+      lost(Objects.requireNonNull(connections.addressOf(connection)), false);
     }
   }
 
@@ -168,8 +198,13 @@ final class PathRepair {
     return via == null ? direct : new Indirect(via, address);
   }
 
+  private void noteCongestion() {
+    congestedUntilNanos = OptionalLong.of(scheduler.nowNanos() + CONGESTION_MEMORY.toNanos());
+  }
+
   private static boolean isTimeToReconnect(int stalledTicks) {
-    return stalledTicks % FIRST_RECONNECT_TICKS == 0
+    return stalledTicks > 0
+        && stalledTicks % FIRST_RECONNECT_TICKS == 0
         && (Integer.bitCount(stalledTicks / FIRST_RECONNECT_TICKS) == 1
             || stalledTicks % LONGEST_RECONNECT_TICKS == 0);
   }

@@ -54,7 +54,7 @@ public final class Peers {
     this.listener = listener;
     self = network.address();
     connections = new Connections(network, new Decoder());
-    repair = new PathRepair(self, connections, listener);
+    repair = new PathRepair(scheduler, self, connections, listener);
   }
 
   public void listen() {
@@ -93,6 +93,11 @@ public final class Peers {
    */
   public void stalled(String address, int ticks) {
     repair.stalled(address, ticks);
+  }
+
+  /** Says that a connection has brought the answer to something sent. It is then kept in use. */
+  public void answered(Connection connection) {
+    repair.answered(connection);
   }
 
   /** Whether there is a direct connection that the other end has answered on. */

@@ -79,7 +79,9 @@ public final class Streams {
       return;
     }
     Stream stream = streamTo(sender);
-    stream.acknowledged(envelope.received());
+    if (stream.acknowledged(envelope.received())) {
+      peers.answered(from);
+    }
     if (envelope.body().isEmpty()) {
       return;
     }
@@ -165,11 +167,14 @@ public final class Streams {
       Peers.reply(connection, envelope(0, Optional.empty()));
     }
 
-    void acknowledged(long sequence) {
+    /** Returns whether that is news. */
+    boolean acknowledged(long sequence) {
+      int before = unacknowledged.size();
       while (!unacknowledged.isEmpty() && unacknowledged.element().sequence <= sequence) {
         unacknowledged.remove().payload.recycle();
         stalledTicks = 0;
       }
+      return unacknowledged.size() < before;
     }
 
     void tick() {
@@ -177,7 +182,8 @@ public final class Streams {
         acknowledge(acknowledgeOn);
         sawResend = false;
       }
-      if (!unacknowledged.isEmpty()) {
+      // The job never waits for a probe, so a late one is only a measurement.
+      if (unacknowledged.stream().anyMatch(each -> !(each.message instanceof EpochMessage.Probe))) {
         peers.stalled(address, ++stalledTicks);
       }
       if (broken) {

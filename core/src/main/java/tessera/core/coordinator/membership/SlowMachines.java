@@ -92,13 +92,15 @@ public final class SlowMachines {
 
   /**
    * On a machine that sends and receives this much, the traffic may be why threads and probes wait.
-   * An outlier is then less evidence, and none against the link if the machine has twice the median
-   * traffic.
+   * An outlier is then less evidence, and none against the link if it carries its share.
    */
   private static final double LOADED_LINK_BYTES_PER_SECOND = 10 << 20;
 
-  /** A round trip up to this long is no evidence on such a machine. */
+  /** A round trip up to this long is no evidence on such a machine, or on one with no idle core. */
   private static final double USUAL_QUEUE_SECONDS = 0.15;
+
+  /** Tasks that are ready to run for this much of a sample keep the event loop waiting too. */
+  private static final double SATURATED = 0.8;
 
   /**
    * The kernel and a DataNode take processor time from the job's threads to move the job's own
@@ -299,7 +301,7 @@ public final class SlowMachines {
     }
     idleShare = 1 - median(working, each -> each.busy[Resource.PROCESSOR.ordinal()]);
 
-    double hubBytesPerSecond = 2 * median(working, each -> each.linkBytesPerSecond);
+    double medianBytesPerSecond = median(working, each -> each.linkBytesPerSecond);
     Set<Machine> explained = new HashSet<>();
     for (Resource resource : Resource.values()) {
       int index = resource.ordinal();
@@ -315,7 +317,7 @@ public final class SlowMachines {
         boolean outlier =
             !ambiguous && isOutlier(machine, resource, slowCost) && explained.add(machine);
         double change =
-            outlier ? seconds * weight(machine, resource, median, hubBytesPerSecond) : -seconds;
+            outlier ? seconds * weight(machine, resource, median, medianBytesPerSecond) : -seconds;
         machine.evidence[index] =
             Math.clamp(machine.evidence[index] + change, 0, MAX_EVIDENCE_SECONDS);
         if (change > 0 && machine.evidence[index] >= EVIDENCE_SECONDS) {
@@ -332,7 +334,7 @@ public final class SlowMachines {
 
   /** How much an outlier counts: less if a healthy machine could have produced it. */
   private static double weight(
-      Machine machine, Resource resource, double median, double hubBytesPerSecond) {
+      Machine machine, Resource resource, double median, double medianBytesPerSecond) {
     return switch (resource) {
       case PROCESSOR -> machine.hasLoadedLink() ? 0.5 : 1;
       // Healthy disks stall now and then, and for longer if they are all slow.
@@ -342,13 +344,23 @@ public final class SlowMachines {
               ? 0.5
               : 1;
       case LINK -> {
+        boolean usualQueue = machine.cost[resource.ordinal()] < USUAL_QUEUE_SECONDS;
         if (!machine.hasLoadedLink()) {
-          yield 1;
+          yield usualQueue && machine.busy[Resource.PROCESSOR.ordinal()] >= SATURATED ? 0 : 1;
         }
-        boolean hub = machine.linkBytesPerSecond > hubBytesPerSecond;
-        yield hub || machine.cost[resource.ordinal()] < USUAL_QUEUE_SECONDS ? 0 : 0.25;
+        yield usualQueue || carriesItsShare(machine, medianBytesPerSecond) ? 0 : 0.25;
       }
     };
+  }
+
+  /**
+   * Whether a machine moves too much for its link to be slow. In rounds the barrier holds everyone
+   * to one pace, so only a hub's traffic proves that. Reading and writing files has no barrier, and
+   * there a slow link falls far behind.
+   */
+  private static boolean carriesItsShare(Machine machine, double medianBytesPerSecond) {
+    boolean mostlyFiles = machine.sample.networkBytes() > 2 * machine.sample.linkBytes();
+    return machine.linkBytesPerSecond > (mostlyFiles ? 0.25 : 2) * medianBytesPerSecond;
   }
 
   private void convict(Machine machine, Resource resource, double median, long now) {

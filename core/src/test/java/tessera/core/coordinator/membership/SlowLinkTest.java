@@ -1,0 +1,101 @@
+package tessera.core.coordinator.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.protocol.Activity;
+import tessera.protocol.Health;
+import tessera.protocol.Identity;
+import tessera.protocol.Member;
+import tessera.protocol.Message;
+import tessera.protocol.Processes;
+
+/** Long round trips that a slow link causes, and those that the machine's own work does. */
+class SlowLinkTest {
+  private static final int WORKERS = 8;
+  private static final long SAMPLE_NANOS = 500_000_000;
+  private static final int SAMPLE_TICKS = 5;
+
+  /** Rates are in MiB/s: the job's own on every machine, and the whole machine's. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          saturated by writing output      | 2200 |  0 | 50 | 90 | 0.5 | false
+          the same beside a checkpoint     |  560 | 20 | 70 | 90 | 0.5 | false
+          computing while it loads         |  118 |  0 |  0 |  0 | 1.0 | false
+          idle behind a mild delay         |  118 |  0 |  0 |  0 | 0.3 | true
+          delayed while it loads           |  200 |  0 |  0 |  0 | 1.0 | true
+          delayed in rounds                |  200 | 20 | 21 | 21 | 0.5 | true
+          narrow during output             |  400 |  0 |  5 | 90 | 0.1 | true
+          far behind the others in output  |  400 |  0 | 15 | 90 | 0.1 | true
+          """)
+  void firstWorkerIsJudged(
+      String situation,
+      int roundTripMillis,
+      long jobRate,
+      long ownRate,
+      long othersRate,
+      double busy,
+      boolean slow) {
+    FailureDetector failureDetector = new FailureDetector();
+    SlowMachines detector = new SlowMachines(failureDetector);
+    Health.Usage processor =
+        new Health.Usage((long) (busy * SAMPLE_NANOS), (long) (busy * SAMPLE_NANOS));
+
+    for (int tick = 0; tick < 60 * SAMPLE_TICKS; tick++) {
+      failureDetector.tick();
+      for (int worker = 0; worker < WORKERS; worker++) {
+        Health health =
+            new Health(
+                1 + tick / SAMPLE_TICKS,
+                SAMPLE_NANOS,
+                processor,
+                Health.Usage.NONE,
+                (worker == 0 ? roundTripMillis : 15) * 1_000_000L,
+                (jobRate << 20) / 2,
+                ((worker == 0 ? ownRate : othersRate) << 20) / 2,
+                Health.Usage.NONE);
+        failureDetector.heard(heartbeat(worker, tick, health));
+      }
+      detector.tick();
+    }
+
+    assertThat(detector.verdictsSince(0))
+        .as(situation)
+        .extracting(verdict -> verdict.worker().name() + " " + verdict.resource().label())
+        .isEqualTo(slow ? List.of("w0 link") : List.of());
+  }
+
+  private static Message.Heartbeat heartbeat(int worker, long beat, Health health) {
+    Message.JobProgress progress =
+        new Message.JobProgress(
+            1,
+            1,
+            0,
+            Activity.NONE,
+            List.of(),
+            health,
+            Map.of(),
+            List.of(),
+            List.of(),
+            "",
+            Optional.empty());
+    return new Message.Heartbeat(
+        new Member("w" + worker, worker, "h" + worker + ":1", "", 1, 1 << 30),
+        Identity.ANY_NODE,
+        beat,
+        1,
+        "",
+        Processes.NONE,
+        new Message.MetadataVersion(1, 1, 1),
+        List.of(progress),
+        List.of(),
+        "");
+  }
+}
