@@ -65,6 +65,11 @@ class HttpApiIT {
     String rows = "GET /v1/tables/ranks/rows?shard=0&segment=0&version=" + version + "&columns=";
     assertThat(ask("reader", rows + "uint64,double", "")).contains(" 200 ");
     assertThat(ask("reader", rows + "uint64,uint64", "")).contains(" 400 ", "DOUBLE");
+    // The shard's file has one more segment, which repeats the greatest rows.
+    for (String beyond : List.of("segment=1", "segment=-1")) {
+      assertThat(ask("reader", rows.replace("segment=0", beyond) + "uint64,double", ""))
+          .contains(" 400 ", "no such segment");
+    }
   }
 
   @Test

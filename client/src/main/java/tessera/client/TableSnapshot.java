@@ -68,10 +68,10 @@ public final class TableSnapshot extends TableLookups {
    */
   private Optional<List<EncodedRow>> topFromStoredRows(int count) {
     List<Request.ReadSegment> reads = new ArrayList<>();
-    for (TableInfo.Shard shard : info.shards()) {
+    for (int shard = 0; shard < info.shards().size(); shard++) {
       reads.add(
           new Request.ReadSegment(
-              info.version(), info.columns(), reads.size(), shard.topSegment(), count));
+              info.version(), info.columns(), shard, Request.ReadSegment.TOP, count));
     }
     TopRows top = new TopRows(count);
     List<EncodedRow> lastOfIncomplete = new ArrayList<>();

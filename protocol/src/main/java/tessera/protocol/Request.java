@@ -115,7 +115,10 @@ public sealed interface Request {
 
   /** Answered by {@link Reply.Rows} with its first rows, if the version has these columns. */
   record ReadSegment(long version, List<Row.Type> columns, int shard, int segment, int maxRows)
-      implements OfTables {}
+      implements OfTables {
+    /** In place of a segment's number: the extra one that repeats the shard's greatest rows. */
+    public static final int TOP = -1;
+  }
 
   /** Answered by {@link Reply.Files} with those that the publishing job's program wrote. */
   record ReadTableFiles(long version) implements OfTables {}

@@ -97,12 +97,16 @@ final class PublishedTableEndpoints {
         Stream.of(request.required("columns").toUpperCase(Locale.ROOT).split(",", -1))
             .map(Row.Type::valueOf)
             .toList();
+    int segment = Integer.parseInt(request.required("segment"));
+    if (segment < 0) {
+      throw ApiException.badRequest("the table has no such segment");
+    }
     Request read =
         new Request.ReadSegment(
             ApiRequest.parseLong("version", request.required("version")),
             columns,
             Integer.parseInt(request.required("shard")),
-            Integer.parseInt(request.required("segment")),
+            segment,
             Integer.MAX_VALUE);
     if (!(Client.await(request.leader().send(read)) instanceof Reply.Rows(byte[] encoded))) {
       throw new ApiException(

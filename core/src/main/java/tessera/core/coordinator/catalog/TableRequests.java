@@ -134,15 +134,17 @@ public final class TableRequests {
     List<TableInfo.Shard> shards = version.info().shards();
     if (read.shard() < 0
         || read.shard() >= shards.size()
-        || read.segment() < 0
-        || read.segment() > shards.get(read.shard()).topSegment()) {
+        || read.segment() < Request.ReadSegment.TOP
+        || read.segment() >= shards.get(read.shard()).segments()) {
       client.accept(Reply.badInput("the table has no such segment"));
     } else if (!read.columns().equals(version.info().columns())) {
       client.accept(Reply.badInput("the columns of this version are " + version.info().columns()));
     } else {
       replicas.readRows(
           version.locate(read.shard()),
-          read.segment(),
+          read.segment() == Request.ReadSegment.TOP
+              ? shards.get(read.shard()).topSegment()
+              : read.segment(),
           read.maxRows(),
           reply -> passOn(version, reply, client));
     }
