@@ -76,6 +76,27 @@ class BackupIT {
     }
   }
 
+  @Test
+  void overwriteRemovesNeitherABackupNorAJobsCheckpoints() throws Exception {
+    try (var cluster = new TestCluster(work, 1, 1)) {
+      cluster.start("run", "counters", "--detach", "--checkpoints", "saved/live").succeeds();
+      cluster.start("table", "update", "counters", "counts", 7, 1).succeeds();
+      cluster.start("backup", "counters", "--to", "backup").succeeds();
+      List<Object> job = List.of("run", "components", "--input=generated:web?links=1K&seed=1");
+      cluster.start(job, "--publish=labels", "--output=labels").succeeds();
+
+      for (String output : List.of("backup", "saved/live", "saved")) {
+        for (List<Object> writer : List.of(job, List.<Object>of("table", "export", "labels"))) {
+          assertThat(cluster.start(writer, "--overwrite", "--output", output).exitsWith(2).err())
+              .contains("a backup or a job's checkpoints");
+        }
+      }
+
+      cluster.start(job, "--overwrite", "--output=labels").succeeds();
+      Command.start(work, "backup", "--verify", "backup").succeeds();
+    }
+  }
+
   /** Update i adds 1 to one of ten keys, under an id of its own. */
   private static void send(TableClient table, int from, int to) {
     List<CompletableFuture<Void>> updates = new ArrayList<>();
