@@ -206,5 +206,5 @@ early forms of these changes; one run of ce631d0 took 122. Its ranks were bit-id
 - Unless all weights are 1, each takes 8 bytes, and a weighted edge takes nearly three times as long as a plain one.
 - On a few workers, totals that arrive are merged at once, so each sender sweeps the table once.
 - Hashed ids take 16 bytes an edge from parsing until their sources are numbered, which is the peak.
-- An input that is not grouped by source is read whole again after a death. A slow reader's splits are not taken by others.
+- An input that is not grouped by source is read whole again after a death.
 - Relays do not combine above about 230M edges on a 4 GiB worker, for lack of memory.

@@ -38,6 +38,28 @@ It should be measured alone before it is trusted.
 - **That a faster layout would show on these machines.** At 67M links a machine a round went from 1.02 to 0.91 s, since the network and the slowest VM set it.
   With hashed ids, both versions send 190 MB a worker a round, and the job went from 302 to 260 s; a 2D partition was not tried.
 
+## A survivor ran out of memory
+
+With shares by speed and predictive coding of totals, the job with one death **failed** (table i). The largest share was
+9% above the mean, the coding's histories took 90 MB, and a lost partition added an eighth. The workers with the largest shares were even the first to be given one,
+since they looked fastest. One held 2,778 MiB after a full collection, in a heap of 2,868, and the next checkpoint did not fit.
+
+| Remedy | Estimated effect on that worker | Kept |
+|---|---|---|
+| Shares at most 4.6% above the mean when memory is tight | 100 MB less | Yes |
+| 16 partitions a worker in place of 8, on 65 to 128 workers | 150 MB less. Recovery took 10.8 s against 13.9, and rounds about as long | Yes |
+| Lost partitions go first to workers whose tables would stay under 84% of the heap | It takes none | Yes |
+| Bins of 4 bytes an edge, for large graphs | 160 MB less | Yes |
+| A larger default heap | Not tried: with a DataNode, the machine has little to spare | No |
+
+Table j had the first two, and the same seed, victim and timing. It gave the known hash, but took 462 s: during the output a healthy VM whose core was saturated
+was taken for unreachable, which cost about 60 s. Its rounds took 5.3 s, on VMs of which the slowest lost 15% of their time to the host.
+
+**Resident size.** The collector keeps 40% of the heap free if it can, so a heap that was 60% live grew to its limit, and all of it was used in time. A heap that is over a third full
+after loading now keeps 4% free. One worker in table j then had a heap of 2,728 MiB until the death. But a recovery allocates new tables before the old ones have been collected, so
+the peak was again 3.34 GB. We tried collecting them while the survivors wait for the reload. It took three concurrent cycles or more to free anything, probably because
+marking takes young objects for live, and the dead tables kept some of those. The full collection that happens anyway takes 0.15 s, and the attempt was dropped.
+
 ## On one machine
 
 At 36f3f53, in turn with ce631d0 on a quiet 32-core machine, seed 60613, with `bench/graph/measure`. Ranks were bit-identical in all 24 runs.
@@ -50,3 +72,16 @@ At 36f3f53, in turn with ce631d0 on a quiet 32-core machine, seed 60613, with `b
 | `web` 67M on one core | 17.6, 18.1, 17.9 | 16.3, 19.1, 17.3 | 1.04 | 197, 205, 187 | 148, 184, 151 | 1.30 |
 
 The aims were 1.7 for `web` and for one core, 2 for the round on `web`, and 1.3 for `rmat` and the hubs. Only the round with hubs meets its aim.
+
+Again at ceaca53b, in the same way, with seed 70719. The one-core cases ran beside the others, each on a core of its own. All ranks were bit-identical.
+
+| Case | ce631d0, whole process, s | Now | Ratio | Aim | Its median round, ms | Now | Ratio |
+|---|---|---|--:|--:|---|---|--:|
+| `web` 500M | 17.6, 13.8, 13.1 | 10.8, 11.4, 10.2 | 1.28 | 1.7 | 217, 209, 196 | 133, 143, 121 | 1.56 |
+| `rmat` 500M | 14.9, 14.6, 12.5 | 12.8, 13.3, 12.3 | 1.14 | 1.3 | 224, 222, 182 | 154, 176, 153 | 1.44 |
+| Three hubs | 13.7, 14.5, 11.6 | 10.5, 11.6, 11.0 | 1.24 | 1.3 | 192, 214, 159 | 107, 121, 111 | 1.74 |
+| Hashed ids, shuffled | 32.5, 31.6, 26.5 | 26.8, 26.5, 22.9 | 1.20 | 2 | 417, 461, 370 | 374, 358, 320 | 1.16 |
+| `web` 67M on one core | 24.6, 22.8, 22.9 | 16.2, 18.7, 16.4 | 1.40 | 1.7 | 260, 280, 348 | 141, 182, 145 | 1.92 |
+
+Every aim for the whole process is still missed. Hashed ids peaked at 23.5 bytes an edge, where the aim was 20. A worker with 400M `web` edges and the heap of a 4 GiB
+machine held 2.75 GB in all three runs. Alone, it has few external edges, and so needs less than one of 100 does.

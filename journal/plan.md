@@ -49,3 +49,19 @@ now one partition more for each, and two workers, since no survivor takes more t
 | `web`, 400M | 1 | 2.13 GB in rounds | 2.20 GB of heap after a collection |
 | `web`, 80M, lines shuffled | 2 | A heap of 419 MB | Runs in 400 MiB |
 | `web`, 40B | 100 | 2.2 GB each; at least 79 workers of 4 GiB, and 91 with room for losses | |
+
+## Checked against 100 machines
+
+`plan` advised 74 to 82 machines for a job that hardly fitted on 100. *Wrong guess: that it lacked a term for checkpoints and network buffers.* The cause was a local
+variable that had been renamed to the name of a field. Every external edge was then taken to come from a hub, so no bins were counted: 0.4 GB on each worker.
+The tests' tolerance of 25% had hidden it. `PlanIT` now also plans the main job.
+
+| 40B `web` edges on 100 workers | Planned before | Planned after | Reported by the workers |
+|---|--:|--:|--:|
+| The edges and their buffers, GB | 128 | 165 | 178 |
+| The table of ranks, GB | 60 | 60 | 51, and 12 more during a checkpoint |
+| Heap for each worker, GB | 2.3 | 2.8 | 2.8 on the fullest, before a checkpoint |
+| Workers of 4 GiB: the fewest, and with room for losses | 71, 82 | 90, 98 | 100 survived the loss of two |
+
+The fullest worker held a tenth more than the mean, so the allowance for uneven shares and the collector went from 12 to 18%. The plan still finds too few distinct
+targets, 15M a worker for about 21M. Bins of 4 bytes an edge then saved 16 GB, and the advice is now 84 and 92. No run has tried fewer than 98.

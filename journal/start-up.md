@@ -45,3 +45,17 @@ while it was already clearing up after a finished job, left its temporary direct
 3.2 s with G1, 1.1 and 1.8 s with G1 and a 10 GB initial heap, and 4.3 and 21.6 s with the parallel collector and
 that heap. Workers use G1. The larger initial heap was not kept: its gain was within the noise, and it would let
 garbage raise the resident size.
+
+## Less compiling, and fewer generated classes
+
+Processes that run no kernels now compile later, and do not replay the training run's compilations (898b219c). A log of class loading then showed that each
+of the five processes still generated 90 to 370 classes, most of them for the method handles through which `RecordSerializer` reads and builds messages.
+Tessera's own messages now use plain reflection. Jobs' codecs keep method handles, since they may run for every update.
+
+| Three links, one iteration, one worker, on 4 cores of a busy machine | Wall, s | The job itself, s |
+|---|---|---|
+| Method handles | 2.20, 2.16, 2.04 | 0.69, 0.72, 0.64 |
+| Reflection (1cf9fca5) | 1.75, 1.82, 1.68 | 0.40, 0.47, 0.37 |
+
+On one core, with 67M `web` edges, the time outside the job is now 2.5 to 2.8 s, against 3.1 to 4.6 for ce631d0 in turn with it. What is left in each process is
+mostly setting up TLS. Hadoop's classes have a loader of their own and are not in the caches, which costs a fresh driver on a one-core VM several seconds.
