@@ -71,7 +71,7 @@ are those of the day it was written, often from a busy machine.
 - [records](records.md): tables of records that a job parses itself, vectors from Parquet, and several outputs.
 - [kmeans-arithmetic](kmeans-arithmetic.md): k-means that is fast, and gives the same bits everywhere.
 - [components-and-paths](components-and-paths.md): less work in each round on graphs as deep as road maps, and components with hashed ids.
-- [graph-jobs](graph-jobs.md): gathering neighbours, vectors along edges, and six jobs against plain loops.
+- [graph-jobs](graph-jobs.md): gathering neighbours, vectors along edges, and the jobs and examples against plain loops and Spark.
 - [frontier-layout](frontier-layout.md): 100M URLs in queue order, in a hash table.
 - [frontier-retries](frontier-retries.md): commands that arrive twice, or are answered late.
 - [frontier-api](frontier-api.md): listing, limiting and deleting a crawl, and which version of the API is served.

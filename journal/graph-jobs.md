@@ -33,37 +33,48 @@ so that a coefficient is at most 1.
 
 ## Measurements
 
-`bench/graph/against-plain`: whole processes, 4 workers of 4 threads on 16 cores, with checkpoints and TLS. Each figure is **one run on a busy
-machine** (load 20 to 55 on 32 cores), so the ratios are rough. The plain loops index arrays by id and so number nothing. Every value
-agreed with theirs to a relative or absolute 1e-9.
+The goal was 4 times as fast as a good plain loop on one thread that takes 30 s or more. `bench/against-plain --seed 721` timed whole processes at b155c5ec on
+a quiet AMD EPYC VM, with each job on 16 cores as 4 workers of 4 threads, with checkpoints and TLS. Each figure is **one run**. Every answer agreed with
+the loop's: exactly for words and the block product, and otherwise to 1e-9.
 
-| Job | Graph | Plain loop, s | Job, s | Of which rounds, s | Times as fast |
-|---|---|--:|--:|--:|--:|
-| `harmonic` | web, 100M | 70.0 | 15.0 | 9.6 | 4.7 |
-| `harmonic` | web, 30M | 15.3 | 9.4 | 4.3 | 1.6 |
-| 16 topics | web, 30M | 42.4 | 12.5 | 6.3 | 3.4 |
-| `cdlp` | web, 100M | 32.5 | 15.9 | 9.9 | 2.0 |
-| `cdlp` | web, 30M | 9.6 | 8.6 | 3.7 | 1.1 |
-| `cdlp` | R-MAT, 20M | 6.8 | 8.8 | 3.8 | 0.8 |
-| HITS | web, 100M | 22.3 | 21.2 | 13.3 | 1.1 |
-| HITS | web, 30M | 5.5 | 10.1 | 4.6 | 0.5 |
-| `lcc` | R-MAT, 20M | 23.6 | 16.0 | 12.2 | 1.5 |
-| `lcc` | web, 100M | 21.8 | 24.7 | 18.5 | 0.9 |
-| `lcc` | web, 30M | 4.9 | 12.5 | 8.1 | 0.4 |
-| `bfs` | web, 100M | 5.7 | 6.2 | 1.4 | 0.9 |
-| `bfs` | web, 30M | 3.8 | 6.1 | 1.1 | 0.6 |
+**The method had a flaw that favours the jobs.** The eleven loops ran side by side, and slowed each other. Run alone afterwards on another such VM, the loop for `bfs` took 25.2 s instead
+of 31.8, and the one for HITS 61.8 instead of 87.4. The last column uses those two times, and divides each of the other loops' times by 1.41, the greater of the two slowdowns.
+It is an estimate. The script now runs one loop at a time, and has not been run at full size since.
 
-The goal was 4 times as fast as a loop that takes 30 s or more. **Only `harmonic` reached it.** The loops for `bfs`, `lcc` and HITS
-took less than 30 s on these inputs, and nothing suggests that `lcc` or HITS would reach it on larger ones.
+| Job | Input | Plain loop, s | Job, s | Of which rounds, s | Ratio | Corrected |
+|---|---|--:|--:|--:|--:|--:|
+| `harmonic` | web, 100M | 101.3 | 12.6 | 8.6 | 8.1 | 5.7 |
+| `cdlp` | web, 200M | 110.1 | 14.3 | 8.9 | 7.7 | 5.5 |
+| Inverted index | 100M words | 82.4 | 11.2 | 6.2 | 7.4 | 5.2 |
+| Block product | Side 8,192 | 79.0 | 10.8 | 8.6 | 7.3 | 5.2 |
+| `bfs` | web, 200M | 31.8 | 4.9 | 1.5 | 6.5 | 5.1 |
+| 16 topics | web, 40M | 73.3 | 10.7 | 6.5 | 6.9 | 4.9 |
+| `wordcount` | 400M words | 71.9 | 10.5 | 8.1 | 6.8 | 4.9 |
+| HITS | web, 200M | 87.4 | 14.2 | 8.5 | 6.2 | 4.3 |
+| `lcc` | R-MAT, 40M | 84.7 | 14.6 | 11.8 | 5.8 | 4.1 |
+| `lcc` | web, 200M | 67.8 | 23.7 | 19.5 | **2.9** | **2.0** |
+| Logistic regression | 300 batches of 1M | 67.8 | 45.1 | 43.4 | **1.5** | **1.1** |
 
-On web with 10M edges, `cdlp` took 5.8 s and GraphX's own label propagation 107 s (`bench/spark/run cdlp`, 16 cores, a heap of 8 GB, one run each).
-GraphX's labels were not compared, because it breaks ties differently.
+**`lcc` on web graphs and logistic regression miss the goal.** The others appear to meet it, but the margins are small and may depend on the machine. Earlier single runs on a busy machine, before 19b0074a, gave
+much less: on web with 100M edges, 4.7 for `harmonic`, 2.0 for `cdlp`, 1.1 for HITS and 0.9 for `bfs` and `lcc`; 3.4 for 16 topics, 3.7 for the block product and 0.9 for the regression.
+Part of the difference is that the jobs had to share their cores there. But the loops were also faster there for each edge: 5.7 s for `bfs` and 22.3 s for HITS, on half the edges. We have not found out why.
+
+| Against Spark on 16 cores, one run each, with its start-up | Spark, s | Tessera, s | Ratio | Goal |
+|---|--:|--:|--:|--:|
+| `wordcount` of 400M words, against Spark SQL | 26.8 | 8.9 | 3.0 | 3 |
+| `cdlp` on web with 10M edges, against GraphX | 65.4 | 3.3 | 19.9 | 3 |
+
+The same `wordcount` took 10.5 s in the first table, which would be 2.6, so that goal is not safely met. The counts were the same as Spark's. GraphX's labels were
+not compared, because it breaks ties differently.
 
 ## What is left
 
-The jobs that push are the fast ones, and those that pull are slow. The guess had been that a fetch of sorted, distinct keys would cost little
-beside the arithmetic. In fact a round of `cdlp` costs about 60 ns an edge, against 15 for the plain loop. Profiles of `cdlp` and `lcc` are flat: no method
-has more than 14% of the samples, and building the index makes the first round four times as long as the others.
+The guess had been that a fetch of sorted, distinct keys would cost little beside the arithmetic. In fact a round of `cdlp` cost about 60 ns an edge. Since 19b0074a
+a partition reads its own vertices without fetching them, and looks up values for 1,024 edges at a time, so that cache misses overlap. A round now costs about 30 ns an edge.
+Building the index still takes as long as four rounds.
 
-The likely remedy is to let a second load take the first one's ranges. Sending against edges would then be a `sendAlong` on the reversed graph.
-For gathering, owners could remember which keys each partition wants, and push only the values.
+- **Gathering.** A fetch sends 17 bytes a key in every round. Owners could remember which keys each partition wants, and push only the values.
+- **Sending against edges.** If a second load could take the first one's ranges, this would be a `sendAlong` on the reversed graph.
+- **`lcc`** uses seven times the loop's processor time on web with 60M edges. The largest parts are the JIT compiler (19%), numbering ids in a hash map (10%) and garbage collection (7%).
+- **Logistic regression** spends under a fifth of its time on arithmetic. Each partition fetches and updates a key for every few features that it adds up. One copy of the weights for
+  each worker, instead of each partition, is the next thing to try.

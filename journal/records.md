@@ -46,7 +46,7 @@ Whole runs on 16 cores, from `bench/wordcount/run SCRATCH 100000000 1 tessera lo
 | Spark SQL, with starting it | 29.1, 30.5, 34.7 | 3.1 |
 
 The target was four times the loop, on an input that takes the loop 30 s or more. **That has not been shown.** Tessera's round was only 3.3 to
-4.3 s of its time here, and start-up weighs on Spark too, so both ratios need a larger input on a quiet machine.
+4.3 s of its time here, and start-up weighs on Spark too, so both ratios need a larger input on a quiet machine. [A later run](graph-jobs.md#measurements) had both.
 
 ## Vectors from Parquet
 
