@@ -26,8 +26,8 @@ export function showTitle(job) {
   document.title = job ? `${job.name}: ${job.state} · Tessera` : 'Tessera';
   if (!job) return show('title', html('b', {}, 'No jobs yet'), faint('Start one with "tessera run --cluster DIR".'));
   const { seconds: took, ...loaded } = job.latest.loaded ?? {};
-  const sizes = Object.entries(loaded).filter(([name]) => !NOT_SIZES.has(name));
-  const input = sizes.map(([name, size]) => `${count(size)} ${name}`).join(', ');
+  const sizes = Object.entries(loaded).filter(([name, size]) => !NOT_SIZES.has(name) && size !== 0);
+  const input = sizes.map(([name, size]) => `${count(size)} ${name.replaceAll('_', ' ')}`).join(', ');
   show('title', html('b', {}, job.name), badge(job.state), faint(job.code, input && ` · ${input}, loaded in ${seconds(took)}`));
 }
 
