@@ -9,10 +9,16 @@ import java.util.Optional;
  * @param pids of all its child processes, idle ones included
  * @param followed the stamp of the {@link Requests} that it follows
  * @param freeBytes the memory that no job has reserved or is using
+ * @param contended whether they compete with each other for the machine's cores
  */
 public record Processes(
-    List<Long> pids, long memoryBytes, long freeBytes, long followed, List<Report> executors) {
-  public static final Processes NONE = new Processes(List.of(), 0, 0, 0, List.of());
+    List<Long> pids,
+    long memoryBytes,
+    long freeBytes,
+    long followed,
+    boolean contended,
+    List<Report> executors) {
+  public static final Processes NONE = new Processes(List.of(), 0, 0, 0, false, List.of());
 
   /**
    * What the leader wants of a worker's executors.

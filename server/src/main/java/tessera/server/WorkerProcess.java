@@ -93,6 +93,7 @@ public final class WorkerProcess extends NodeProcess {
             ProcessHandle.current().pid(),
             state.path().toString(),
             memory.totalBytes(),
+            Runtime.getRuntime().availableProcessors(),
             cluster.controllers());
     process.scheduler().post(() -> new WorkerNode(environment, launcher, settings).start());
 

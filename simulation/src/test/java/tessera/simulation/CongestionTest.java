@@ -5,6 +5,7 @@ import static tessera.testkit.world.EventQueue.MILLISECOND;
 
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.jobs.ledger.Ledger;
@@ -34,6 +35,29 @@ class CongestionTest {
             .requireDone();
 
     assertThat(Lines.ofParts(ending.files())).isEqualTo(size.lines());
+    assertThat(ending.events()).noneMatch(event -> event.kind().equals("fault"));
+  }
+
+  /** As when several JVMs start on each core. A stream redials after 2 s, and again after 4. */
+  @Test
+  void handshakesMayOutlastSeveralRedials() {
+    LedgerWorkload.Size size = new LedgerWorkload.Size(2, WORKERS, 3, 100);
+    SingleJobRun.Ending ending =
+        new SingleJobRun(Ledger::new, size.options(), Map.of())
+            .run(
+                WORKERS,
+                WORKERS,
+                1,
+                stage -> {
+                  // The workers join first: this is about their connections to each other.
+                  stage.cluster().world().eventQueue().runFor(2000 * MILLISECOND);
+                  stage
+                      .cluster()
+                      .workers()
+                      .forEach(worker -> worker.setHandshakeDelay(5000 * MILLISECOND));
+                })
+            .requireDone();
+
     assertThat(ending.events()).noneMatch(event -> event.kind().equals("fault"));
   }
 

@@ -2,7 +2,9 @@ package tessera.core.process;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -104,6 +106,13 @@ public final class ProcessPool {
 
   public List<Long> pids() {
     return entries.stream().map(entry -> entry.child.pid()).filter(pid -> pid > 0).toList();
+  }
+
+  /** The processor time that each process has used, by its pid. */
+  public Map<Long, Long> cpuNanos() {
+    Map<Long, Long> byPid = new HashMap<>();
+    entries.forEach(entry -> byPid.put(entry.child.pid(), entry.child.cpuNanos()));
+    return byPid;
   }
 
   /** The resident memory of the processes that have no job. */

@@ -90,8 +90,9 @@ final class Connections {
    */
   void received(Connection connection, Message message) {
     boolean dialledHere = unanswered.remove(connection) != null;
-    if (dialledHere && addresses.containsKey(connection)) {
-      close(fallbacks.remove(addresses.get(connection)));
+    String dialled = dialledHere ? addresses.get(connection) : null;
+    if (dialled != null && connection.equals(byAddress.get(dialled))) {
+      close(fallbacks.remove(dialled));
     }
     if (!dialledHere
         && message instanceof Message.Hello(String address)
@@ -121,11 +122,12 @@ final class Connections {
     return sentOn;
   }
 
-  /** Dials the address anew. An open connection becomes the fallback, and can still receive. */
+  /** Dials the address anew. The oldest silent connection or dial is kept as the fallback. */
   void redial(String address) {
-    boolean open = isOpen(address);
     Connection silent = byAddress.remove(address);
-    close(open ? fallbacks.put(address, silent) : silent);
+    if (silent != null && fallbacks.putIfAbsent(address, silent) != null) {
+      close(silent);
+    }
     to(address);
   }
 

@@ -123,7 +123,11 @@ public final class Peers {
   }
 
   private void received(Connection connection, Frames.Frame frame) {
+    boolean answersADial = connections.isUnanswered(connection);
     connections.received(connection, frame.message());
+    if (answersADial) {
+      repair.answered(connection);
+    }
     switch (frame.message()) {
       case Message.Hello _ -> {}
       case Message.DetourRequest request -> repair.received(connection, request);

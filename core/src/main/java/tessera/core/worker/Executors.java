@@ -56,6 +56,7 @@ final class Executors {
   private final Member worker;
   private final long memoryBytes;
   private final ProcessPool pool;
+  private final ProcessorContention contention;
   private final Runnable onChange;
   private final Map<Long, Slot> byJob = new TreeMap<>();
   private long followed;
@@ -70,6 +71,7 @@ final class Executors {
     this.onChange = onChange;
     worker = settings.member();
     memoryBytes = settings.memoryBytes();
+    contention = new ProcessorContention(settings.cores(), scheduler.nowNanos());
     pool = new ProcessPool(launcher, Optional.of(options(worker.heapBytes(), false)), 1);
   }
 
@@ -110,6 +112,9 @@ final class Executors {
   void tick() {
     tick++;
     pool.tick();
+    if (contention.isMeasurementDue(scheduler.nowNanos())) {
+      contention.measured(scheduler.nowNanos(), pool.cpuNanos());
+    }
     byJob.values().forEach(slot -> slot.average += slot.growth() / GROWTH_TICKS);
     relievePressure();
     measureSoonIfNearlyFull();
@@ -126,6 +131,7 @@ final class Executors {
         memoryBytes,
         freeBytes(),
         followed,
+        contention.isContended(scheduler.nowNanos()),
         byJob.values().stream().map(Slot::report).toList());
   }
 

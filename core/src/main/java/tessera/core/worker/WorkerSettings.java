@@ -9,7 +9,13 @@ import tessera.protocol.Member;
  *
  * @param stateDirectory a location in the worker's own {@link FileStore} that no other node uses
  * @param memoryBytes what all of its executors may take together
+ * @param cores that its processes may use, however many threads it gives a job
  * @param controllers every controller's address
  */
 public record WorkerSettings(
-    Member member, long pid, String stateDirectory, long memoryBytes, List<String> controllers) {}
+    Member member,
+    long pid,
+    String stateDirectory,
+    long memoryBytes,
+    int cores,
+    List<String> controllers) {}

@@ -179,7 +179,8 @@ public final class Cluster {
               identity.rack(),
               identity.threads(),
               4L << 30);
-      WorkerSettings settings = new WorkerSettings(member, 1, STATE, MEMORY_BYTES, addresses);
+      WorkerSettings settings =
+          new WorkerSettings(member, 1, STATE, MEMORY_BYTES, member.threads(), addresses);
       process.post(() -> new WorkerNode(environment, launcher, settings).start());
     } else {
       ControllerSettings settings =

@@ -4,8 +4,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import tessera.core.task.Ticks;
 import tessera.protocol.Member;
 
 /**
@@ -15,6 +18,9 @@ import tessera.protocol.Member;
 public final class BrokenPaths {
   /** Reports made while this controller was paused are replaced by fresh ones within this time. */
   private static final int CONFIRMING_TICKS = 15;
+
+  /** The same for a worker whose own processes fill its cores, so that handshakes take seconds. */
+  private static final int CONTENDED_CONFIRMING_TICKS = 30 * Ticks.PER_SECOND;
 
   /** The controller's end of a path has the empty name. */
   private record Path(String from, String to) {}
@@ -48,6 +54,9 @@ public final class BrokenPaths {
               job -> job.unreachable().forEach(name -> paths.add(new Path(member.name(), name))));
     }
     reportedTicks = paths.isEmpty() ? 0 : reportedTicks + 1;
+    if (reportedTicks <= CONTENDED_CONFIRMING_TICKS && hasContendedEnd(paths)) {
+      return List.of();
+    }
     List<Member> culprits = new ArrayList<>();
     while (reportedTicks > CONFIRMING_TICKS && !paths.isEmpty()) {
       Member culprit = mostToBlame(paths);
@@ -55,6 +64,14 @@ public final class BrokenPaths {
       paths.removeIf(path -> path.from.equals(culprit.name()) || path.to.equals(culprit.name()));
     }
     return culprits;
+  }
+
+  private boolean hasContendedEnd(List<Path> paths) {
+    Set<String> ends = new HashSet<>();
+    paths.forEach(path -> Collections.addAll(ends, path.from, path.to));
+    return members.stream()
+        .anyMatch(
+            each -> ends.contains(each.name()) && failureDetector.processes(each).contended());
   }
 
   /**

@@ -134,6 +134,7 @@ public final class SlowMachines {
     double recentDiskMib;
 
     boolean inEpoch;
+    boolean contended;
     Health sample = Health.UNKNOWN;
     long sampleTick = -FRESH_TICKS;
 
@@ -248,6 +249,7 @@ public final class SlowMachines {
                     .thenComparingLong(health -> health.processor().busyNanos()))
             .orElse(null);
     machine.inEpoch = sample != null;
+    machine.contended = heartbeat.processes().contended();
     if (sample == null
         || sample.equals(machine.sample)
         || now - machine.sampleTick < MIN_TICKS_BETWEEN_SAMPLES) {
@@ -327,8 +329,10 @@ public final class SlowMachines {
     }
   }
 
+  /** A sample is of one executor, so it is no measure of a machine that other executors fill. */
   private static boolean isOutlier(Machine machine, Resource resource, double slowCost) {
-    return machine.busy[resource.ordinal()] >= MIN_BUSY
+    return (resource == Resource.DISK || !machine.contended)
+        && machine.busy[resource.ordinal()] >= MIN_BUSY
         && machine.cost[resource.ordinal()] >= slowCost;
   }
 

@@ -23,6 +23,7 @@ class BrokenPathsTest {
           .mapToObj(i -> new Member("w" + i, i, "h" + i + ":1", "", 1, 1 << 30))
           .toList();
   private final FailureDetector failureDetector = new FailureDetector();
+  private Processes processes = Processes.NONE;
 
   @Test
   void ofOnePathTheEndThatDoesNotAnswerIsLeftOut() {
@@ -36,6 +37,18 @@ class BrokenPathsTest {
     report(2, "w0", "w1", "w3");
 
     assertThat(culprits()).containsExactly(members.get(2));
+  }
+
+  @Test
+  void workerWhoseJobsFillItsCoresIsGivenHalfAMinute() {
+    processes = new Processes(List.of(), 0, 0, 0, true, List.of());
+    report(3);
+    report(0, "w3");
+    BrokenPaths paths =
+        new BrokenPaths(failureDetector, new Exclusions(failureDetector), members, EPOCH);
+
+    assertThat(Stream.generate(() -> paths.tick(List.of())).limit(300)).allMatch(List::isEmpty);
+    assertThat(paths.tick(List.of())).containsExactly(members.get(3));
   }
 
   private void report(int worker, String... unreachable) {
@@ -59,7 +72,7 @@ class BrokenPathsTest {
             1,
             1,
             "",
-            Processes.NONE,
+            processes,
             new Message.MetadataVersion(1, 1, 1),
             List.of(progress),
             List.of(),

@@ -26,14 +26,15 @@ class SlowLinkTest {
       delimiter = '|',
       textBlock =
           """
-          saturated by writing output      | 2200 |  0 | 50 | 90 | 0.5 | false
-          the same beside a checkpoint     |  560 | 20 | 70 | 90 | 0.5 | false
-          computing while it loads         |  118 |  0 |  0 |  0 | 1.0 | false
-          idle behind a mild delay         |  118 |  0 |  0 |  0 | 0.3 | true
-          delayed while it loads           |  200 |  0 |  0 |  0 | 1.0 | true
-          delayed in rounds                |  200 | 20 | 21 | 21 | 0.5 | true
-          narrow during output             |  400 |  0 |  5 | 90 | 0.1 | true
-          far behind the others in output  |  400 |  0 | 15 | 90 | 0.1 | true
+          saturated by writing output      | 2200 |  0 | 50 | 90 | 0.5 | false | false
+          the same beside a checkpoint     |  560 | 20 | 70 | 90 | 0.5 | false | false
+          computing while it loads         |  118 |  0 |  0 |  0 | 1.0 | false | false
+          shared by several cold jobs      | 1500 |  0 |  0 |  0 | 0.5 | true  | false
+          idle behind a mild delay         |  118 |  0 |  0 |  0 | 0.3 | false | true
+          delayed while it loads           |  200 |  0 |  0 |  0 | 1.0 | false | true
+          delayed in rounds                |  200 | 20 | 21 | 21 | 0.5 | false | true
+          narrow during output             |  400 |  0 |  5 | 90 | 0.1 | false | true
+          far behind the others in output  |  400 |  0 | 15 | 90 | 0.1 | false | true
           """)
   void firstWorkerIsJudged(
       String situation,
@@ -42,6 +43,7 @@ class SlowLinkTest {
       long ownRate,
       long othersRate,
       double busy,
+      boolean contended,
       boolean slow) {
     FailureDetector failureDetector = new FailureDetector();
     SlowMachines detector = new SlowMachines(failureDetector);
@@ -61,7 +63,7 @@ class SlowLinkTest {
                 (jobRate << 20) / 2,
                 ((worker == 0 ? ownRate : othersRate) << 20) / 2,
                 Health.Usage.NONE);
-        failureDetector.heard(heartbeat(worker, tick, health));
+        failureDetector.heard(heartbeat(worker, tick, health, contended));
       }
       detector.tick();
     }
@@ -72,7 +74,8 @@ class SlowLinkTest {
         .isEqualTo(slow ? List.of("w0 link") : List.of());
   }
 
-  private static Message.Heartbeat heartbeat(int worker, long beat, Health health) {
+  private static Message.Heartbeat heartbeat(
+      int worker, long beat, Health health, boolean contended) {
     Message.JobProgress progress =
         new Message.JobProgress(
             1,
@@ -92,7 +95,7 @@ class SlowLinkTest {
         beat,
         1,
         "",
-        Processes.NONE,
+        new Processes(List.of(), 0, 0, 0, contended, List.of()),
         new Message.MetadataVersion(1, 1, 1),
         List.of(progress),
         List.of(),
