@@ -225,7 +225,8 @@ def _next_ports(count):
     """Beside the other tests it takes its turn at their counter, as FreePorts.java does."""
     counter = os.environ.get("TESSERA_PORT_COUNTER")
     if not counter:
-        return random.SystemRandom().randrange(10000, 30000)
+        ephemeral = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+        return random.SystemRandom().randrange(10000, min(30000, ephemeral - count))
     with os.fdopen(os.open(counter, os.O_RDWR | os.O_CREAT, 0o644), "r+b", buffering=0) as file:
         fcntl.lockf(file, fcntl.LOCK_EX)
         first = int.from_bytes(file.read(4), "big")
