@@ -32,14 +32,17 @@ def text_components_and_paths(setting):
 
 
 def loading_in_passes(setting):
-    """Hashed and shuffled edges that do not fit in the heaps at once. Dense ids give the bits."""
-    cluster, files, edges = setting.cluster(workers=5), setting.files(), "70M"
+    """Hashed and shuffled edges that do not fit in the heaps at once. Dense ids give the bits.
+
+    An R-MAT graph has few vertices, so its rounds still fit when a worker is lost.
+    """
+    cluster, files, edges = setting.cluster(workers=5), setting.files(), "80M"
     cluster.environment["TESSERA_HEAP"] = "384m"
-    words = ("generate", "graph", "--shape", "web", "--links", edges, "--seed", setting.seed)
+    words = ("generate", "graph", "--shape", "rmat", "--links", edges, "--seed", setting.seed)
     words += ("--ids", "hashed", "--shuffle", "--compression", "zstd")
     shell(*cluster.commands.line(*words, "--output", files.location("hashed")), capture_output=True)
     size = sum(path.stat().st_size for path in Path(files.location("hashed")).iterdir())
-    dense = Ranks("dense", f"generated:web?links={edges}&seed={setting.seed}", "--memory", "512m")
+    dense = Ranks("dense", f"generated:rmat?links={edges}&seed={setting.seed}", "--memory", "512m")
     hashed = Ranks("hashed", files.location("hashed"))
     with cluster:
         loads = Loads(cluster, files, setting.seed, partitions=[20, 23])
