@@ -2,9 +2,13 @@ package tessera.server;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Files;
@@ -250,6 +254,30 @@ class EmbeddedEnsembleIT {
   }
 
   @Test
+  void memberWhoseQuorumPortIsTakenStaysOutOfElectionsAndThenKeepsThatPort() throws IOException {
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
+      ensemble.leader().write("before", 10);
+      Member blocked = ensemble.all.getLast();
+      List<Member> others = ensemble.except(blocked);
+      Address port = ensemble.cluster.ports().get(blocked.id).quorum();
+      blocked.kill();
+      ensemble.leader().write("without", 10);
+
+      try (ServerSocket _ = listen(port)) {
+        blocked.start();
+        ensemble.await(() -> blocked.said("until it can bind port"));
+        others.forEach(Member::kill);
+        others.forEach(Member::start);
+        ensemble.await(() -> others.stream().anyMatch(Member::leads));
+      }
+
+      ensemble.await(() -> blocked.said("ZooKeeper is following"));
+      assertThatThrownBy(() -> listen(port).close()).isInstanceOf(BindException.class);
+      assertThat(ensemble.leader().keys()).contains("before", "without");
+    }
+  }
+
+  @Test
   void everyPortRefusesAPeerWithoutTheClustersKey() throws Exception {
     Credentials strangers =
         ClusterDirectory.createLocal(directory.resolve("other"), 1, "").credentials();
@@ -269,6 +297,10 @@ class EmbeddedEnsembleIT {
       }
       leader.write("unharmed", 10);
     }
+  }
+
+  private static ServerSocket listen(Address port) throws IOException {
+    return new ServerSocket(port.port(), 1, InetAddress.getByName(port.host()));
   }
 
   /** The first member must say that it waits, rather than either of them leading. */

@@ -12,7 +12,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.common.X509Exception;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
@@ -46,9 +49,11 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
   private static final Duration REDIAL_PERIOD = Duration.ofSeconds(3);
 
   private final VoteGuard guard;
+  private final PortReservation quorumPort;
   private volatile @Nullable EpochFile current;
   private volatile @Nullable EpochFile accepted;
   private volatile boolean writeFailed;
+  private volatile boolean portLost;
   private volatile LogPosition settled = LogPosition.START;
   private volatile Ensemble.Role role = Ensemble.Role.UNKNOWN;
   private volatile long lookingSinceNanos = System.nanoTime();
@@ -68,6 +73,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
               new InetSocketAddress(host, member.quorum().port()),
               new InetSocketAddress(host, member.election().port())));
     }
+    quorumPort = new PortReservation(new InetSocketAddress(listenHost, ports.get(id).quorum().port()));
     setMyid(id);
     setQuorumVerifier(new ConstrainedMajority(servers, guard), false);
     setQuorumListenOnAllIPs(everyInterface);
@@ -92,6 +98,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
     // It would win every election in which it has the best log or id, and then fail to lead. The
     // others can hear its log position meanwhile, which they need if they restart.
     data.awaitWritable();
+    quorumPort.awaitReserved();
     if (getQuorumSize() > 3) {
       // A member that does not answer may still be counting a promise that this one made before it
       // restarted.
@@ -174,6 +181,12 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
   private Vote elect(Election election) throws IOException, InterruptedException {
     lookingSinceNanos = System.nanoTime();
     settle();
+    try {
+      quorumPort.reserve();
+    } catch (IOException e) {
+      portLost = true;
+      throw e;
+    }
     Vote vote = election.lookForLeader();
     if (vote == null) {
       return vote;
@@ -188,6 +201,12 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
       setAcceptedEpoch(promise);
     }
     return vote;
+  }
+
+  @Override
+  protected Leader makeLeader(FileTxnSnapLog log) throws IOException, X509Exception {
+    quorumPort.release();
+    return super.makeLeader(log);
   }
 
   /** A would-be leader sets this before it asks for promises, which their givers may forget. */
@@ -236,7 +255,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
       lookingSinceNanos = now;
       getQuorumCnxManager().softHalt();
     }
-    return isAlive() && !writeFailed;
+    return isAlive() && !writeFailed && !portLost;
   }
 
   @Override
@@ -252,6 +271,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
         LOG.debug("still waiting for ZooKeeper to let go of its disk");
       }
     }
+    quorumPort.release();
     guard.restart();
   }
 
