@@ -34,7 +34,7 @@ public record ShuffleSettings(
    */
   public int columns(int workers, int mostWorkers) {
     int positions = 2 * workers > mostWorkers ? mostWorkers : workers;
-    return relayed(workers) ? Grid.square(positions).columns() : 1;
+    return relayed(positions) ? Grid.square(positions).columns() : 1;
   }
 
   private boolean relayed(int workers) {

@@ -7,6 +7,15 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class GridTest {
+  /** Changing to direct exchange would have every worker dial every other, in a recovery. */
+  @Test
+  void jobKeepsItsGridUntilHalfItsWorkersAreGone() {
+    ShuffleSettings settings = ShuffleSettings.DEFAULT;
+
+    assertThat(settings.columns(100, 132)).isEqualTo(settings.columns(132, 132)).isGreaterThan(1);
+    assertThat(settings.columns(60, 132)).isOne();
+  }
+
   @Test
   void aShortLastRowDoublesNoRelaysWork() {
     for (int workers = 576; workers <= 625; workers++) {

@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.common.X509Exception;
+import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Leader;
@@ -73,7 +73,8 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
               new InetSocketAddress(host, member.quorum().port()),
               new InetSocketAddress(host, member.election().port())));
     }
-    quorumPort = new PortReservation(new InetSocketAddress(listenHost, ports.get(id).quorum().port()));
+    quorumPort =
+        new PortReservation(new InetSocketAddress(listenHost, ports.get(id).quorum().port()));
     setMyid(id);
     setQuorumVerifier(new ConstrainedMajority(servers, guard), false);
     setQuorumListenOnAllIPs(everyInterface);

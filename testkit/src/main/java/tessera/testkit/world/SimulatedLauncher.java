@@ -55,6 +55,7 @@ public final class SimulatedLauncher implements Launcher {
     private String job = "";
     private long residentBytes;
     private boolean collecting;
+    private boolean compiling;
 
     private SimulatedChild(Options options, Listener listener) {
       role = options.role();
@@ -83,6 +84,11 @@ public final class SimulatedLauncher implements Launcher {
     public void collectGarbageForEver() {
       collecting = true;
       process.pauseAlone();
+    }
+
+    /** It goes on working, and uses half a core besides, as a JVM does that has just started. */
+    public void compileForEver() {
+      compiling = true;
     }
 
     /** Ends the process, and tells its node. */
@@ -125,7 +131,8 @@ public final class SimulatedLauncher implements Launcher {
 
     @Override
     public long cpuNanos() {
-      return collecting ? world.eventQueue().now() / 10 : 0;
+      long now = world.eventQueue().now();
+      return collecting ? now / 10 : compiling ? now / 2 : 0;
     }
 
     @Override

@@ -239,16 +239,23 @@ final class Rebalancing {
       delayTicks.compute(
           verdict.worker(), (_, ticks) -> Math.max(0, change + (ticks == null ? 0 : ticks)));
     }
-    return spared.stream()
-        .filter(each -> delayTicks.getOrDefault(each.worker(), 0L) > patienceTicks(each))
-        .max(Comparator.comparing(each -> each.resource() == Resource.LINK))
-        .map(
-            worst ->
-                new Move(
-                    Epoch.names(spared.stream().map(Verdict::worker).toList())
-                        + (spared.size() == 1 ? " is slow" : " are slow"),
-                    now(),
-                    Optional.of(worst.resource())));
+    Optional<Verdict> overdue =
+        spared.stream()
+            .filter(
+                each ->
+                    delayTicks.getOrDefault(each.worker(), 0L)
+                        > patienceTicks(each) + selection.backoffTicks())
+            .max(Comparator.comparing(each -> each.resource() == Resource.LINK));
+    if (overdue.isPresent()) {
+      selection.noteRemoval();
+    }
+    return overdue.map(
+        worst ->
+            new Move(
+                Epoch.names(spared.stream().map(Verdict::worker).toList())
+                    + (spared.size() == 1 ? " is slow" : " are slow"),
+                now(),
+                Optional.of(worst.resource())));
   }
 
   /** A worker that has no room for the job's executor cannot stand in for a slow one. */

@@ -158,7 +158,7 @@ final class Recovery implements Epoch.Outcome {
       waitingFor = waitReason.get();
     } else if (cluster.failureDetector().now() >= notBeforeTick) {
       allocation
-          .acquire(eligible)
+          .acquire(downtime.isRebalancing() ? eligible : selection.withoutBusyNewcomers(eligible))
           .ifPresentOrElse(this::begin, () -> waitingFor = allocation.describeWait(eligible));
     }
   }

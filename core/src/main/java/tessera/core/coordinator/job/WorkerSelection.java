@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import tessera.core.checkpoint.ReplicaSet;
 import tessera.core.coordinator.membership.SlowMachines;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.task.Ticks;
 import tessera.protocol.Event.Field;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Member;
@@ -28,6 +30,16 @@ final class WorkerSelection {
   /** Room is left for buffers, for reloading, and for partitions that do not divide evenly. */
   private static final double MAX_MEMORY_SHARE = 0.7;
 
+  /** From this size, a recovery can do without workers that have just started. */
+  private static final int MIN_WORKERS_WITHOUT_NEWCOMERS = 16;
+
+  /** A job leaves out slow workers this often at once; then it backs off, doubling each time. */
+  private static final int PROMPT_REMOVALS = 2;
+
+  private static final int FIRST_BACKOFF_TICKS = 4 * Ticks.PER_SECOND;
+  private static final int MAX_DOUBLINGS = 4;
+  private static final int REMOVALS_FORGOTTEN_TICKS = 120 * Ticks.PER_SECOND;
+
   private final LeaderContext cluster;
   private final JobMetadata metadata;
   private final long begunTick;
@@ -36,6 +48,8 @@ final class WorkerSelection {
   /** The most that the tables have been seen to hold. Between epochs they hold less. */
   private long peakTableBytes;
 
+  private int recentRemovals;
+  private long removalTick;
   private boolean leftAnyOut;
   private boolean needsEveryone;
 
@@ -75,6 +89,46 @@ final class WorkerSelection {
     List<Member> chosen = preferred(eligible);
     leftAnyOut = chosen.size() < eligible.size();
     return chosen;
+  }
+
+  /** An epoch is about to end because a member is slow. */
+  void noteRemoval() {
+    recentRemovals = recentRemovals() + 1;
+    removalTick = cluster.failureDetector().now();
+  }
+
+  /**
+   * How much longer a slow member must hold the job up, because several have just been left out.
+   * Each new epoch loads the machines and may draw the next verdict, so the job could do nothing
+   * else.
+   */
+  long backoffTicks() {
+    int doublings = recentRemovals() - PROMPT_REMOVALS;
+    return doublings < 0 ? 0 : FIRST_BACKOFF_TICKS << Math.min(doublings, MAX_DOUBLINGS);
+  }
+
+  private int recentRemovals() {
+    boolean forgotten = cluster.failureDetector().now() - removalTick > REMOVALS_FORGOTTEN_TICKS;
+    return forgotten ? 0 : recentRemovals;
+  }
+
+  /**
+   * The workers that a recovery waits for. One that has restarted starts every job's executor at
+   * once, and all would wait while those compete for its cores. It joins later, by a move.
+   */
+  List<Member> withoutBusyNewcomers(List<Member> eligible) {
+    Set<Member> before =
+        Set.copyOf(metadata.owners.get().map(JobMetadata.Owners::members).orElse(eligible));
+    List<Member> rest =
+        eligible.stream()
+            .filter(
+                each ->
+                    before.contains(each) || !cluster.failureDetector().processes(each).contended())
+            .toList();
+    boolean enough =
+        rest.size() >= MIN_WORKERS_WITHOUT_NEWCOMERS
+            && eligible.size() - rest.size() <= eligible.size() / WORKERS_PER_SPARED;
+    return enough ? rest : eligible;
   }
 
   /** Whom a new epoch would have. */

@@ -1,0 +1,143 @@
+package tessera.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.testkit.world.EventQueue.MILLISECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import tessera.api.Codec;
+import tessera.api.LongTable;
+import tessera.api.Merge;
+import tessera.api.Options;
+import tessera.api.Partitioner;
+import tessera.api.Program;
+import tessera.api.Tables;
+import tessera.protocol.Event;
+import tessera.protocol.JobSpec;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Latencies;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.SimulatedLauncher.SimulatedChild;
+import tessera.testkit.world.World;
+
+/** Several jobs on workers of one core, where recovering is itself a load. */
+class OverloadTest {
+  private static final int WORKERS = 20;
+
+  @AutoClose private final World world = new World(new SeededRandom(1), Latencies.USUAL);
+
+  private final Cluster cluster = new Cluster(world, ClusterShape.plain(WORKERS));
+
+  @Test
+  void workerWhoseExecutorsCompeteIsNotNamedSlow() {
+    Submission job = running("first", 1);
+    running("second", 2);
+    Machine crowded = cluster.workers().get(5);
+
+    children(crowded).forEach(SimulatedChild::compileForEver);
+    world.eventQueue().runFor(SECOND);
+    crowded.setLag(200 * MILLISECOND);
+    world.eventQueue().runFor(10 * SECOND);
+
+    assertThat(events(job, "slow_machine")).isEmpty();
+  }
+
+  @Test
+  void recoveryDoesWithoutARestartedWorkerWhoseExecutorsCompete() {
+    Submission job = running("first", 1);
+    running("second", 2);
+    Machine restarted = cluster.workers().get(5);
+    restarted.kill();
+    await(() -> events(job, "recovery").size() == 1);
+    cluster.start(restarted);
+    await(() -> children(restarted).size() == 2);
+    children(restarted).forEach(SimulatedChild::compileForEver);
+    world.eventQueue().runFor(SECOND);
+
+    cluster.workers().get(7).kill();
+    await(() -> events(job, "recovery").size() == 2);
+
+    assertThat(workersAfter(job, "recovery")).containsExactly(WORKERS - 1, WORKERS - 2);
+  }
+
+  @Test
+  void jobThatKeepsLeavingOutWorkersBacksOff() {
+    Submission job = running("first", 1);
+
+    List<Long> waits = IntStream.range(1, 4).mapToObj(n -> timeToLeaveOut(job, n)).toList();
+
+    assertThat(waits.subList(0, 2)).allMatch(wait -> wait < SECOND);
+    assertThat(waits.get(2)).isGreaterThanOrEqualTo(4 * SECOND);
+  }
+
+  /** From the verdict to the end of the epoch. */
+  private long timeToLeaveOut(Submission job, int worker) {
+    Machine machine = cluster.workers().get(worker);
+    String name = cluster.nameOf(machine);
+    machine.setLag(200 * MILLISECOND);
+    await(() -> events(job, "slow_machine").size() == worker);
+    long start = world.eventQueue().now();
+    await(
+        () ->
+            job.events().stream().anyMatch(event -> event.get("cause").orElse("").contains(name)));
+    machine.setLag(0);
+    return world.eventQueue().now() - start;
+  }
+
+  private Submission running(String name, int number) {
+    cluster.offer(name, () -> this::count);
+    Submission job =
+        new Submission(
+            cluster,
+            new JobSpec(name, number, name, new byte[0], List.of(), "/", WORKERS, 5, "", WORKERS));
+    job.submit();
+    await(() -> !events(job, "checkpoint").isEmpty());
+    return job;
+  }
+
+  private void await(BooleanSupplier condition) {
+    assertThat(world.eventQueue().runUntil(condition, 60 * SECOND)).isTrue();
+  }
+
+  private static List<SimulatedChild> children(Machine worker) {
+    return worker.process().orElseThrow().children();
+  }
+
+  private static List<Event> events(Submission job, String kind) {
+    return job.events().stream().filter(event -> event.kind().equals(kind)).toList();
+  }
+
+  private static List<Integer> workersAfter(Submission job, String kind) {
+    return events(job, kind).stream()
+        .map(event -> Integer.parseInt(event.get("workers").orElseThrow()))
+        .toList();
+  }
+
+  /** Runs rounds of a quarter of a second for ever. */
+  private Program count(Tables tables, Options options) {
+    LongTable counts = tables.longs("counts", Partitioner.hash(), Merge.sum());
+    var add =
+        tables.kernel(
+            "add",
+            partition -> {
+              IntStream.range(0, 50).forEach(_ -> world.compute());
+              partition.of(counts).update(partition.index(), 1);
+            });
+    return controller ->
+        controller.loop(
+            Codec.LONG,
+            0L,
+            _ -> true,
+            round -> {
+              controller.round(add);
+              return round + 1;
+            });
+  }
+}
