@@ -43,6 +43,7 @@ NEEDS = {
     loading.loading_text: (),
     loading.loading_numbers: (),
     loading.loading_in_passes: (),
+    loading.loading_into_full_heaps: (),
     loading.text_components_and_paths: (),
     ownership.rival_jobs: (),
     credentials.renewal: (),

@@ -36,13 +36,26 @@ def loading_in_passes(setting):
 
     An R-MAT graph has few vertices, so its rounds still fit when a worker is lost.
     """
-    cluster, files, edges = setting.cluster(workers=5), setting.files(), "80M"
+    _load_into_small_heaps(setting, "rmat", "80M", least_reads=1.8)
+
+
+def loading_into_full_heaps(setting):
+    """The same with a web graph, whose many vertices leave little room for a lost worker's share.
+
+    Whether it needs several passes depends on the number of partitions.
+    """
+    _load_into_small_heaps(setting, "web", "70M", least_reads=0.9)
+
+
+def _load_into_small_heaps(setting, shape, edges, least_reads):
+    cluster, files = setting.cluster(workers=5), setting.files()
     cluster.environment["TESSERA_HEAP"] = "384m"
-    words = ("generate", "graph", "--shape", "rmat", "--links", edges, "--seed", setting.seed)
+    words = ("generate", "graph", "--shape", shape, "--links", edges, "--seed", setting.seed)
     words += ("--ids", "hashed", "--shuffle", "--compression", "zstd")
     shell(*cluster.commands.line(*words, "--output", files.location("hashed")), capture_output=True)
     size = sum(path.stat().st_size for path in Path(files.location("hashed")).iterdir())
-    dense = Ranks("dense", f"generated:rmat?links={edges}&seed={setting.seed}", "--memory", "512m")
+    generated = f"generated:{shape}?links={edges}&seed={setting.seed}"
+    dense = Ranks("dense", generated, "--memory", "512m")
     hashed = Ranks("hashed", files.location("hashed"))
     with cluster:
         loads = Loads(cluster, files, setting.seed, partitions=[20, 23])
@@ -50,7 +63,7 @@ def loading_in_passes(setting):
         before = sum(map(bytes_read, cluster.workers))
         loads.run(hashed)
         times = (sum(map(bytes_read, cluster.workers)) - before) / size
-        cluster.recorder.claim("check", times > 1.8, f"the input was read {times:.1f} times")
+        cluster.recorder.claim("check", times > least_reads, f"the input was read {times:.1f} times")
         for fault, during in (
             (loads.one_executor, True),
             (loads.one_worker, False),
