@@ -199,12 +199,45 @@ Weighted rows of 8 edges on average, in ns an edge on one core, the best of 12 p
 The personalised example on 100M weighted edges and 2 x 2 took 113 and 125 ms a round before, and in turn with those 103 and 117 with
 early forms of these changes; one run of ce631d0 took 122. Its ranks were bit-identical in all. So it has gained less than PageRank.
 
+## A third attempt at the round
+
+**The round on `web` is about 1.5 times faster than that of ce631d0, and the target of 2 is still missed.** The 16 cores are busy for nearly
+all of a round, so only less processor time helps.
+
+*Wrong guess: that the kernel's loop was already tight.* Its machine code had about 110 instructions a vertex. A table was opened on its
+first use, and that one rarely taken call kept the compiler from moving any look-up out of the loop. All tables on the vertices are now
+opened before a visit. The cursor also holds the degree, so the compiler sees that a source's is not 0, and drops the kernel's branch for
+dangling vertices. The loop has about 40 instructions, and visiting vertices fell from 0.93 of the time of the internal edges to 0.53 (8dab52eb).
+
+**Narrow bins.** In a graph of 2^34 edges or more, an exact sum's bound leaves few edges that can carry over 30 bits. Such a graph's bins now
+take 4 bytes an edge, and the large values are kept aside. By their size that frees 160 MB on a worker with 400M of 40B edges. Forced on for
+1.6B edges on four workers, with values of that size, binning and summing bins went from 0.66 of the time of the rows to 0.56 (one profile each).
+Weighted edges, and graphs that are binned in several passes, keep 8 bytes.
+
+| Also tried | Result | Kept |
+|---|---|---|
+| Postponing internal edges until a thread is idle, again (314bf51a) | On a quiet machine, 150 and 117 ms against 150 and 136 without it | Yes, on weak evidence |
+| Blocks of half the size, on a processor with 512 KB of L2 | 143 ms against 142 | No |
+| Rows without range checks, through `Unsafe` | 0.61 ns an edge against 0.67 in a microbenchmark | No |
+| Rows summed into a small scratch array | 0.63 against 0.67 | No |
+| Bins in the order of their sources | With 110 edges a tile, binning 1.5 ns against 3.2, but summing 3.4 against 1.7 | No |
+| Touching a tile's cache lines first, or copying it from a scratch array | 3.5 to 3.9 ns against 3.2 | No |
+
+At a8b756ea, in turn with ce631d0 on a quiet AMD EPYC machine, with `bench/graph/measure` and seed 73301. All ranks were bit-identical.
+
+| 500M edges, 4 x 4 | Median round, ms: ce631d0 | Now | Ratio of the medians | Median checkpoint, ms: ce631d0 | Now |
+|---|---|---|--:|---|---|
+| `web` | 233, 243, 191, 194 | 151, 129, 121, 145 | 1.56 | 410, 475, 419, 345 | 335, 324, 291, 354 |
+| `rmat` | 249, 232, 215, 202 | 177, 187, 162, 152 | 1.32 | 181, 170, 163, 165 | 165, 199, 138, 135 |
+
+`rmat` is at its target of 1.3, within the noise: two earlier pairs gave 1.24 and 1.09.
+
 ## Left undone
 
 - Values for other workers leave after a worker's kernels have all run, so its internal edges are not summed while they travel.
   That order would need an array of all values, 8 bytes a source, and a relay could send on its totals no sooner.
 - Unless all weights are 1, each takes 8 bytes, and a weighted edge takes nearly three times as long as a plain one.
-- On a few workers, totals that arrive are merged at once, so each sender sweeps the table once.
+- Totals from a sender that has one for half of a partition's vertices or more are merged at once, so each such sender sweeps the table.
 - Hashed ids take 16 bytes an edge from parsing until their sources are numbered, which is the peak.
 - An input that is not grouped by source is read whole again after a death.
 - Relays do not combine above about 230M edges on a 4 GiB worker, for lack of memory.

@@ -36,7 +36,7 @@ It should be measured alone before it is trusted.
 - **That `plan` had the margin in hand.** It foresaw 1.75 GB of tables a worker and a heap of 2.1 GB. The one worker that we looked at reported 2.04 GB of tables, with relays. `plan` leaves out
   what a checkpoint and the network's buffers hold, and its "at least 74 workers" is too few.
 - **That a faster layout would show on these machines.** At 67M links a machine a round went from 1.02 to 0.91 s, since the network and the slowest VM set it.
-  With hashed ids, both versions send 190 MB a worker a round, and the job went from 302 to 260 s; a 2D partition was not tried.
+  With hashed ids, both versions send 190 MB a worker a round, and the job went from 302 to 260 s; a 2D partition [would save 6%](bytes-of-a-round.md).
 
 ## A survivor ran out of memory
 

@@ -39,3 +39,14 @@ more processor time. So it was removed. The round is as fast as at ce631d0: what
 | ce631d0 | 6.19 | 6.39 | 5.46 |
 | With polling | 6.97 | 6.36 | 5.68 |
 | **Without** | 6.54 | 6.08 | 5.21 |
+
+**Wrong guess: that running an action on the caller's thread helps.** In cfe2e686 a thread that finds the event loop idle runs its action
+itself, under a lock, which removes about half of the remaining wake-ups. On a quiet machine the difference was no larger than that between
+two runs of one build. It also let any thread run the protocols' code, so 7400d0ee removed it.
+
+| Median round, ms | Runs |
+|---|---|
+| ce631d0 | 5.2 |
+| Actions on the caller's thread | 5.9, 5.8 |
+| The same, without separate network threads | 6.1 |
+| **Actions on the loop's thread** | 6.9, 5.9 |
