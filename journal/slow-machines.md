@@ -94,6 +94,8 @@ On 16 VMs, with T near 39 s, a slow processor from the start took 37.5 s. Hashed
 - The disk counters are the whole machine's: one slow disk among many fast ones is missed, and so is one of several workers on a machine.
 - A machine that runs only a DataNode is not measured.
 - Of two workers, neither is blamed for a slow link, since both measure the same path. Before that rule, the first to report could be (seed 9007101070).
+- No processor is blamed while the median worker gets under a tenth of the time that it asks for. Repeated pauses of all machines had
+  made the idlest look slow (seeds 9420093 and 9423096).
 - A verdict late in the first load repeats all of it.
 - A new leader starts without verdicts.
 - A silent death is still noticed after about 3 s. Shortening that was not tried.

@@ -125,6 +125,12 @@ public class SimulationTest {
     assertThat(Simulation.run(Simulation.FIRST_SLOW_MACHINE_SEED + 7_101_070).failure()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {9_420_093, 9_423_096})
+  void repeatedPausesOfEveryoneGetNoProcessorBlamed(long seed) {
+    assertThat(Simulation.run(seed).failure()).isEmpty();
+  }
+
   @Test
   void aSeedReplaysExactly() {
     LongStream.rangeClosed(1, 100)

@@ -84,6 +84,11 @@ public final class SlowMachines {
   /** A resource that was in use for less of a sample than this holds nothing up. */
   private static final double MIN_BUSY = 0.2;
 
+  /**
+   * If the median worker gets only a tenth of the processor time that it asks for, none is slow.
+   */
+  private static final double STARVED_PROCESSOR_COST = 10;
+
   /** One sample of a disk varies widely with its mix of requests, so the median is of averages. */
   private static final double DISK_AVERAGE_DECAY = 0.97;
 
@@ -312,6 +317,9 @@ public final class SlowMachines {
       long outliers = working.stream().filter(each -> isOutlier(each, resource, slowCost)).count();
       // Idle disks show nothing, so the median misses a stall of storage that machines share.
       boolean widespread = resource == Resource.DISK && outliers > Math.max(1, working.size() / 4);
+      // After a pause of all, the cost only shows how little each had to do in the rest of the
+      // sample.
+      widespread |= resource == Resource.PROCESSOR && median >= STARVED_PROCESSOR_COST;
       // Two workers both measure the path between them, which cannot show whose link is slow.
       boolean ambiguous = widespread || (resource == Resource.LINK && working.size() <= 2);
       for (Machine machine : sampled) {
