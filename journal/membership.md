@@ -58,3 +58,39 @@ beneath it. So a standby already knows every worker when it takes over. On a lar
 
 **Lost links are read again, not saved.** Three copies of the links would be by far the largest write of
 every night, to serve the few nights with a death, when the input is already durable.
+
+## How long a silence may last
+
+A silent death cost the main job 14 s, of which 3.2 s were for noticing it. Since jobs have processes of their own, a worker's heartbeats come from a
+small JVM that hardly pauses, so the fixed limit was far above their real lateness.
+
+| Option | Verdict |
+|---|---|
+| A shorter fixed limit | Not tried. An overloaded machine delays heartbeats by over a second, and each mistake costs a recovery |
+| Reload the silent worker's input while the three seconds pass | Not built. It makes no mistakes, but needs a step that runs beside an open round and can be abandoned |
+| A limit that follows recent lateness (kept) | `SilenceLimit`. It applies only to one or two silent workers among 16 or more, and never just after a worker has come or gone |
+
+On 100 one-core VMs the limit was at its least, one second, in both runs with a death that we looked at, one of them with 400M edges on each VM. In eleven jobs
+with 67M each, slow machines included, no heartbeat of a live worker was more than half a second late, and no live worker was taken for dead.
+
+## A congested path is not a broken one
+
+During the output of 40B edges, a VM with no idle time answered in 2.2 s. It was left out as unreachable, which cost 62 s. We reproduced that in the
+simulator (`CongestionTest`): a stream closed its connection after 2 s, and so lost the answer that was on its way. The next handshake needed
+two more round trips, and was closed in turn. The job had almost nothing to send then, so we infer that the health probes set this off, one peer after another.
+
+| Change | Longest round trip that the test survives |
+|---|--:|
+| None | Not even 2.2 s |
+| Late probes repair nothing. The old connection is kept until the new one opens, and is used again if it answers first | 2.2 s |
+| After such a needless redial, the node waits 3 s longer for half a minute | 3.0 s |
+| An answer on a connection that the other end dialled counts too | 4.5 s |
+
+An unanswered dial is kept in the same way, so a handshake of 5 s now finishes. Paths that take over 6 s are still given up. A worker's connection to a controller
+is still closed after 4 s of silence.
+
+## A controller's replication port
+
+ZooKeeper binds it only when it leads. An independent check had put it among the ephemeral ports, where a connection took it. That controller won every
+election and failed to lead, and the cluster had no leader for 240 s. Standing back after the failure would not have been enough, since another controller was paused.
+So a controller now keeps the port bound, without listening, while it does not lead.

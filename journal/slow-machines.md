@@ -126,3 +126,22 @@ With 400M edges on each of 100 VMs, nine verdicts fell on machines with no injec
 | The next job began without three workers | A worker that is left out sends no samples, so nothing could clear it before its 90 s were over | A job heeds only verdicts confirmed since it began. A machine that is still slow needs two samples to be left out again |
 
 The causes are inferred from the events, as those runs kept no samples.
+
+## Workers that are busy with their own jobs
+
+An independent check ran six jobs at once on 132 one-core VMs, and restarted workers in bursts. It saw 1,606 `slow_machine` events, and no update was saved
+for 252 s. Each restarted worker started six JVMs, and was named slow for it. Each verdict ended the epoch that was being set up, and the next epoch's
+handshakes drew the next verdict.
+
+| Cause | Change |
+|---|---|
+| A sample is of one executor, which sees the other five as a slow processor and a slow link | The worker measures all its children (`ProcessorContention`). While several together fill its cores, neither resource is judged, and a path to it gets 30 s before it counts as broken |
+| Nothing bounded how often verdicts ended an epoch | From the third time in two minutes, the job waits 4 s longer, doubling up to 64 s |
+| A recovery waited for restarted workers, and then ran at their pace | From 16 workers it does without those whose executors compete, up to a quarter. They join by a move |
+| Below 129 workers a job changed from the grid to direct exchange, so every executor dialled about 100 more peers | A job keeps its grid until half its workers are gone |
+
+Adding up the executors' own samples was considered first. It misses JVMs that have not joined an epoch yet, and those were the busiest.
+
+With one job, three VMs were named for round trips of 0.6 to 2.2 s during the output of 40B edges. The one that we looked at had no idle time, and spent it on its DataNode and the
+network. A link that reads or writes files at a quarter of the median rate is no longer an outlier. That run kept no samples, so the quarter is a judgement.
+Another VM was named for 118 ms while it was loading; up to 150 ms no longer counts when the tasks keep the processor busy.
