@@ -81,6 +81,10 @@ that a disk corrupted before its commit. Its replacement was checked independent
 mark of the present term, and the leader halted as if its record had been erased; a term's marks now carry a token. In 441972 the store
 went down just after `_SUCCESS` was written, and a finished job failed over its staging directory.
 
+Two seeds of the backup range failed through the simulator's own fault. In 6009420971 the shared store lost power under a client that survived, dropped
+its file, and still acknowledged the commit; it now fails that writer. In 6010530941 a restored copy was counted as a submitted job that had started, so a dead
+worker was not replaced although a job still needed it for `--min-workers`.
+
 ## What the invariants excuse
 
 Reading them all again showed that no planted bug broke `NobodyIsGivenUp`. The one that counts a node's own pause now has to.

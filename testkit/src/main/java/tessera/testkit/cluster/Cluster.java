@@ -13,6 +13,7 @@ import tessera.api.Kernel;
 import tessera.core.coordinator.ControllerNode;
 import tessera.core.coordinator.ControllerSettings;
 import tessera.core.driver.DriverNode;
+import tessera.core.metadata.JobMetadata;
 import tessera.core.spi.Environment;
 import tessera.core.spi.JobLoader;
 import tessera.core.spi.Launcher;
@@ -23,6 +24,7 @@ import tessera.core.worker.executor.ExecutorNode;
 import tessera.formats.Storage;
 import tessera.protocol.JobState;
 import tessera.protocol.Member;
+import tessera.protocol.Wire;
 import tessera.testkit.world.Machine;
 import tessera.testkit.world.SimulatedEnsemble;
 import tessera.testkit.world.SimulatedLauncher;
@@ -114,11 +116,21 @@ public final class Cluster {
             .toList();
     // A start that was never recorded happens again under the next leader.
     long started =
-        ensemble.metadata().keySet().stream().filter(key -> key.startsWith("owners-")).count();
+        ensemble.metadata().keySet().stream()
+            .filter(key -> key.startsWith("owners-"))
+            .filter(key -> wasSubmitted(key.replace("owners-", "job-")))
+            .count();
     return open.stream()
         .filter(submission -> started != open.size() || submission.state() == JobState.WAITING)
         .mapToInt(submission -> submission.spec().minWorkers())
         .reduce(fewest, Math::max);
+  }
+
+  /** Whether the job under this key is one of the submissions, and not a restored copy. */
+  private boolean wasSubmitted(String key) {
+    byte[] job = ensemble.metadata().getOrDefault(key, new byte[0]);
+    String name = Wire.decode(JobMetadata.Submitted.class, job).spec().name();
+    return submissions.stream().anyMatch(each -> each.spec().name().equals(name));
   }
 
   /** Whether a client was last told that its job is recovering. */

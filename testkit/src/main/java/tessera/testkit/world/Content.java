@@ -12,6 +12,9 @@ final class Content {
   boolean corrupted;
   long version;
 
+  /** How often a loss of power has torn it. */
+  int tears;
+
   /** What its writer wrote, if it was corrupted before it was committed. */
   byte @Nullable [] asWritten;
 
@@ -60,6 +63,7 @@ final class Content {
 
   /** Loses a tail that never reached the disk. Returns false if the whole file is to go instead. */
   boolean tear(SeededRandom random) {
+    tears++;
     int kept = random.below(length + 1);
     switch (random.below(3)) {
       case 0 -> {

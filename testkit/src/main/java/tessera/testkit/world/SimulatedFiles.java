@@ -104,12 +104,14 @@ final class SimulatedFiles implements FileStore {
     private final String location;
     private final Content file;
     private final ByteArrayOutputStream written = new ByteArrayOutputStream();
+    private final int tearsAtOpen;
     private boolean closed;
 
     FileWriter(Disk disk, String location, Content file) {
       this.disk = disk;
       this.location = location;
       this.file = file;
+      tearsAtOpen = file.tears;
     }
 
     @Override
@@ -134,6 +136,10 @@ final class SimulatedFiles implements FileStore {
       awaitDisk(location).health().requireRoom(location);
       if (closed) {
         throw new IOException(location + " is closed");
+      }
+      // A writer on another machine may outlive the store's loss of power. A real store tells it.
+      if (file.tears != tearsAtOpen) {
+        throw new IOException(location + ": Stale file handle");
       }
     }
 
