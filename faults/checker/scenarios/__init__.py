@@ -58,6 +58,7 @@ NEEDS = {
     operations.slow_from_the_start: (),
     operations.slow_link: ("isolated",),
     operations.full_disks: ("isolated",),
+    operations.replication_port_taken: (),
     operations.commands: (),
     isolation.children_alone: (),
     isolation.hostile_jobs: (),

@@ -4,6 +4,7 @@ import contextlib
 import json
 import random
 import re
+import socket
 import time
 
 from .. import ports
@@ -183,6 +184,24 @@ def full_disks(setting):
             time.sleep(5)
         cluster.expect_everyone()
         counters.expect_working("full-disk", "once there is room")
+
+
+def replication_port_taken(setting):
+    """Another program tries to take each follower's port in turn, and then the leader is paused."""
+    with setting.cluster(workers=3) as cluster:
+        cluster.expect_everyone()
+        counters, faults = Counters(cluster.commands, cluster.recorder), Faults(cluster)
+        settings = (cluster.commands.cluster / "cluster.properties").read_text()
+        for turn in (0, 1, 0, 1):
+            number = cluster.controllers.index(cluster.followers()[turn])
+            port = re.search(rf"^controller.{number}=\S+ \S+:(\d+)", settings, re.M)[1]
+            with contextlib.ExitStack() as taken:
+                # The controller may have reserved it, which is as good.
+                with contextlib.suppress(OSError):
+                    taken.enter_context(socket.socket()).bind(("127.0.0.1", int(port)))
+                with faults.pause([cluster.leader]):
+                    counters.expect_working("takeover", f"after an attempt to take port {port}")
+            cluster.expect_everyone()
 
 
 def commands(setting):
