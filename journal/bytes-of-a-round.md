@@ -31,6 +31,9 @@ loss. There, coding is 10% of the executors' processor time on `web`, where the 
 | 500M `web`, 4 x 4 on a quiet machine: median round, ms | 150 (one run) | 150, in the run just before |
 | 500M `rmat`, the same | 177 (one run) | 189, 176 |
 
+With the kept form and narrow bins, at 8aaa099c, the median round of the main job sent 44 MB a worker, against 52 MB with the second form.
+**No gain in time was shown:** that round took 5.8 s against 5.3, on another set of VMs. Both are single runs, and such sets differ by more than that.
+
 **What it costs.** The histories take 4 bytes for each key that crosses the network: 92 MB on such a worker. They were one of three
 causes when a survivor of the main job ran out of heap, and [narrow bins](edge-layout.md#a-third-attempt-at-the-round) now give back 160 MB.
 A relay cannot combine differences, so where relays combine, a worker with under a million keys sends plain values.
