@@ -82,3 +82,4 @@ are those of the day it was written, often from a busy machine.
 
 - [code-review](code-review.md): what reading the whole tree again found, what it broke, and what it cost.
 - [vocabulary-and-layout](vocabulary-and-layout.md): standard terms in place of invented ones, the modules, and lines of code before and after.
+- [release](release.md): Maven artifacts before publication, the rule for stored state, and what a new reader found in the guides.
