@@ -59,9 +59,12 @@ On a busy machine, single runs:
 Spark numbers the distinct URLs, joins the edges with them twice, runs GraphX, and joins the ranks back (`bench/spark`).
 At 200M edges it failed after about five minutes, with a heap of 62 GB and 47 GB of free disk. The cause was not recorded, and its
 shuffle files are the likely one. At 40M edges, on 10 cores of a busy machine, one run took 176.5 s, between two runs of Tessera
-that took 11.3 and 10.1 s: about 16 times as long. Its load took 59 s and a round 3.1 s, against 6.4 and 0.06. There was no time to
-try sizes in between, so 40M is the largest that it was seen to finish, and not its limit:
-`bench/pagerank/run WORK 8812 --links 40M --repeats 1 --keep urls urls-spark urls`.
+that took 11.3 and 10.1 s: about 16 times as long. Its load took 59 s and a round 3.1 s, against 6.4 and 0.06.
+
+**The largest size that Spark was seen to finish is 120M edges**, with that heap, on 16 cores of a quiet machine at 8aaa099c. It took 274.7 s, between two runs of Tessera
+that took 16.8 and 12.8: 16 to 21 times as long. Its load took 95 s and a round 4.6 s. Sizes between 120M and 200M were not tried. Just before, numbers took 6.1 s and
+shuffled URLs 28.0, so URLs took 2.8 and 2.1 times as long, and shuffled ones 4.6; the first runs overlapped with compiling the Spark program. All answers were checked.
+`bench/pagerank/run WORK 74903 --links 120M --repeats 1 --keep web urls urls-shuffled urls-spark urls`.
 
 ## What failed, and wrong guesses
 
