@@ -28,7 +28,7 @@ are those of the day it was written, often from a busy machine.
 - [performance-first-results](performance-first-results.md): the first figures on one machine, beside Spark and under faults.
 - [loading-on-uneven-machines](loading-on-uneven-machines.md): work stealing and shares by speed, and why they have not yet shortened the load.
 - [bytes-of-a-round](bytes-of-a-round.md): totals as differences from the last round; why a 2D partition and cheaper checkpoints were not built.
-- [hundred-machines](hundred-machines.md): the main job on 100 machines, the aims that it missed, and where its time goes.
+- [hundred-machines](hundred-machines.md): the main job on 100 machines, the aims that it met and missed, a failure for lack of memory, and where its time goes.
 - [scale-first-results](scale-first-results.md): the first figures on 8 to 600 machines, against the aims of the time.
 - [cluster-benchmarks](cluster-benchmarks.md): unattended tables of faults on many machines, and the run beside Spark on eight.
 

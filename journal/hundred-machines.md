@@ -1,5 +1,10 @@
 # The main job on 100 machines
 
+**The latest run misses the aim of 200 s, and meets the alternative:** 455 s is 3.7 times what ce631d0 took on the same VMs for a sixth of the links, and 4.4 was allowed.
+See [the last run](#the-last-run). It is one pair of runs on slow VMs, and no run has yet been shorter than the first ones.
+
+## The first runs
+
 **The aim was missed.** 40B links with a silent death were to take 200 s, or 4.4 times what ce631d0 takes for a sixth of them. That took 71.7 s
 on the same 100 one-core VMs, so the limit was 315 s, and the job took 340. A worker's processes held 3.35 GB, against a limit of 3.2.
 All runs are single, on seed 4177; their events are in `bench/results/cluster/100`. Every finished 40B run has the same hash. No independent
@@ -17,7 +22,7 @@ program has checked that hash; at 6.7B links the new code gives the hash that ce
 
 - **The slowest VM.** In one round, workers computed for 1.8 s at least, 3.1 s at the median and 5.4 s at most. The same few were slowest again
   and again. A fast one was idle for 31% of the load. ce631d0 gave slower machines fewer links; that went with its speed gauge, and at this size memory
-  leaves little room for it. Letting fast readers take the splits of slow ones is the next thing to try.
+  leaves little room for it. Fast readers now [take the splits of slow ones](loading-on-uneven-machines.md).
 - **Bytes.** On a fast worker a round cost 2.1 s in the executor and 1.4 s in the tunnel and the kernel.
 - **Loading**, on that worker: 43 core-seconds, of which zstd 12.5, parsing digits 8, packing and unpacking 4.4, and building 7.
 - **The death** costs about 50 s: 3 to notice, 22 to 27 to reload, and four rounds again. Eight survivors reload an eighth each; more partitions would spread that.
@@ -40,7 +45,7 @@ It should be measured alone before it is trusted.
 
 ## A survivor ran out of memory
 
-With shares by speed and predictive coding of totals, the job with one death **failed** (table i). The largest share was
+With shares by speed and [predictive coding](bytes-of-a-round.md) of totals, the job with one death **failed** (table i). The largest share was
 9% above the mean, the coding's histories took 90 MB, and a lost partition added an eighth. The workers with the largest shares were even the first to be given one,
 since they looked fastest. One held 2,778 MiB after a full collection, in a heap of 2,868, and the next checkpoint did not fit.
 
@@ -59,6 +64,26 @@ was taken for unreachable, which cost about 60 s. Its rounds took 5.3 s, on VMs 
 after loading now keeps 4% free. One worker in table j then had a heap of 2,728 MiB until the death. But a recovery allocates new tables before the old ones have been collected, so
 the peak was again 3.34 GB. We tried collecting them while the survivors wait for the reload. It took three concurrent cycles or more to free anything, probably because
 marking takes young objects for live, and the dead tables kept some of those. The full collection that happens anyway takes 0.15 s, and the attempt was dropped.
+
+## The last run
+
+8aaa099c has all four remedies, and the changes that keep a saturated machine in the job. It ran with no setting, with the same seed, victim and timing, and gave the known hash (table k).
+ce631d0 followed on the same VMs (table l). Another 94 VMs ran other jobs throughout, perhaps on the same hosts, and the median worker lost 11% of its time to its host.
+
+| With one death | Whole job, s | Load | Round | Checkpoint | Recovery | Output |
+|---|--:|--:|--:|--:|--:|--:|
+| 8aaa099c, 40B links from zstd, fresh JVMs | 454.9 | 124.2 | 5.78 | 6.8 | 14.4 | 75.9 |
+| ce631d0, 6.7B links from text, after a small job to warm up | 124.0 | 29.4 | 1.82 | 1.4 | 7.2 | 14.1 |
+| The same on the first day's VMs | 71.7 | 15.8 | 1.02 | 0.9 | 4.6 | 8.8 |
+
+So these VMs were 1.7 times as slow for ce631d0, while the main job took 1.34 times as long as on the first day. That suggests a gain of a fifth, but the two jobs need not
+suffer alike from a busy host, and the earlier build was not run again beside it. No healthy machine was dropped or named slow.
+
+- **Memory.** Tables took 209 GB in all, as `plan` foresaw, and 2,226 MiB on the fullest worker after the takeover. Until the death no executor was above 2.7 GiB resident,
+  by `top`, which makes about 3.0 GB with its worker. Afterwards the peak was 3.31 GB at the median and 3.35 at most, so **the limit of 3.2 GB is missed after a recovery**.
+- **Output** kept nearly every core busy for 50 to 70 s. On one worker the executor had a fifth of the core and the DataNode a sixth; the rest went to the tunnel, the kernel and the host.
+  Only fewer bytes would shorten it.
+- **Not run again on VMs:** URLs, which took 3.2 times as long as numbers where 3 was allowed, and hashed ids, which were 1.16 times as fast as in ce631d0 where 2 was wanted.
 
 ## On one machine
 

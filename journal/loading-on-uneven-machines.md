@@ -6,13 +6,13 @@ time. VMs differ by a factor of two or more, and each of the load's three steps 
 **The result so far is disappointing: the load did not get shorter.** The runs below were on a later day's VMs, which generated the same input
 18% more slowly, so they cannot be compared closely with the earlier ones. Each is a single run, and their events are in `bench/results/cluster/100`.
 
-| Step, s | Table i | Table j |
-|---|--:|--:|
-| The driver lists and samples the input | 13.0 | 8.9 |
-| Workers read, sample and pack | 60.5 | 60.5 |
-| They shuffle and build | 36.1 | 41.8 |
-| They exchange keys | 5.4 | 5.3 |
-| The whole load | 116.6 | 118.4 |
+| Step, s | Table i | Table j | Table k, on slower VMs still |
+|---|--:|--:|--:|
+| The driver lists and samples the input | 13.0 | 8.9 | 10.3 |
+| Workers read, sample and pack | 60.5 | 60.5 | 69.6 |
+| They shuffle and build | 36.1 | 41.8 | 35.0 |
+| They exchange keys | 5.4 | 5.3 | 7.4 |
+| The whole load | 116.6 | 118.4 | 124.2 |
 
 One worker's executor spent 16 s in zstd, 12 in the rest of reading, 8 in building, 3 in the compilers and 2.4 in the collector.
 The `zstd` command takes as long on such files as our reader does, so only another codec would shorten that part.
@@ -33,6 +33,7 @@ But memory is too tight for a thief to keep what it stole, so the edges go back 
 
 During the shuffle even the slow workers were idle for a third to a half of the time. A sorted split has one owner, and on 100 workers the flow control window
 to one peer is 480 KB, so a sender that drains one split at a time waits for credit. It now sends to all of its owners at once.
+In table k that step was shorter although the others were longer, but fewer splits may also have been stolen there.
 
 ## Shares by speed
 

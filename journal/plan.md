@@ -64,4 +64,5 @@ The tests' tolerance of 25% had hidden it. `PlanIT` now also plans the main job.
 | Workers of 4 GiB: the fewest, and with room for losses | 71, 82 | 90, 98 | 100 survived the loss of two |
 
 The fullest worker held a tenth more than the mean, so the allowance for uneven shares and the collector went from 12 to 18%. The plan still finds too few distinct
-targets, 15M a worker for about 21M. Bins of 4 bytes an edge then saved 16 GB, and the advice is now 84 and 92. No run has tried fewer than 98.
+targets, 15M a worker for about 21M. With bins of 4 bytes an edge it foresees 209 GB of tables, and the workers reported 209; but its figure includes 8 GB for a checkpoint, and theirs does not.
+The advice is now 84 and 92. No run has tried fewer than 98.
