@@ -92,6 +92,13 @@ The rest is the allowance of 256 MiB for each JVM. It stays, because the main jo
 Running batch jobs at a lower priority would protect a frontier further. It was not built: an unprivileged process cannot raise its priority again for
 the next job, and on an overloaded machine a hostile job would take longer still to fail.
 
+With `--memory` the heap is the budget, and the JVM adds to it. Executors that filled budgets of 256 MiB, 512 MiB, 1 GiB and 2 GiB peaked at 357, 618, 1,140 and 2,185 MiB.
+Three jobs without a budget, on a worker of 2 GiB, peaked at 3,097 MiB with the worker's own process.
+
+`hostile_jobs` with seed 10601 was run twice after these changes. At beee715f every job failed in time, but **the scenario failed**: the frontier stalled for 1.33 s, against a limit of 1 s. That was
+during the 20 s in which an unrelated job of 18 workers ran on the same cores, and the record's other long stalls fall in that time too. Nothing was changed for it. At d5af0dfd, on a machine that
+was less busy, it held. `steadily_slow_worker` held on both commits.
+
 ## What it costs
 
 `bench/isolation`, on 16 cores of a quiet 32-core machine: 500M `web` edges (seed 41), 4 workers of 4 threads, TLS, a checkpoint

@@ -145,3 +145,45 @@ Adding up the executors' own samples was considered first. It misses JVMs that h
 With one job, three VMs were named for round trips of 0.6 to 2.2 s during the output of 40B edges. The one that we looked at had no idle time, and spent it on its DataNode and the
 network. A link that reads or writes files at a quarter of the median rate is no longer an outlier. That run kept no samples, so the quarter is a judgement.
 Another VM was named for 118 ms while it was loading; up to 150 ms no longer counts when the tasks keep the processor busy.
+
+The changes for several jobs had only been simulated when this was written; `faults/results/` has the later checks. With one job of 40B edges, the next run on 100 VMs named
+and dropped no healthy machine.
+
+## Results of the second series
+
+67M `web` edges on each one-core VM, from HDFS to HDFS, with TLS, 16 partitions a worker and a checkpoint every 5 rounds. **Each figure is one run**, and every answer had
+the hash of a clean run. These VMs were slower than those of the first series.
+
+| Table | Build | Workers | Clean runs, s | T | 1.25 T + 5 | 1.4 T + 5 | Events in `bench/results/cluster/` |
+|---|---|--:|---|--:|--:|--:|---|
+| m | 161a79de | 100 | 69.1, 68.5 | 68.8 | 91.0 | 101.3 | `100-slow-machines` |
+| n | 8aaa099c | 90 | 75.4, 70.5 | 73.0 | 96.2 | | `90-slow-machines` |
+
+| Seconds | From the start | From round 15 | During output |
+|---|--:|--:|--:|
+| Disk at 5 MiB/s | 75.9 (n) | 71.4 (m) | not run |
+| Link at 20 Mbit/s | 72.5 (n) | 83.2 (m) | 75.7 (n) |
+| 200 ms of delay | 83.3 (n) | not run | 76.4 (n) |
+| A quarter of the processor | 74.8 (n) | 79.5 (m) | 74.2 (n) |
+| Disk, link and processor, on three machines | **102.0** (m) | 89.4 (m) | 75.2 (m) |
+| A silent death; the limit is T + 10 | | **79.6** (m) | |
+
+```sh
+kit/rig ... --seed 4177 run m web/16 web/16 web/16+death web/16+three web/16+slow-mid web/16+link-mid web/16+disk-mid \
+  web/16+three-mid web/16+outside unsaved/16 web/16+three-output
+kit/rig ... --seed 7741 run n web web web+outside web+outside web+outside web+slow web+link web+disk web+link-output web+slow-output
+```
+
+The first case of each table ran on fresh processes, and is not counted. Delay was added by hand: in n-2 a few seconds after the start, and in n-4 as the output began.
+It came too late for m-8 and n-3, which are therefore the second clean runs. It was still on when n-5 began, so that run had a slow processor and a delayed machine.
+
+**Misses.**
+
+- Three slow machines from the start took 0.7 s more than the limit. That run came straight after the death, and its rounds took 1.7 s against 1.1. HDFS may still
+  have been replacing the lost blocks; we did not check, and did not repeat it.
+- The death cost 10.8 s. Its events add up to more, about 13 s, so the other phases were quicker than usual in that run. Noticing took 1.3 s and recovering 7.0, and four rounds were repeated.
+  In four recoveries and moves, reading and building the lost edges took 3.1 to 3.9 s, and restoring 1.2 to 1.9 s. The lost worker's text lies on eight machines at most, and they read all of it.
+- Checkpoints added 13%: the job took 60.7 s without them. The limit is 8%. A checkpoint took 1.3 to 1.5 s, which is 1.1 to 1.5 rounds; the aim is half a round.
+- One healthy VM was named for a round trip of 447 ms, while fresh processes were loading in n-0. It was not left out. No other healthy machine was named in the 21 jobs.
+
+Every worker exchanges directly with every other at this size, so the busiest had 104 peers against a median of 101.
