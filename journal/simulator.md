@@ -85,6 +85,10 @@ Two seeds of the backup range failed through the simulator's own fault. In 60094
 its file, and still acknowledged the commit; it now fails that writer. In 6010530941 a restored copy was counted as a submitted job that had started, so a dead
 worker was not replaced although a job still needed it for `--min-workers`.
 
+At 2175ee3c, 19,999 of 20,000 fresh seeds passed, across all seven ranges. **Seed 11642083 is a false alarm that has not been fixed.** A fault corrupts the only copy of a
+checkpoint file in shared storage, and the serving job stops, as documented. The simulated operator's cancel is recorded 2 ms before it hears of that, and by then
+`SavedMeansDurable` has forgotten that the checkpoint was destroyed.
+
 ## What the invariants excuse
 
 Reading them all again showed that no planted bug broke `NobodyIsGivenUp`. The one that counts a node's own pause now has to.

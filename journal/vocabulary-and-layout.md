@@ -35,7 +35,7 @@ Java under `src/main` and `src/test`, without `bench/` and `examples/`. The figu
 | ce631d0 | The previous release | 57,688 (43,653) | 15,966 (11,659) |
 | 3525b7b6 | Just before the reorganization | 91,492 (70,296) | 24,145 (17,882) |
 | dce121fb | Just after the new layout | 92,105 (70,895) | 24,229 (17,960) |
-| 161a79de | With the features added since | 102,442 (79,126) | 27,922 (20,776) |
+| e56b040f | With the features added since | 103,611 (80,112) | 28,700 (21,359) |
 
 **The aim of less code was missed.** The reorganization itself added about 600 lines. Merging the serializers removed a second
 implementation but no lines (555 added, 503 removed), as the merged one also handles enums and maps. The rest of the growth is new features.
