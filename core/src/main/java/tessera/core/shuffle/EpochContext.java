@@ -23,7 +23,7 @@ public record EpochContext(Scope scope, Streams streams, Plan plan, int self) {
     return Math.min(16 << 10, plan.windowBytes() / 4);
   }
 
-  /** In the {@link CommandTree}; the root's is {@link Plan#CONTROLLER}. */
+  /** In the {@link CommandTree}; the root's is {@link Plan#LEADER}. */
   public int parent() {
     return CommandTree.of(plan).parentOf(self);
   }
