@@ -110,3 +110,10 @@ Again at ceaca53b, in the same way, with seed 70719. The one-core cases ran besi
 
 Every aim for the whole process is still missed. Hashed ids peaked at 23.5 bytes an edge, where the aim was 20. A worker with 400M `web` edges and the heap of a 4 GiB
 machine held 2.75 GB in all three runs. Alone, it has few external edges, and so needs less than one of 100 does.
+
+Once more at e56b040f, with seed 81593, after one untimed run of each. All ranks were bit-identical.
+
+| Case | ce631d0, whole process, s | Now | Ratio | Aim | Its median round, ms | Now | Ratio |
+|---|---|---|--:|--:|---|---|--:|
+| `web` 500M | 13.7, 12.3, 13.2 | 10.0, 10.1, 11.3 | 1.31 | 1.7 | 206, 193, 208 | 128, 126, 151 | 1.61 |
+| `web` 67M on one core | 17.2, 17.4, 18.7 | 14.2, 14.8, 14.1 | 1.23 | 1.7 | 201, 213, 228 | 129, 140, 125 | 1.65 |
