@@ -58,6 +58,8 @@ class Faults:
                 disk.cut_power()
             self._cluster.network.cut(paths)
             for machine in machines:
+                # A child that was paused before its exec would otherwise outlive the machine.
+                machine.signal_children(signal.SIGKILL)
                 machine.kill()
             for disk in disks:
                 disk.restore_power()
