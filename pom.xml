@@ -21,20 +21,20 @@
 
   <modules>
     <module>api</module>
-    <module>protocol</module>
-    <module>core</module>
-    <module>formats</module>
-    <module>graph</module>
-    <module>net</module>
-    <module>server</module>
+    <module>engine/protocol</module>
+    <module>engine/core</module>
+    <module>engine/formats</module>
+    <module>engine/graph</module>
+    <module>engine/net</module>
+    <module>engine/server</module>
     <module>client</module>
     <module>testkit</module>
     <module>jobs</module>
     <module>frontier</module>
-    <module>yarn</module>
-    <module>simulation</module>
+    <module>integrations/yarn</module>
+    <module>verification/simulation</module>
     <module>cli</module>
-    <module>interop</module>
+    <module>verification/interop</module>
     <module>examples/personalised</module>
     <module>examples/jobs</module>
     <module>bench/jmh</module>
@@ -266,7 +266,7 @@
             <includes>
               <include>src/*/java/**/*.java</include>
               <include>bench/**/*.java</include>
-              <include>faults/**/*.java</include>
+              <include>verification/faults/**/*.java</include>
             </includes>
             <excludes>
               <exclude>**/target/**</exclude>

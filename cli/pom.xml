@@ -142,11 +142,11 @@
                 </resource>
                 <!-- Hadoop, S3 and Parquet, which are loaded only when they are used. -->
                 <resource>
-                  <directory>../formats/${build.folder}/optional</directory>
+                  <directory>../engine/formats/${build.folder}/optional</directory>
                   <targetPath>lib/optional</targetPath>
                 </resource>
                 <resource>
-                  <directory>../net/${build.folder}/x509</directory>
+                  <directory>../engine/net/${build.folder}/x509</directory>
                   <targetPath>lib/x509</targetPath>
                 </resource>
                 <resource>
@@ -180,7 +180,7 @@
                   <targetPath>lib/testkit</targetPath>
                 </resource>
                 <resource>
-                  <directory>../graph/${build.folder}</directory>
+                  <directory>../engine/graph/${build.folder}</directory>
                   <includes>
                     <include>tessera-graph-${project.version}-sources.jar</include>
                   </includes>

@@ -15,7 +15,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Maven does not know the Java in {@code bench/} and {@code faults/}, which a rename can break. */
+/**
+ * Maven does not know the Java in {@code bench/} and {@code verification/faults/}, which a rename
+ * can break.
+ */
 class ProgramsOutsideTheBuildTest {
   /** It has a build of its own, and uses nothing of ours. */
   private static final Path SPARK = Path.of("../bench/spark");
@@ -25,7 +28,7 @@ class ProgramsOutsideTheBuildTest {
 
   static List<Path> folders() throws IOException {
     try (Stream<Path> bench = Files.walk(Path.of("../bench"));
-        Stream<Path> faults = Files.walk(Path.of("../faults"))) {
+        Stream<Path> faults = Files.walk(Path.of("../verification/faults"))) {
       return Stream.concat(bench, faults)
           .filter(file -> isJava(file) && !file.startsWith(SPARK) && !file.startsWith(JMH))
           .map(Path::getParent)

@@ -15,10 +15,10 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The short form of the check in faults/, which needs Python 3.10 and reads /proc. */
+/** The short form of the check in verification/faults/, which needs Python 3.10 and reads /proc. */
 @EnabledOnOs(OS.LINUX)
 class IndependentCheckIT {
-  private static final Path FAULTS = Path.of("..", "faults").toAbsolutePath();
+  private static final Path FAULTS = Path.of("../verification/faults").toAbsolutePath();
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.net.cluster.FreePorts;
 
-/** The package in {@code python/} and the nightly pipeline, against real processes. */
+/** The package in {@code integrations/python/} and the nightly pipeline, against real processes. */
 @Timeout(600)
 class PythonIT {
   private static final String SQUARE =
@@ -64,7 +64,14 @@ class PythonIT {
     Path classes = Tools.compile(work, "Square", SQUARE);
     Tools.run("jar", "cf", work.resolve("square.jar"), "-C", classes, ".");
 
-    assertThat(python("-m", "unittest", "discover", "-v", "-s", Markdown.ROOT + "/python/tests"))
+    assertThat(
+            python(
+                "-m",
+                "unittest",
+                "discover",
+                "-v",
+                "-s",
+                Markdown.ROOT + "/integrations/python/tests"))
         .contains("test_waiting_and_updating_survive_the_death_of_the_leader")
         .doesNotContain("skipped");
   }
@@ -143,7 +150,7 @@ class PythonIT {
             .directory(work.toFile())
             .redirectErrorStream(true)
             .redirectOutput(log.toFile());
-    builder.environment().put("PYTHONPATH", Markdown.ROOT + "/python");
+    builder.environment().put("PYTHONPATH", Markdown.ROOT + "/integrations/python");
     builder.environment().put("TESSERA", Command.HOME + "/tessera");
     builder.environment().put("TESSERA_TEST_JAR", "square.jar");
     builder.environment().put("TESSERA_HEAP", "384m");

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 class TutorialIT {
   private static final String UNPACK =
       """
-      bash "$1/deploy/release" "$2" releases
+      bash "$1/integrations/deploy/release" "$2" releases
       (cd releases && sha256sum --check *.sha256 && tar -xzf tessera-*.tar.gz)
       cd releases/tessera-*/ && export PATH="$PWD:$PATH" && cd ../..
       """;

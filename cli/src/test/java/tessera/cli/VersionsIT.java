@@ -53,7 +53,7 @@ class VersionsIT {
   void metadataOfAnotherFormatIsRefusedAndLeftUnchanged() throws Exception {
     String term =
         Files.readString(
-            Markdown.ROOT.resolve("core/src/main/java/tessera/core/metadata/Term.java"));
+            Markdown.ROOT.resolve("engine/core/src/main/java/tessera/core/metadata/Term.java"));
     Path other =
         releaseWith(
             Tools.compile(work, "Term", term.replaceFirst("FORMAT = \\d+", "FORMAT = " + OTHER)));

@@ -1,0 +1,357 @@
+package tessera.core.checkpoint;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.step.Snapshot;
+import tessera.core.task.Scope;
+import tessera.protocol.CheckpointFileName;
+import tessera.protocol.EpochMessage.ChainChange;
+import tessera.protocol.EpochMessage.CheckpointFileReport;
+import tessera.protocol.Payload;
+import tessera.protocol.Plan;
+import tessera.protocol.spi.Scheduler;
+
+/**
+ * One attempt to make a checkpoint file durable. Runs on the task that saves. The file has a
+ * <em>slot</em> for each copy or stripe, and is durable once each slot has one finished {@link
+ * Upload} to some holder.
+ *
+ * <pre>
+ * planned --a pass over the snapshots--> sending --the last append is answered--> durable
+ *                                           |--the holder cannot write--> a hedge is planned
+ *                                           `--it holds up the others---> a hedge is planned
+ * </pre>
+ *
+ * <p>A hedged upload goes to a spare holder, and whichever upload of a slot finishes first is
+ * reported (a hedged request: Dean and Barroso, "The Tail at Scale"). So a healthy cluster sends no
+ * extra byte, and the report names only holders that have synced. The writer's own disk is a holder
+ * like any other. If there is no spare, the attempt ends, and the next has fewer stripes. If there
+ * is no spare and no stripe to drop, it goes on waiting, and looks again whenever the wait has
+ * doubled. {@code verification/faults/model/hedging.pml} checks these rules.
+ */
+final class CheckpointWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointWriter.class);
+
+  /**
+   * A holder is slow once it has held the write up for this many times as long as the rest took.
+   */
+  private static final int PATIENCE_FACTOR = 2;
+
+  /** But never before this long, and the time that its bytes would take at 25 MB/s. */
+  private static final long MIN_PATIENCE_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final int PATIENCE_NANOS_PER_BYTE = 40;
+
+  private static final int FREE_RESTARTS = 3;
+  private static final int MAX_DOUBLINGS = 10;
+
+  /** {@code status} names a holder that has held the write up for this long. */
+  private static final long REPORTED_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final Duration POLL = Duration.ofMillis(20);
+
+  /** Appends that may be unanswered: 12 MiB, to all holders together. */
+  private static final int CHUNKS_AHEAD = 96;
+
+  /** Stripes may be up to 48 MiB ahead, so that one busy holder does not stop the others. */
+  private static final int MAX_CHUNKS_AHEAD = 384;
+
+  /** But by no more than this fraction of the writer's heap. */
+  private static final int HEAP_FRACTION = 32;
+
+  /**
+   * No cell is larger than a neighbour's window, which tests shrink so that small files are striped
+   * too.
+   */
+  private static final int MIN_CELL_BYTES = 16;
+
+  /** What all the attempts of one worker in one epoch share. */
+  record Context(
+      Scope scope,
+      Scheduler scheduler,
+      Plan plan,
+      long dataset,
+      ReplicaWriter replicaWriter,
+      SpareHolders spares,
+      Consumer<String> delayed) {}
+
+  /** Unwinds a pass when the file must be striped differently. */
+  private static final class Restart extends IOException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** One copy or stripe. The first upload is to its usual holder, and the rest are hedges. */
+  private record Slot(int index, List<Upload> uploads) {
+    Upload latest() {
+      return uploads.getLast();
+    }
+
+    Optional<Upload> winner() {
+      return uploads.stream().filter(Upload::isDurable).findFirst();
+    }
+
+    boolean isDone() {
+      return winner().isPresent();
+    }
+  }
+
+  private final Context context;
+  private final Scope scope;
+  private final SpareHolders spares;
+  private final CheckpointFileName checkpointFile;
+  private final boolean mayStripe;
+  private final int restarts;
+  private final ReplicaSet holders;
+  private final Stripes stripes;
+  private final long begunNanos;
+
+  /** Empty until the first row has shown whether the file is large enough for stripes. */
+  private final List<Slot> slots = new ArrayList<>();
+
+  private final List<Upload> planned = new ArrayList<>();
+  private final List<Upload> sending = new ArrayList<>();
+  private volatile CompletableFuture<Boolean> news = new CompletableFuture<>();
+  private volatile boolean timerSet;
+  private boolean striped;
+  private int rowsAhead;
+
+  CheckpointWriter(
+      Context context, CheckpointFileName checkpointFile, boolean mayStripe, int restarts) {
+    this.context = context;
+    this.checkpointFile = checkpointFile;
+    this.mayStripe = mayStripe;
+    this.restarts = restarts;
+    scope = context.scope;
+    spares = context.spares;
+    holders = spares.place(mayStripe);
+    int cellBytes = Math.clamp(context.plan.windowBytes(), MIN_CELL_BYTES, Payload.CAPACITY);
+    stripes =
+        holders.striped().isEmpty()
+            ? new Stripes(1, Payload.CAPACITY)
+            : Stripes.across(holders.striped().size(), cellBytes);
+    begunNanos = scope.nowNanos();
+  }
+
+  /**
+   * Returns once the file is durable. An empty result means that the caller should retry at once,
+   * on other holders. A file without content is never written.
+   *
+   * @throws IOException if a holder cannot write, and no other can take its place
+   */
+  Optional<CheckpointFileReport> write(List<Snapshot> snapshots) throws IOException {
+    try {
+      List<ChainChange> changes = pass(snapshots);
+      while (true) {
+        await(slot -> planned.isEmpty() && !slot.isDone());
+        if (slots.stream().allMatch(Slot::isDone)) {
+          return Optional.of(report(changes));
+        }
+        if (!pass(snapshots).equals(changes)) {
+          throw new IllegalStateException("a snapshot gave other bytes when it was written again");
+        }
+      }
+    } catch (Restart _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Sends the checkpoint file to the planned uploads; the first pass plans them itself. */
+  private List<ChainChange> pass(List<Snapshot> snapshots) throws IOException {
+    sending.addAll(planned);
+    planned.clear();
+    List<ChainChange> changes = new CheckpointEncoder(stripes, this::send).encode(snapshots);
+    sending.clear();
+    return changes;
+  }
+
+  private void send(CheckpointEncoder.Row row) throws IOException {
+    if (slots.isEmpty()) {
+      layOut(!row.isLast() && !holders.striped().isEmpty());
+    }
+    for (Slot slot : slots) {
+      Upload upload = slot.latest();
+      if (sending.contains(upload)) {
+        for (CheckpointEncoder.Chunk chunk :
+            isWhole(slot) ? row.whole() : List.of(row.cell(slot.index - 1))) {
+          upload.append(context.replicaWriter, context.dataset, checkpointFile, chunk, this::wake);
+        }
+      }
+    }
+    if (!row.isLast()) {
+      await(
+          slot ->
+              sending.contains(slot.latest())
+                  && slot.latest().unanswered() > rowsAhead * chunksPerRow(slot));
+    }
+  }
+
+  private void layOut(boolean asStripes) {
+    striped = asStripes;
+    for (int holder : striped ? holders.striped() : holders.copies()) {
+      sending.add(new Upload(holder, scope));
+      slots.add(new Slot(slots.size(), new ArrayList<>(List.of(sending.getLast()))));
+    }
+    long heapChunks =
+        context.plan.executors().get(checkpointFile.writer()).heapBytes()
+            / HEAP_FRACTION
+            / Payload.CAPACITY;
+    int chunks = striped ? Math.clamp(heapChunks, CHUNKS_AHEAD, MAX_CHUNKS_AHEAD) : CHUNKS_AHEAD;
+    rowsAhead = chunks / slots.stream().mapToInt(this::chunksPerRow).sum();
+  }
+
+  private boolean isWhole(Slot slot) {
+    return !striped || slot.index == 0;
+  }
+
+  private int chunksPerRow(Slot slot) {
+    return isWhole(slot) ? stripes.width() : 1;
+  }
+
+  /**
+   * Waits until no slot is blocking. Time counts against a holder only while half of the slots have
+   * nothing outstanding: otherwise it is the writer that is slow, or everyone.
+   */
+  private void await(Predicate<Slot> blocking) throws IOException {
+    while (true) {
+      // Before looking, so that no answer is missed.
+      news = new CompletableFuture<>();
+      for (Slot slot : slots) {
+        review(slot);
+      }
+      List<Upload> awaited = slots.stream().filter(blocking).map(Slot::latest).toList();
+      if (awaited.isEmpty()) {
+        return;
+      }
+      long idle =
+          slots.stream().filter(slot -> slot.isDone() || slot.latest().unanswered() == 0).count();
+      boolean heldUp = 2 * idle >= slots.size();
+      if (heldUp) {
+        setTimer();
+      }
+      long fromNanos = scope.nowNanos();
+      scope.await(news);
+      if (heldUp) {
+        // A longer wait means that this process was paused.
+        long nanos = Math.min(scope.nowNanos() - fromNanos, 2 * POLL.toNanos());
+        awaited.forEach(upload -> upload.heldUp(nanos));
+      }
+    }
+  }
+
+  private void review(Slot slot) throws IOException {
+    Upload upload = slot.latest();
+    if (slot.isDone()) {
+      planned.remove(upload);
+      sending.remove(upload);
+    } else if (upload.hasFailed()) {
+      avoid(upload, "cannot write");
+      if (!replace(slot)) {
+        throw giveUp(upload);
+      }
+    } else if (upload.isLate()
+        ? upload.isTwiceAsLate()
+        : upload.heldUpNanos() > patienceWith(upload)) {
+      if (!upload.isLate()) {
+        avoid(upload, "is slow to write");
+      }
+      upload.markLate();
+      if (!replace(slot) && upload.heldUpNanos() > REPORTED_DELAY_NANOS) {
+        context.delayed.accept(
+            context.plan.nameOf(upload.holder())
+                + " is slow to write, and no other worker can take its copy");
+      }
+    }
+  }
+
+  private void avoid(Upload upload, String reason) {
+    spares.avoid(upload);
+    LOG.info(
+        "{} {} checkpoint file {}; looking for another holder",
+        context.plan.nameOf(upload.holder()),
+        reason,
+        checkpointFile.fileName());
+  }
+
+  /** Each restart past the first few needs twice the wait, or a slow write might never finish. */
+  private boolean mayRestartFor(Upload upload) {
+    return restarts < FREE_RESTARTS
+        || upload.heldUpNanos() > MIN_PATIENCE_NANOS << Math.min(restarts, MAX_DOUBLINGS);
+  }
+
+  private long patienceWith(Upload upload) {
+    return Math.max(
+        MIN_PATIENCE_NANOS + PATIENCE_NANOS_PER_BYTE * upload.sentBytes(),
+        PATIENCE_FACTOR * (scope.nowNanos() - begunNanos - upload.heldUpNanos()));
+  }
+
+  /**
+   * Returns whether a hedged upload was planned. An upload that has had all its bytes may still
+   * win.
+   */
+  private boolean replace(Slot slot) throws Restart {
+    Upload upload = slot.latest();
+    // No holder gets two slots, since both would be the same file.
+    List<Integer> used =
+        slots.stream().flatMap(each -> each.uploads.stream()).map(Upload::holder).toList();
+    List<Integer> latest = slots.stream().map(each -> each.latest().holder()).toList();
+    Optional<Integer> spare = spares.replacement(latest, slot.index, striped, used);
+    if (spare.isPresent()) {
+      sending.remove(upload);
+      slot.uploads.add(new Upload(spare.get(), scope));
+      planned.add(slot.latest());
+      return true;
+    }
+    if (mayRestartFor(upload) && striped && !spares.place(mayStripe).uses(upload.holder())) {
+      throw new Restart();
+    }
+    return false;
+  }
+
+  /** First lets the others finish, or each attempt would queue more behind a slow holder. */
+  private IOException giveUp(Upload failed) {
+    while (true) {
+      news = new CompletableFuture<>();
+      if (slots.stream().allMatch(slot -> slot.latest().unanswered() == 0)) {
+        String holder = context.plan.nameOf(failed.holder());
+        return new IOException(holder + " cannot write: " + failed.problem());
+      }
+      scope.await(news);
+    }
+  }
+
+  private void setTimer() {
+    if (!timerSet) {
+      timerSet = true;
+      context.scheduler.schedule(
+          POLL,
+          () -> {
+            timerSet = false;
+            wake();
+          });
+    }
+  }
+
+  private void wake() {
+    news.complete(true);
+  }
+
+  private CheckpointFileReport report(List<ChainChange> changes) {
+    List<Integer> winners =
+        slots.stream().map(slot -> slot.winner().orElseThrow().holder()).toList();
+    winners.forEach(spares::stopAvoiding);
+    Plan plan = context.plan;
+    return new CheckpointFileReport(
+        checkpointFile,
+        spares.areWorkersDisks() ? winners.stream().map(plan::nameOf).toList() : List.of(),
+        striped ? stripes.cellBytes() : 0,
+        changes);
+  }
+}

@@ -1,0 +1,213 @@
+package tessera.server.ensemble;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader election guard: decides when this ZooKeeper member may count towards a quorum. It
+ * follows the recovery protocol of Viewstamped Replication (Liskov and Cowling, 2012).
+ *
+ * <pre>
+ * starting --its disk is read--> recovering --enough members have replied--> voting
+ * voting --the elected leader has all that they may have--> serving, and caught up from now on
+ * voting --it may not--> voting again
+ * any state --the server stops--> starting
+ * </pre>
+ *
+ * <p>A member that starts cannot know whether its disk still holds what it once acknowledged. So
+ * until it has served once, it leads or follows only if the leader's history reaches as far as that
+ * of any member with which it might have formed a quorum. It must have heard, since it started:
+ *
+ * <ul>
+ *   <li>from all the others; or
+ *   <li>from a majority that is serving without it; or
+ *   <li>of three members, from the partner that holds its {@link QuorumConstraint} from before the
+ *       restart.
+ * </ul>
+ *
+ * {@code verification/faults/model/} checks the rules for three members, and what goes wrong
+ * without each.
+ */
+final class VoteGuard {
+  private final int self;
+  private final int members;
+  private final Map<Integer, MemberState> heard = new TreeMap<>();
+  private @Nullable MemberState own;
+
+  /** Whether this member has served since it started, and so can trust its own history. */
+  private boolean caughtUp;
+
+  /** The winner of the latest election, whether or not this member then followed it. */
+  private int leader;
+
+  private LongSupplier lastProposed = () -> 0;
+  private volatile @Nullable QuorumConstraint constraint;
+
+  /**
+   * A member's promise that, past a log position, it joins no quorum that lacks the partner. While
+   * the third member is away, the partner therefore knows of every write that this member may have
+   * acknowledged. Both keep it in memory only, because either's disk might be rolled back.
+   */
+  record QuorumConstraint(int partner, LogPosition from) {}
+
+  VoteGuard(int self, int members) {
+    this.self = self;
+    this.members = members;
+  }
+
+  /** The member has stopped, and will trust neither its disk nor what it heard before. */
+  synchronized void restart() {
+    own = null;
+    caughtUp = false;
+    heard.clear();
+  }
+
+  synchronized void setState(MemberState memberState) {
+    own = memberState;
+    caughtUp |= memberState.serving();
+    notifyAll();
+  }
+
+  /** Empty until the disk has been read. */
+  synchronized Optional<MemberState> memberState() {
+    return Optional.ofNullable(own);
+  }
+
+  synchronized void hear(int member, MemberState memberState) {
+    heard.put(member, memberState);
+    notifyAll();
+  }
+
+  synchronized boolean caughtUp() {
+    return caughtUp;
+  }
+
+  /** Returns when all the others have answered, or the time is up. */
+  synchronized void awaitEveryone(Duration patience) throws InterruptedException {
+    await(patience, () -> heard.size() == members - 1);
+  }
+
+  synchronized boolean awaitRecoveryReplies(Duration patience) throws InterruptedException {
+    return await(patience, this::heardEnough);
+  }
+
+  /** Waits a little for fresh answers, then says whether to act on the outcome of an election. */
+  synchronized boolean mayAccept(int elected, Duration patience) throws InterruptedException {
+    leader = elected;
+    return await(
+        patience, () -> meetsConstraint() && (caughtUp || (heardEnough() && leaderHasAll())));
+  }
+
+  /** The highest epoch that this member may have promised to follow and then forgotten. */
+  synchronized long forgottenPromise() {
+    return caughtUp
+        ? 0
+        : heard.values().stream().mapToLong(MemberState::promisedEpoch).max().orElse(0);
+  }
+
+  synchronized List<Integer> unheard() {
+    return IntStream.range(0, members)
+        .filter(id -> id != self && !heard.containsKey(id))
+        .boxed()
+        .toList();
+  }
+
+  /** Whether another member has answered, which it does only if it can read its disk. */
+  synchronized boolean heardAnyone() {
+    return !heard.isEmpty();
+  }
+
+  /** Whether a majority of the others is serving in one epoch, and so holds every write. */
+  synchronized boolean othersServe() {
+    long latest = heard.values().stream().mapToLong(MemberState::promisedEpoch).max().orElse(0);
+    return heard.values().stream().filter(s -> s.serving() && s.promisedEpoch() == latest).count()
+        > members / 2;
+  }
+
+  private boolean heardEnough() {
+    QuorumConstraint given = constraint;
+    return heard.size() == members - 1
+        || othersServe()
+        || (given != null && heard.containsKey(given.partner()));
+  }
+
+  private boolean leaderHasAll() {
+    MemberState elected = leader == self ? own : heard.get(leader);
+    QuorumConstraint given = constraint;
+    return elected != null
+        && (given == null || elected.holds().reaches(given.from()))
+        && heard.entrySet().stream()
+            .allMatch(
+                other ->
+                    other.getKey() == leader
+                        || elected.holds().reaches(other.getValue().mayHold()));
+  }
+
+  /** A leader meets its constraint by counting no quorum that lacks the partner. */
+  private boolean meetsConstraint() {
+    QuorumConstraint given = constraint;
+    return given == null || leader == self || leader == given.partner();
+  }
+
+  /** Callable without the lock, from within ZooKeeper's own. */
+  Optional<QuorumConstraint> constraint() {
+    return Optional.ofNullable(constraint);
+  }
+
+  /** Tells a leader's guard how to find the last transaction that it has proposed. */
+  synchronized void watchProposals(LongSupplier zxid) {
+    lastProposed = zxid;
+  }
+
+  /** Makes a quorum constraint, if this member and the partner are the ones serving together. */
+  synchronized void constrainTo(int partner) {
+    MemberState theirs = heard.get(partner);
+    if (constraint != null
+        || own == null
+        || theirs == null
+        || !(own.serving() && theirs.serving() && own.promisedEpoch() == theirs.promisedEpoch())) {
+      return;
+    }
+    long epoch = own.promisedEpoch();
+    if (leader == partner) {
+      constraint = new QuorumConstraint(partner, new LogPosition(epoch, 0));
+    } else if (leader == self) {
+      // Bind first and look second, so that no proposal slips between the two.
+      constraint = new QuorumConstraint(partner, LogPosition.allOf(epoch));
+      constraint = new QuorumConstraint(partner, new LogPosition(epoch, lastProposed.getAsLong()));
+    }
+  }
+
+  /** Adopts a constraint that the partner still holds from before this member restarted. */
+  synchronized void inherit(QuorumConstraint earlier) {
+    if (constraint == null) {
+      constraint = earlier;
+      notifyAll();
+    }
+  }
+
+  /** The partner has confirmed that it no longer relies on the constraint. */
+  synchronized void released() {
+    constraint = null;
+    notifyAll();
+  }
+
+  private boolean await(Duration patience, BooleanSupplier condition) throws InterruptedException {
+    long deadline = System.nanoTime() + patience.toNanos();
+    while (!condition.getAsBoolean()) {
+      long millis = Duration.ofNanos(deadline - System.nanoTime()).toMillis();
+      if (millis <= 0) {
+        return false;
+      }
+      wait(millis);
+    }
+    return true;
+  }
+}

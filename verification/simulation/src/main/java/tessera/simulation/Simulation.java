@@ -1,0 +1,281 @@
+package tessera.simulation;
+
+import static tessera.testkit.world.EventQueue.SECOND;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import tessera.protocol.JobState;
+import tessera.protocol.Request;
+import tessera.simulation.fault.Fault;
+import tessera.simulation.fault.Nemesis;
+import tessera.simulation.invariant.DrainedMeansUnneeded;
+import tessera.simulation.invariant.EnoughWorkersStay;
+import tessera.simulation.invariant.Invariant;
+import tessera.simulation.invariant.NobodyIsEvicted;
+import tessera.simulation.invariant.NobodyIsGivenUp;
+import tessera.simulation.invariant.OnlySlowMachinesAreBlamed;
+import tessera.simulation.invariant.SlowWorkerIsLeftOut;
+import tessera.simulation.workload.BackupOperator;
+import tessera.simulation.workload.ComparedWorkload;
+import tessera.simulation.workload.CountersWorkload;
+import tessera.simulation.workload.InstrumentedWorkload;
+import tessera.simulation.workload.LedgerWorkload;
+import tessera.simulation.workload.PublishingWorkload;
+import tessera.simulation.workload.Restorable;
+import tessera.simulation.workload.Workload;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.SimulatedClient;
+import tessera.testkit.world.EventQueue;
+import tessera.testkit.world.Latencies;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
+
+/**
+ * One seed's run.
+ *
+ * <pre>
+ * jobs run under faults --> faults end --> jobs must finish --> checkpoint files must be deleted
+ * </pre>
+ */
+public final class Simulation {
+  /** In the billion seeds from this one, every job is a graph job with text ids. */
+  public static final long FIRST_TEXT_ID_SEED = 2_000_000_000;
+
+  /** In the billion seeds from this one, every job publishes a table that clients read. */
+  public static final long FIRST_PUBLISHING_SEED = 5_000_000_000L;
+
+  /** In the billion seeds from this one, serving jobs and tables are backed up and restored. */
+  public static final long FIRST_BACKUP_SEED = 6_000_000_000L;
+
+  /** In the billion seeds from this one, served tables forget their clients' update ids. */
+  public static final long FIRST_EXPIRING_ID_SEED = 8_000_000_000L;
+
+  /** In the billion seeds from this one, the only fault is one slow machine. Elsewhere 1 in 13. */
+  public static final long FIRST_SLOW_MACHINE_SEED = 9_000_000_000L;
+
+  /** In the billion seeds from this one, equal workers meet only pauses. Elsewhere 1 in 13. */
+  public static final long FIRST_STEADY_SEED = 10_000_000_000L;
+
+  private static final long SEEDS_IN_A_RANGE = 1_000_000_000;
+
+  // The kinds of run. All others have faults of any sort.
+  private static final int KINDS = 13;
+  private static final int STEADY_KIND = 0;
+  private static final int PAUSES_KIND = 1;
+  private static final int SLOW_MACHINE_KIND = 12;
+
+  /** Longer than any run's faults. */
+  private static final long FAULT_PERIOD = 2000 * SECOND;
+
+  private final World world;
+  private final SeededRandom random;
+  private final Cluster cluster;
+  private final long firstSeedOfRange;
+
+  /** Whether the only faults are pauses of the leader or of everyone. */
+  private final boolean harmless;
+
+  /** Whether, besides, no worker is slow. */
+  private final boolean steady;
+
+  /** Whether the only fault is a processor, disk, link or path that turns slow for long. */
+  private final boolean oneSlowMachine;
+
+  private final List<Workload> workloads = new ArrayList<>();
+  private final Map<Workload, BackupOperator> operators = new LinkedHashMap<>();
+
+  /**
+   * How a run went.
+   *
+   * @param reached how often it got into each situation that is counted
+   * @param fingerprint equal for equal runs
+   */
+  public record Result(
+      long seed, Optional<Throwable> failure, Map<String, Long> reached, long fingerprint) {
+    /** The invariant that was broken, or the kind of exception that escaped from the core. */
+    public String verdict() {
+      return failure
+          .map(
+              thrown ->
+                  thrown instanceof Invariant.Broken broken
+                      ? broken.invariant()
+                      : thrown.getClass().getSimpleName())
+          .orElse("passed");
+    }
+
+    /** What went wrong, and the command that replays it. */
+    public String describe() {
+      return "seed %d: %s%n  replay: verification/simulation/simulate --trace %d"
+          .formatted(seed, failure.map(Throwable::toString).orElse("passed"), seed);
+    }
+  }
+
+  private Simulation(World world, long seed) {
+    this.world = world;
+    firstSeedOfRange = seed - seed % SEEDS_IN_A_RANGE;
+    random = world.random();
+    int kind = random.below(KINDS);
+    if (firstSeedOfRange == FIRST_SLOW_MACHINE_SEED) {
+      kind = SLOW_MACHINE_KIND;
+    } else if (firstSeedOfRange == FIRST_STEADY_SEED) {
+      kind = STEADY_KIND;
+    }
+    oneSlowMachine = kind == SLOW_MACHINE_KIND;
+    steady = kind == STEADY_KIND;
+    harmless = steady || kind == PAUSES_KIND;
+    ClusterShape shape =
+        steady ? ClusterShape.random(random).withEqualWorkers() : ClusterShape.random(random);
+    world.log(shape + " " + world.latencies());
+    cluster = new Cluster(world, shape);
+  }
+
+  public static Result run(long seed) {
+    return run(seed, _ -> {});
+  }
+
+  /** Runs a seed in a world that is first handed to {@code watch}, which must only observe it. */
+  public static Result run(long seed, Consumer<World> watch) {
+    SeededRandom random = new SeededRandom(seed);
+    try (World world = new World(random, Latencies.random(random))) {
+      watch.accept(world);
+      Optional<Throwable> failure = Optional.empty();
+      try {
+        new Simulation(world, seed).play();
+      } catch (RuntimeException | AssertionError thrown) {
+        failure = Optional.of(thrown);
+      }
+      return new Result(
+          seed, failure, Map.copyOf(world.reached()), world.eventQueue().fingerprint());
+    }
+  }
+
+  private void play() {
+    EventQueue eventQueue = world.eventQueue();
+    world.addObserver(new RareTraffic(cluster));
+    world.addObserver(new DrainedMeansUnneeded(cluster));
+    if (steady) {
+      world.keepKernelsSteady();
+      world.addObserver(new NobodyIsEvicted(cluster));
+    }
+    for (int jobs = random.oneIn(3) ? random.between(2, 3) : 1; jobs > 0; jobs--) {
+      workloads.add(anyWorkload("job" + jobs));
+    }
+    int faults = random.oneIn(5) ? random.between(9, 30) : random.between(1, 8);
+    Nemesis nemesis =
+        oneSlowMachine
+            ? new Nemesis(cluster, Fault.slowForLong(), 1)
+            : new Nemesis(cluster, harmless ? Fault.harmless() : someFaults(), faults);
+    if (oneSlowMachine) {
+      new SlowWorkerIsLeftOut(
+              cluster, workloads.stream().map(each -> each.submission().spec()).toList())
+          .watch();
+      world.addObserver(new EnoughWorkersStay(cluster));
+    }
+    FailureChecker failureChecker = new FailureChecker(cluster, workloads, nemesis.damage());
+    if (!harmless && !oneSlowMachine) {
+      // Random faults seldom take away a holder of saved data while its job is not running.
+      failureChecker.onServiceLeftFailed(nemesis::removeAWorker);
+    }
+    for (Workload workload : workloads) {
+      if (harmless) {
+        workload.submission().onEvent(new NobodyIsGivenUp(world)::check);
+      }
+      if (harmless || oneSlowMachine) {
+        workload
+            .submission()
+            .onEvent(new OnlySlowMachinesAreBlamed(cluster, nemesis.damage())::check);
+      }
+      world.log(workload.getClass().getSimpleName() + " " + workload.submission().spec());
+      eventQueue.after(random.span(SECOND / 10, 2 * SECOND), workload.submission()::submit);
+    }
+
+    // Most jobs would otherwise end before a slow machine could be noticed.
+    if (oneSlowMachine && random.oneIn(2)) {
+      nemesis.injectNow();
+    }
+    if (random.oneIn(4)) {
+      askForStatus(new SimulatedClient(cluster, "dashboard", SECOND));
+    }
+
+    eventQueue.runUntil(() -> nemesis.isOver() || allIdle(), FAULT_PERIOD);
+    nemesis.limitTo(1);
+    eventQueue.runUntil(nemesis::isOver, FAULT_PERIOD);
+    world.log("the faults are over");
+    operators.forEach(
+        (workload, operator) -> operator.finish(() -> failureChecker.isBeyondRepair(workload)));
+    failureChecker.awaitEnd();
+    checkResults();
+    failureChecker.awaitCleanDisks();
+    checkResults();
+    world.reach("simulated seconds", eventQueue.now() / SECOND);
+  }
+
+  /** Nothing checks the answers: a leader must merely be able to give one in any state. */
+  private void askForStatus(SimulatedClient client) {
+    client.ask(
+        new Request.Describe(),
+        _ -> world.eventQueue().after(random.around(SECOND / 4), () -> askForStatus(client)));
+  }
+
+  private boolean allIdle() {
+    for (Workload workload : workloads) {
+      if (!workload.idle()) {
+        return false;
+      }
+    }
+    return operators.values().stream().allMatch(BackupOperator::idle);
+  }
+
+  private void checkResults() {
+    for (Workload workload : workloads) {
+      if (workload.submission().state() == JobState.DONE) {
+        workload.checkResult();
+      }
+    }
+    world.eventQueue().runFor(0);
+  }
+
+  private Workload anyWorkload(String name) {
+    if (firstSeedOfRange == FIRST_BACKUP_SEED) {
+      Restorable workload =
+          random.oneIn(3)
+              ? new PublishingWorkload(cluster, name)
+              : new CountersWorkload(cluster, name);
+      operators.put(workload, new BackupOperator(cluster, workload));
+      return workload;
+    }
+    if (firstSeedOfRange == FIRST_PUBLISHING_SEED) {
+      return new PublishingWorkload(cluster, name);
+    }
+    if (firstSeedOfRange == FIRST_EXPIRING_ID_SEED) {
+      return CountersWorkload.withExpiringIds(cluster, name);
+    }
+    if (firstSeedOfRange == FIRST_TEXT_ID_SEED) {
+      return ComparedWorkload.withTextIds(cluster, name);
+    }
+    return switch (random.below(8)) {
+      case 0 -> new LedgerWorkload(cluster, name);
+      case 1, 2 -> ComparedWorkload.random(cluster, name);
+      case 3, 4 -> new CountersWorkload(cluster, name);
+      default -> InstrumentedWorkload.random(cluster, name, random.oneIn(8));
+    };
+  }
+
+  /** Most runs have few kinds, which then come often enough to overlap with themselves. */
+  private List<Fault> someFaults() {
+    List<Fault> all = Fault.all();
+    if (random.oneIn(3)) {
+      return all;
+    }
+    List<Fault> some = new ArrayList<>();
+    for (int kinds = random.between(1, 5); kinds > 0; kinds--) {
+      some.add(random.among(all));
+    }
+    return some;
+  }
+}
