@@ -2,9 +2,7 @@ package tessera.core.kernel;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.function.BooleanSupplier;
 import tessera.core.step.Step;
-import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.core.table.ShuffleMessages;
 
@@ -15,11 +13,6 @@ import tessera.core.table.ShuffleMessages;
  * Step} are.
  */
 public interface PreparedExchange {
-  /**
-   * Offers a thread that has no kernel left to run, for work that {@link #send} would otherwise do.
-   * Other threads' kernels may be running. Returns soon after the last of them does, or earlier.
-   */
-  void useIdleThread(TaskThread thread, BooleanSupplier kernelsAreRunning);
 
   /** Sends what is still to be sent, once all of this worker's kernels have returned. */
   void send(TaskThreads threads) throws IOException;

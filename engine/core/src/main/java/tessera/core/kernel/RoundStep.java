@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import tessera.api.Kernel;
@@ -77,7 +76,8 @@ final class RoundStep implements Step {
           serving
               ? "serving"
               : "in kernel " + executorContext.job().allKernels().get(command.kernel()).name();
-      runKernels(body, partitions, threads);
+      threads.forEach(
+          partitions.length, (thread, item) -> runKernel(body, partitions[item], thread));
       phase = "sending updates";
       List<Integer> used = List.copyOf(accumulatorsByThread.keySet());
       threads.forEach(
@@ -97,22 +97,6 @@ final class RoundStep implements Step {
     return partition -> kernel.body().run(partition, argument);
   }
 
-  private void runKernels(Consumer<Partition> body, int[] partitions, TaskThreads threads)
-      throws IOException {
-    AtomicInteger unstarted = new AtomicInteger(partitions.length);
-    AtomicInteger unfinished = new AtomicInteger(partitions.length);
-    threads.forEach(
-        partitions.length,
-        (thread, item) -> {
-          unstarted.decrementAndGet();
-          runKernel(body, partitions[item], thread);
-          if (unfinished.decrementAndGet() > 0 && unstarted.get() == 0) {
-            for (PreparedExchange exchange : executorContext.exchanges()) {
-              exchange.useIdleThread(thread, () -> unfinished.get() > 0);
-            }
-          }
-        });
-  }
 
   private void runKernel(Consumer<Partition> body, int index, TaskThread thread) {
     Accumulators accumulators =

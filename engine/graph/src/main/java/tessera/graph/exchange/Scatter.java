@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.core.step.TaskThread;
@@ -37,9 +36,7 @@ import tessera.protocol.Placement;
  *       totals to their owners.
  * </ol>
  *
- * <p>On a worker with several threads, the internal edges of some blocks are {@linkplain
- * PostponedBlocks postponed} until a thread would be idle, and at the latest to the end of {@link
- * #send}. Sums for other workers usually travel in {@link PredictiveCoding}.
+ * <p>Sums for other workers usually travel in {@link PredictiveCoding}.
  *
  * <p>Bins take 8 bytes an edge, or {@linkplain NarrowBins 4}. Where that is too much, as in a graph
  * without locality, the target blocks take turns at a smaller set of bins, in several
@@ -55,8 +52,6 @@ public final class Scatter {
   /** Bins are cut from arrays of just under a whole number of the collector's regions. */
   private static final int MAX_ARRAY_ENTRIES = (4 << 20) - 8;
 
-  /** 12 MB of values, whose edges take about as long as a round's totals take to arrive. */
-  private static final int POSTPONED_BLOCKS_PER_THREAD = 24;
 
   /**
    * A relay cannot combine differences. With this many keys bytes set the time, and differences
@@ -85,7 +80,6 @@ public final class Scatter {
   private final long[][] hubValues;
   private final long[] popularTotals = new long[ExternalEdges.MAX_POPULAR + 1];
   private final long[] mirrorValues;
-  private final PostponedBlocks postponed;
   private final int ordinal;
   private final boolean sendsDifferences;
 
@@ -143,10 +137,6 @@ public final class Scatter {
         narrow
             ? new NarrowBins(lengths, scattered.length, threads, slots)
             : new Bins.Wide(lengths, combiner);
-    postponed =
-        new PostponedBlocks(
-            Stream.generate(() -> neutralSlots(mostSources)).limit(maxPostponed()).toList(),
-            threads);
   }
 
   /** About how many values a group with so many binned edges and sources holds in a round. */
@@ -168,18 +158,9 @@ public final class Scatter {
   /** Takes the values of all sources of one of a partition's blocks. */
   public void scatter(int partition, EdgePartition.Block block, TaskThread thread) {
     scatterExternal(block.sources(), thread);
-    var internal = new PostponedBlocks.Block(partition, block.internal(), values(thread));
-    postponed
-        .offer(internal)
-        .ifPresentOrElse(spare -> values[thread.index()] = spare, () -> mergeInternal(internal));
+    destination.local().mergeInternal(partition, block.internal(), values(thread), combiner);
   }
 
-  /** Merges postponed blocks while the condition holds and any is left for this thread. */
-  public void mergePostponed(TaskThread thread, BooleanSupplier condition) {
-    while (condition.getAsBoolean() && postponed.mergeNext(this::mergeInternal)) {
-      thread.checkAborted();
-    }
-  }
 
   /** Sends what was scattered since the last call, if anything was. */
   public void send(TaskThreads threads) throws IOException {
@@ -204,9 +185,6 @@ public final class Scatter {
       threads.forEach(1, (thread, _) -> binPopular(pass, thread));
       threads.forEach(pass.size(), (thread, item) -> sendTotals(pass.get(item), thread));
     }
-    if (!postponed.isEmpty()) {
-      threads.forEach(threads.count(), (thread, _) -> mergePostponed(thread, () -> true));
-    }
     Arrays.fill(scattered, false);
     Arrays.fill(popularTotals, combiner.fold().identity());
   }
@@ -225,27 +203,12 @@ public final class Scatter {
             .flatMap(bin -> bin.histories().stream())
             .mapToLong(history -> history.length)
             .sum();
-    return Long.BYTES * (kept + buffers + (long) maxPostponed() * values[0].length)
+    return Long.BYTES * (kept + buffers)
         + bins.bytes()
         + Character.BYTES * remembered;
   }
 
-  /**
-   * None if the merge's result could depend on the order, which would then depend on timing; nor
-   * for a single thread, which is never idle while there is work.
-   */
-  private int maxPostponed() {
-    int threads = values.length;
-    Fold.Kind kind = combiner.fold().kind();
-    if (threads == 1 || kind == Fold.Kind.ADD_DOUBLES || kind == Fold.Kind.CUSTOM) {
-      return 0;
-    }
-    return Math.min(POSTPONED_BLOCKS_PER_THREAD * threads, edges.sourceBlocks().size() * 2 / 3);
-  }
 
-  private void mergeInternal(PostponedBlocks.Block block) {
-    destination.local().mergeInternal(block.partition(), block.edges(), block.values(), combiner);
-  }
 
   private void scatterExternal(SourceBlock block, TaskThread thread) {
     long[] bySlot = values(thread);

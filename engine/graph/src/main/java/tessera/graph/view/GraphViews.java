@@ -4,20 +4,17 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import tessera.api.DoubleTable;
 import tessera.api.Table;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.PreparedExchange;
 import tessera.core.kernel.view.KernelRun;
-import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.core.table.NumberTable;
 import tessera.core.table.OwnedTables;
@@ -124,14 +121,6 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
         });
   }
 
-  @Override
-  public void useIdleThread(TaskThread thread, BooleanSupplier kernelsAreRunning) {
-    List<Scatter> begun;
-    synchronized (this) {
-      begun = List.copyOf(scatters.values());
-    }
-    begun.forEach(scatter -> scatter.mergePostponed(thread, kernelsAreRunning));
-  }
 
   @Override
   public void send(TaskThreads threads) throws IOException {
