@@ -76,7 +76,7 @@ public class ArrivingTotals {
     for (int route = 0; route < routes.size(); route++) {
       for (int key = 0; key < KEYS; key += values.length) {
         ValueHeader header =
-            new ValueHeader(0, new long[1], 0, key, values.length, ValueHeader.Coding.PLAIN, 0);
+            new ValueHeader(0, 0, 0, key, values.length, ValueHeader.Coding.PLAIN, 0);
         PackedValues packed = new PackedValues(header, null, message, 0);
         deferred.get(route % PARTITIONS).add(routes.get(route), packed, length);
       }

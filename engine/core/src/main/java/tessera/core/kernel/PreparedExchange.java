@@ -20,12 +20,6 @@ public interface PreparedExchange {
   /** Merges values into the pending version of their table, or keeps them for {@link #finish}. */
   void receive(ByteBuffer message);
 
-  /** Is offered a message that this worker relays, to combine it with others. */
-  boolean hold(ByteBuffer message, int slot);
-
-  /** Sends what was held. */
-  void release(TaskThreads threads) throws IOException;
-
   /**
    * Merges what it has kept for a partition. Called once all has arrived, just before the commit.
    */

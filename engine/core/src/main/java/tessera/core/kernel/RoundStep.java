@@ -97,7 +97,6 @@ final class RoundStep implements Step {
     return partition -> kernel.body().run(partition, argument);
   }
 
-
   private void runKernel(Consumer<Partition> body, int index, TaskThread thread) {
     Accumulators accumulators =
         accumulatorsByThread.computeIfAbsent(
@@ -164,23 +163,6 @@ final class RoundStep implements Step {
       }
     } catch (RuntimeException e) {
       throw blame("", e);
-    }
-  }
-
-  @Override
-  public boolean hold(ByteBuffer message, int slot) {
-    try {
-      return ShuffleMessages.readKind(message) == ShuffleMessages.Kind.PREPARED
-          && exchangeFor(message).hold(message, slot);
-    } catch (RuntimeException e) {
-      throw blame("", e);
-    }
-  }
-
-  @Override
-  public void release(TaskThreads threads) throws IOException {
-    for (PreparedExchange exchange : executorContext.exchanges()) {
-      exchange.release(threads);
     }
   }
 

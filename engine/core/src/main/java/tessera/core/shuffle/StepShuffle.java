@@ -90,7 +90,6 @@ public final class StepShuffle {
     if (channels.hasRelays()) {
       channels.finish(number, Grid.TO_RELAY);
       bytes += awaitHop(relayed);
-      step.release(threads);
     }
     channels.finish(number, Grid.TO_OWNER);
     return bytes + awaitHop(merged);
@@ -119,9 +118,7 @@ public final class StepShuffle {
     channels.inputChannel(Grid.TO_OWNER).open(number, this::unpack, merged);
   }
 
-  /**
-   * Hands the step the messages that are for this worker, and relays those that it does not hold.
-   */
+  /** Hands the step the messages that are for this worker, and relays the others. */
   private void unpack(Payload batch, int slot) {
     batchesInProgress.incrementAndGet();
     int self = context.self();
@@ -135,7 +132,7 @@ public final class StepShuffle {
       at = start + length;
       if (destination == self) {
         step.receive(message.limit(at).position(start));
-      } else if (!step.hold(message.limit(at).position(start), slot)) {
+      } else {
         onward.begin(number, destination, length).put(batch.array(), start, length);
         onward.end();
       }

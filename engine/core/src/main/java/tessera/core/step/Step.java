@@ -47,23 +47,6 @@ public interface Step {
   }
 
   /**
-   * Is offered a message that this worker is to relay, at such times and on such terms as {@link
-   * #receive}. If it returns true the message goes no further, and {@link #release} must make up
-   * for it. It may move the buffer's position either way.
-   *
-   * @param slot below the number of threads, and not the same in two calls at once
-   */
-  default boolean hold(ByteBuffer message, int slot) {
-    return false;
-  }
-
-  /**
-   * Sends what was held, to the workers that it was for. Called at most once, on a task, after
-   * {@link #send} and the last {@link #hold}.
-   */
-  default void release(TaskThreads threads) throws IOException {}
-
-  /**
    * Called once, on a task, when every worker's {@link #send} has returned and every message for
    * this worker has been received. It may not send or ask.
    *

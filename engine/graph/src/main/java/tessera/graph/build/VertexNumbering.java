@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.core.step.TaskThread;
@@ -16,8 +14,6 @@ import tessera.graph.ids.PackedIds;
 import tessera.graph.ids.Partitioning;
 import tessera.graph.layout.CsrEdges;
 import tessera.graph.layout.EdgePartition;
-import tessera.graph.layout.ExternalEdges;
-import tessera.graph.layout.RelayTable;
 import tessera.graph.layout.Vertices;
 
 /**
@@ -91,17 +87,6 @@ public final class VertexNumbering {
             },
             thread);
     return new Routed(partition, input.use() == GraphInput.Use.FOLLOW ? Map.of() : routes);
-  }
-
-  /** What a relay learns from the keys of the totals that pass it on their way to one range. */
-  public Optional<RelayTable> relayTable(ReceivedKeys keys, int range, TaskThread thread) {
-    int distinct =
-        rank(keys.all(), partitioning.leastIn(range), partitioning.mostIn(range), thread);
-    SortedMap<Long, int[][]> ranks = keys.translate(counts::lookUp, thread);
-    return RelayTable.of(
-        ranks.keySet().stream().mapToLong(Long::longValue).toArray(),
-        ranks.values().stream().map(each -> each[ExternalEdges.TOTALS]).toArray(int[][]::new),
-        distinct);
   }
 
   /** Numbers the distinct ids of the lists, and returns how many there are. */

@@ -4,7 +4,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import tessera.core.coordinator.assignment.Assignment;
 import tessera.core.kernel.InputEstimate;
-import tessera.core.shuffle.ShuffleSettings;
 import tessera.graph.GraphInput;
 import tessera.graph.exchange.Inbound;
 import tessera.graph.exchange.Scatter;
@@ -30,16 +29,7 @@ public record GraphEstimate(GraphInput input, GraphSample sample) implements Inp
   /** An entry in a routing table; the packed id is extra. */
   private static final int KEY_BYTES = 4;
 
-  /** For each key that passes a relay, its rank among the totals. */
-  private static final int RELAYED_KEY_BYTES = 4;
-
-  /** For each distinct one, a total on the relay and an index on the receiver. */
-  private static final int COMBINED_KEY_BYTES = 12;
-
   private static final int PACKED_TOTAL_BYTES = 4;
-
-  /** Relays with more keys than this do not combine in a small machine's heap. */
-  private static final double MOST_RELAYED_KEYS = 16e6;
 
   /** A loader in passes holds packed edges beside what it has built. */
   private static final double LOADING_FACTOR = 1.4;
@@ -96,7 +86,6 @@ public record GraphEstimate(GraphInput input, GraphSample sample) implements Inp
     double narrowEntries = hasNarrowBins(workers) ? binned(workers) : 0;
     return workers * entries * Long.BYTES
         - narrowEntries * Integer.BYTES
-        + relayBytes(workers)
         + deferredBytes(workers)
         + historyBytes(workers);
   }
@@ -123,19 +112,6 @@ public record GraphEstimate(GraphInput input, GraphSample sample) implements Inp
             keys / workers / sample.vertices() * partition, partition, BlockSizes.DEFAULT)
         ? keys * PACKED_TOTAL_BYTES
         : 0;
-  }
-
-  /**
-   * A row's relays see its workers' keys between them, so the distinct ones are those that the row
-   * would have as one worker.
-   */
-  private double relayBytes(int workers) {
-    int columns = ShuffleSettings.DEFAULT.columns(workers, workers);
-    double keys = keys(workers, workers);
-    return columns == 1 || keys / workers > MOST_RELAYED_KEYS
-        ? 0
-        : keys * RELAYED_KEY_BYTES
-            + keys(workers, Math.ceilDiv(workers, columns)) * COMBINED_KEY_BYTES;
   }
 
   private double external(int workers) {

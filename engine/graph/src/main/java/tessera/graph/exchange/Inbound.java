@@ -135,7 +135,7 @@ public final class Inbound {
     if (header.coding() == ValueHeader.Coding.PLAIN) {
       return null;
     }
-    Sender sender = new Sender(header.partition(), header.groups()[0], header.ordinal());
+    Sender sender = new Sender(header.partition(), header.group(), header.ordinal());
     return histories.computeIfAbsent(sender, _ -> newHistory(keys));
   }
 
@@ -148,7 +148,7 @@ public final class Inbound {
     return graph
         .partition(header.partition())
         .routing()
-        .verticesOf(header.groups(), header.channel());
+        .verticesOf(header.group(), header.channel());
   }
 
   private long[] borrow(int length) {

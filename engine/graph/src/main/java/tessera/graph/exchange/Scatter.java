@@ -52,25 +52,16 @@ public final class Scatter {
   /** Bins are cut from arrays of just under a whole number of the collector's regions. */
   private static final int MAX_ARRAY_ENTRIES = (4 << 20) - 8;
 
-
-  /**
-   * A relay cannot combine differences. With this many keys bytes set the time, and differences
-   * save more of them than combining does.
-   */
-  private static final int MIN_KEYS_NOT_TO_COMBINE = 1 << 20;
-
   /**
    * What all of a table's messages share on one worker in one epoch.
    *
    * @param prefix what each message begins with
    * @param local takes what is for this worker, which needs no message
-   * @param relaysCombine whether totals are likely to be combined on their way
    */
-  public record Destination(
-      Placement placement, int worker, byte[] prefix, Inbound local, boolean relaysCombine) {}
+  public record Destination(Placement placement, int worker, byte[] prefix, Inbound local) {}
 
   private final ExternalEdges edges;
-  private final long[] identity;
+  private final long identity;
   private final BlockSizes sizes;
   private final EdgeFold combiner;
   private final Destination destination;
@@ -109,11 +100,8 @@ public final class Scatter {
     this.combiner = combiner;
     this.destination = destination;
     edges = group.external();
-    identity = new long[] {group.identity()};
-    long keys = edges.targetBlocks().stream().mapToLong(TargetBlock::keyCount).sum();
-    sendsDifferences =
-        combiner.fold().kind() == Fold.Kind.ADD
-            && (!destination.relaysCombine() || keys >= MIN_KEYS_NOT_TO_COMBINE);
+    identity = group.identity();
+    sendsDifferences = combiner.fold().kind() == Fold.Kind.ADD;
     List<Integer> lengths = planPasses();
     hubValues = new long[Math.ceilDiv(edges.hubs(), sizes.blockVertices())][];
     Arrays.setAll(hubValues, _ -> neutralSlots(Math.min(edges.hubs(), sizes.blockVertices())));
@@ -161,7 +149,6 @@ public final class Scatter {
     destination.local().mergeInternal(partition, block.internal(), values(thread), combiner);
   }
 
-
   /** Sends what was scattered since the last call, if anything was. */
   public void send(TaskThreads threads) throws IOException {
     List<SourceBlock> blocks = edges.sourceBlocks();
@@ -203,12 +190,8 @@ public final class Scatter {
             .flatMap(bin -> bin.histories().stream())
             .mapToLong(history -> history.length)
             .sum();
-    return Long.BYTES * (kept + buffers)
-        + bins.bytes()
-        + Character.BYTES * remembered;
+    return Long.BYTES * (kept + buffers) + bins.bytes() + Character.BYTES * remembered;
   }
-
-
 
   private void scatterExternal(SourceBlock block, TaskThread thread) {
     long[] bySlot = values(thread);
@@ -348,7 +331,7 @@ public final class Scatter {
   private List<TargetBlock> inSendingOrder() {
     return IntStream.range(0, edges.targetBlocks().size())
         .boxed()
-        .sorted(Comparator.comparingLong(block -> block * Bits.GOLDEN + identity[0]))
+        .sorted(Comparator.comparingLong(block -> block * Bits.GOLDEN + identity))
         .map(edges.targetBlocks()::get)
         .toList();
   }

@@ -1,6 +1,6 @@
 /**
  * How a round sends values along edges. Kernels hand a {@code Scatter} the values of their sources,
- * block by block. It sends totals without their keys, under a {@code ValueHeader}. A relay's {@code
- * RelayCombiner} merges those for the same vertex, and an {@code Inbound} merges them into a table.
+ * block by block. It sends totals without their keys, under a {@code ValueHeader}. An {@code
+ * Inbound} merges them into a table.
  */
 package tessera.graph.exchange;

@@ -4,9 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tessera.graph.ids.Partitioning;
@@ -21,7 +19,6 @@ public final class LocalGraph {
   private final Ranges ranges;
   private final @Nullable EdgePartition[] byPartition;
   private final List<PartitionGroup> groups = new ArrayList<>();
-  private final NavigableMap<Integer, RelayTable> relayTables = new TreeMap<>();
   private long[] knownGroups = new long[0];
   private volatile long bytes;
   private volatile List<PopularTarget> popular = List.of();
@@ -61,18 +58,6 @@ public final class LocalGraph {
     return knownGroups;
   }
 
-  /** By partition, for those whose totals this worker can combine if they pass it. */
-  public NavigableMap<Integer, RelayTable> relayTables() {
-    return relayTables;
-  }
-
-  /** Replaces what is known of the totals for partitions that have just been sent all keys. */
-  public void replaceRelayTables(int[] partitions, Map<Integer, RelayTable> learnt) {
-    Arrays.stream(partitions).forEach(relayTables::remove);
-    relayTables.putAll(learnt);
-    refresh();
-  }
-
   public void keepOnly(IntPredicate partitions) {
     groups.replaceAll(group -> group.keeping(partitions));
     groups.removeIf(group -> !group.isWorthKeeping());
@@ -106,8 +91,6 @@ public final class LocalGraph {
     popular = groups.stream().flatMap(group -> group.external().popular().stream()).toList();
     Arrays.fill(byPartition, null);
     partitions().forEach(each -> byPartition[each.partition()] = each);
-    bytes =
-        groups.stream().mapToLong(PartitionGroup::bytes).sum()
-            + relayTables.values().stream().mapToLong(RelayTable::bytes).sum();
+    bytes = groups.stream().mapToLong(PartitionGroup::bytes).sum();
   }
 }

@@ -10,8 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -29,21 +27,15 @@ import tessera.graph.layout.ExternalEdges;
 import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.PartitionGroup;
-import tessera.graph.layout.RelayTable;
 import tessera.graph.layout.RoutingTable;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
 /**
  * Sends groups' keys to the partitions that their values will go to. New partitions learn from them
- * which vertices they have, and relays which totals they can combine.
+ * which vertices they have.
  */
 final class KeyExchangeStep implements Step {
-  /** What a key costs at most if it is combined: a rank and a total here, an index at the owner. */
-  private static final int RELAYED_KEY_BYTES = 16;
-
-  /** Combining is only an economy. If it would take more of the heap, all totals are forwarded. */
-  private static final double RELAY_HEAP = 1.0 / 12;
 
   /** What the workers hold in all. */
   record Report(long vertices, long edges) {}
@@ -84,11 +76,6 @@ final class KeyExchangeStep implements Step {
   /** By partition. */
   private final Map<Integer, ReceivedKeys> received = new ConcurrentSkipListMap<>();
 
-  /** By partition; for new ones only, as no others are sent the keys of every group. */
-  private final SortedMap<Integer, ReceivedKeys> relayed = new TreeMap<>();
-
-  private long roomForRelayedKeys;
-
   KeyExchangeStep(
       GraphInput input,
       LocalGraph graph,
@@ -103,8 +90,6 @@ final class KeyExchangeStep implements Step {
     this.worker = worker;
     this.command = command;
     Arrays.stream(command.newPartitions()).forEach(newPartitions::set);
-    long heapBytes = placement.machines().get(worker).heapBytes();
-    roomForRelayedKeys = (long) (RELAY_HEAP * heapBytes / RELAYED_KEY_BYTES);
   }
 
   @Override
@@ -150,32 +135,12 @@ final class KeyExchangeStep implements Step {
         .add(keys.group, keys.channel, keys.block);
   }
 
-  /** Of a group's keys for a partition, all pass this relay or none. */
-  @Override
-  public synchronized boolean hold(ByteBuffer message, int slot) {
-    if (input.use() == GraphInput.Use.FOLLOW || roomForRelayedKeys < 0) {
-      return false;
-    }
-    Keys keys = Keys.read(message);
-    if (keys.channel == ExternalEdges.TOTALS && newPartitions.get(keys.block.partition())) {
-      relayed
-          .computeIfAbsent(keys.block.partition(), _ -> new ReceivedKeys())
-          .add(keys.group, keys.channel, keys.block);
-      roomForRelayedKeys -= keys.block.count();
-      if (roomForRelayedKeys < 0) {
-        relayed.clear();
-      }
-    }
-    return false;
-  }
-
   @Override
   public byte[] finish(TaskThreads threads) throws IOException {
     List<VertexNumbering> numberings =
         Stream.generate(() -> new VertexNumbering(input, graph.partitioning()))
             .limit(threads.count())
             .toList();
-    learnRelayTables(numberings, threads);
     Map<Integer, VertexNumbering.Routed> routed = route(numberings, threads);
 
     // The partitions have not changed up to here, and nothing from here on can be aborted.
@@ -200,24 +165,6 @@ final class KeyExchangeStep implements Step {
     Report two = Wire.decode(Report.class, other);
     return Wire.encode(
         Report.class, new Report(one.vertices + two.vertices, one.edges + two.edges));
-  }
-
-  private void learnRelayTables(List<VertexNumbering> numberings, TaskThreads threads)
-      throws IOException {
-    var partitions = List.copyOf(relayed.entrySet());
-    Map<Integer, RelayTable> learnt = new ConcurrentSkipListMap<>();
-    threads.forEach(
-        partitions.size(),
-        (thread, item) -> {
-          int partition = partitions.get(item).getKey();
-          int range = graph.ranges().rangeOfPartition(partition);
-          numberings
-              .get(thread.index())
-              .relayTable(partitions.get(item).getValue(), range, thread)
-              .ifPresent(table -> learnt.put(partition, table));
-        });
-    relayed.clear();
-    graph.replaceRelayTables(command.newPartitions(), learnt);
   }
 
   /** Completes the new partitions, and finds the new keys in the old ones. */

@@ -22,7 +22,6 @@ import tessera.core.table.ShuffleMessages;
 import tessera.graph.Graph;
 import tessera.graph.VertexIds;
 import tessera.graph.exchange.Inbound;
-import tessera.graph.exchange.RelayCombiner;
 import tessera.graph.exchange.Scatter;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.EdgeFold;
@@ -54,7 +53,6 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
 
   // By table.
   private final Map<Integer, Inbound> inbounds = new ConcurrentSkipListMap<>();
-  private final Map<Integer, RelayCombiner> relays = new ConcurrentSkipListMap<>();
 
   GraphViews(
       Graph graph,
@@ -85,9 +83,7 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
 
   @Override
   public long bytes() {
-    return bytesInScatters.get()
-        + inbounds.values().stream().mapToLong(Inbound::bytes).sum()
-        + relays.values().stream().mapToLong(RelayCombiner::bytes).sum();
+    return bytesInScatters.get() + inbounds.values().stream().mapToLong(Inbound::bytes).sum();
   }
 
   /** The scatter for a kernel that has sent to the table so many times before in this round. */
@@ -110,17 +106,11 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
                       * local.partitions().stream().mapToLong(EdgePartition::edges).sum(),
                   sizes,
                   new EdgeFold(numbers(index).fold(), weighted),
-                  new Scatter.Destination(
-                      placement,
-                      worker,
-                      prefix(index),
-                      inbound(index),
-                      !local.relayTables().isEmpty()));
+                  new Scatter.Destination(placement, worker, prefix(index), inbound(index)));
           bytesInScatters.addAndGet(scatter.bytes());
           return scatter;
         });
   }
-
 
   @Override
   public void send(TaskThreads threads) throws IOException {
@@ -132,23 +122,6 @@ final class GraphViews implements KernelInput.Views, PreparedExchange {
   @Override
   public void receive(ByteBuffer message) {
     inbound(ShuffleMessages.readBelow(message, tables.all().size())).receive(message);
-  }
-
-  @Override
-  public boolean hold(ByteBuffer message, int slot) {
-    return relays
-        .computeIfAbsent(
-            ShuffleMessages.readBelow(message, tables.all().size()),
-            table ->
-                new RelayCombiner(local, placement, worker, numbers(table).fold(), prefix(table)))
-        .hold(message, slot);
-  }
-
-  @Override
-  public void release(TaskThreads threads) throws IOException {
-    for (RelayCombiner relay : relays.values()) {
-      relay.release(threads);
-    }
   }
 
   @Override

@@ -19,10 +19,7 @@ import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.protocol.Placement;
 
-/**
- * One epoch on one thread: messages pass relays in random order, and it can end after any work
- * item.
- */
+/** One epoch on one thread: messages arrive in random order, and it can end after any work item. */
 public final class FakeSteps implements Steps {
   static final int THREADS = 3;
 
@@ -31,18 +28,12 @@ public final class FakeSteps implements Steps {
     Step step(Placement placement, int worker, byte[] common, byte[] own);
   }
 
-  private record Message(int sender, int worker, ByteBuffer bytes) {}
+  private record Message(int worker, ByteBuffer bytes) {}
 
   final List<GraphTable> workers;
   public long heapBytes = 1L << 32;
   public long itemsLeft = Long.MAX_VALUE;
   long remoteBytes;
-
-  /** How many workers share a relay. */
-  int rowLength = 3;
-
-  long heldBytes;
-  long releasedBytes;
 
   /** Whether workers answer thieves. They run in turn, so the first steals all that it may. */
   public boolean stealing;
@@ -102,12 +93,6 @@ public final class FakeSteps implements Steps {
         steps.get(worker).send(new FakeThreads(worker));
       }
       Collections.shuffle(inFlight, random);
-      inFlight.removeIf(message -> isHeld(message));
-      long sentBytes = remoteBytes;
-      for (int worker = 0; worker < steps.size(); worker++) {
-        steps.get(worker).release(new FakeThreads(worker));
-      }
-      releasedBytes += remoteBytes - sentBytes;
       inFlight.forEach(message -> steps.get(message.worker()).receive(message.bytes()));
       inFlight.clear();
       byte[] report = steps.getFirst().finish(new FakeThreads(0));
@@ -119,17 +104,6 @@ public final class FakeSteps implements Steps {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private boolean isHeld(Message message) {
-    int relay = message.sender() / rowLength * rowLength + message.worker() % rowLength;
-    if (relay >= steps.size() || relay == message.sender() || relay == message.worker()) {
-      return false;
-    }
-    ByteBuffer offered = message.bytes().duplicate().order(ByteOrder.LITTLE_ENDIAN);
-    boolean held = steps.get(relay).hold(offered, random.nextInt(THREADS));
-    heldBytes += held ? message.bytes().remaining() : 0;
-    return held;
   }
 
   private final class FakeThreads implements TaskThreads, TaskThread {
@@ -166,8 +140,7 @@ public final class FakeSteps implements Steps {
       if (maxBytes > MAX_MESSAGE_BYTES) {
         throw new AssertionError("a message of " + maxBytes + " bytes");
       }
-      inFlight.add(
-          new Message(worker, to, ByteBuffer.allocate(maxBytes).order(ByteOrder.LITTLE_ENDIAN)));
+      inFlight.add(new Message(to, ByteBuffer.allocate(maxBytes).order(ByteOrder.LITTLE_ENDIAN)));
       return inFlight.getLast().bytes();
     }
 

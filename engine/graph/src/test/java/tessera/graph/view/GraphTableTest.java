@@ -26,7 +26,6 @@ import tessera.graph.ids.Bits;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.PartitionGroup;
-import tessera.graph.layout.RelayTable;
 import tessera.graph.layout.TargetBlock;
 import tessera.graph.source.FileEdges;
 import tessera.graph.view.ListedEdges.Edge;
@@ -67,7 +66,6 @@ class GraphTableTest {
     Optional<Loaded> recorded = Optional.empty();
     for (int epoch = 0; epoch < 14; epoch++) {
       FakeSteps steps = disturb(all, owners);
-      steps.rowLength = 2 + seed % 3;
       steps.stealing = seed % 2 == 1;
       steps.speeds = new Random(seed).doubles(seed % 5, 0.1, 2).toArray();
       steps.itemsLeft =
@@ -126,58 +124,6 @@ class GraphTableTest {
             workers.subList(1, 3), new int[] {0, 0, 1, 1, 0, 0, 0, 0, 1, 1, 1, 1}, random);
     table().load(steps, Optional.of(loaded));
     probe.check(steps);
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {1, Bits.GOLDEN})
-  void relaysCombineAndGoOnCombiningAfterADeathWithoutLearningAgain(long stride)
-      throws IOException {
-    for (int i = 0; i < 600_000; i++) {
-      source.add(
-          stride * random.nextInt(90_000),
-          stride * (i % 5 == 0 ? 77 : random.nextInt(1 + random.nextInt(90_000))));
-    }
-    Probe probe = new Probe(source, input);
-    List<GraphTable> workers = new ArrayList<>(workers(16));
-    int[] owners = evenly(16, 16);
-    FakeSteps steps = new FakeSteps(workers, owners, random);
-    steps.rowLength = 4;
-    Loaded loaded = table().load(steps, Optional.empty());
-    probe.check(steps);
-    assertThat(steps.releasedBytes).isPositive().isLessThan(steps.heldBytes * 4 / 5);
-    RelayTable known = workers.getFirst().local().relayTables().get(4);
-
-    // The last worker takes the rank of the dead one, and its partition as well.
-    workers.set(1, workers.removeLast());
-    owners[15] = 1;
-    steps = new FakeSteps(workers, owners, random);
-    steps.rowLength = 4;
-    table().load(steps, Optional.of(loaded));
-    probe.check(steps);
-    assertThat(steps.releasedBytes).isPositive().isLessThan(steps.heldBytes * 9 / 10);
-    assertThat(workers.getFirst().local().relayTables().get(4)).isNotNull().isSameAs(known);
-  }
-
-  @Test
-  void relaysOnlyForwardValuesThatShareNoTargets() throws IOException {
-    IntStream.range(0, 90_000).forEach(i -> source.add(i, i * 7919L % 90_000));
-    FakeSteps steps = new FakeSteps(workers(9), evenly(9, 9), random);
-    table().load(steps, Optional.empty());
-    new Probe(source, input).check(steps);
-    assertThat(steps.heldBytes).isZero();
-  }
-
-  @Test
-  void relaysOnlyForwardWhatTheyHaveNoRoomToCombine() throws IOException {
-    IntStream.range(0, 200_000)
-        .forEach(_ -> source.add(random.nextInt(5000), random.nextInt(5000)));
-    for (long heapBytes : new long[] {1 << 30, 400_000}) {
-      FakeSteps steps = new FakeSteps(workers(9), evenly(9, 9), random);
-      steps.heapBytes = heapBytes;
-      table().load(steps, Optional.empty());
-      new Probe(source, input).check(steps);
-      assertThat(steps.heldBytes > 0).isEqualTo(heapBytes == 1 << 30);
-    }
   }
 
   @ParameterizedTest

@@ -222,16 +222,6 @@ final class Probe {
     }
 
     @Override
-    public boolean hold(ByteBuffer message, int slot) {
-      return exchange.hold(afterHeader(message), slot);
-    }
-
-    @Override
-    public void release(TaskThreads threads) throws IOException {
-      exchange.release(threads);
-    }
-
-    @Override
     public byte[] finish(TaskThreads threads) {
       for (int partition : placement.partitionsOf(worker)) {
         exchange.finish(partition);

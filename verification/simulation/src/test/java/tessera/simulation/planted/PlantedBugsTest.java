@@ -55,12 +55,6 @@ class PlantedBugsTest {
               "",
               "CrashesLeaveResultsIdentical"),
           new PlantedBug(
-              "a relay that keeps its totals for the next round",
-              "graph/exchange/RelayCombiner",
-              "Arrays.fill(totals, identity); arrived.clear();",
-              "arrived.clear();",
-              "CrashesLeaveResultsIdentical"),
-          new PlantedBug(
               "an input channel that expects the steps that took another grid",
               "core/shuffle/InputChannel",
               "active = true; step = number;",
