@@ -3,14 +3,17 @@ package tessera.formats;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.SeekableByteChannel;
+import java.nio.file.Path;
 import tessera.api.Output;
 import tessera.core.spi.ColumnFormat;
 import tessera.core.spi.FileStore;
+import tessera.core.spi.LocalDisk;
 import tessera.core.spi.OutputServices;
 import tessera.formats.compression.Compression;
 import tessera.formats.edges.EdgeFiles;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.local.TemporaryFiles;
+import tessera.formats.local.UnlinkedFiles;
 import tessera.formats.optional.OptionalLibraries;
 
 /** Makes the real implementations of the core's storage interfaces. */
@@ -22,6 +25,11 @@ public final class Storage {
   /** Files at plain paths, {@code hdfs://} and {@code s3://}. Connects on first use. */
   public static FileStore files() {
     return FILES;
+  }
+
+  /** Temporary files in a directory of this machine. */
+  public static LocalDisk localDisk(Path directory) {
+    return new UnlinkedFiles(directory);
   }
 
   /** Edges from the files of any store, and from {@code generated:} graphs. */

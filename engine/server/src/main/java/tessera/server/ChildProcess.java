@@ -98,8 +98,7 @@ public final class ChildProcess {
   }
 
   private void startDriver(JobLoader jobs) {
-    Environment environment =
-        new Environment(scheduler, new NoNetwork(), Storage.files(), Storage.output(), jobs);
+    Environment environment = environment(new NoNetwork(), jobs);
     scheduler.post(() -> new DriverNode(environment, parent).start());
   }
 
@@ -110,12 +109,21 @@ public final class ChildProcess {
     int threads = settings.threads == 1 ? 0 : Math.min(settings.threads / 2, MOST_NETWORK_THREADS);
     NettyNetwork network = new NettyNetwork(scheduler, new Tls(cluster.credentials()), threads);
     listen(network);
-    Environment environment =
-        new Environment(scheduler, network, Storage.files(), Storage.output(), jobs);
+    Environment environment = environment(network, jobs);
     ExecutorNode.Settings own =
         new ExecutorNode.Settings(
             settings.state.toString(), cluster.controllers(), Runtime.getRuntime().maxMemory());
     scheduler.post(() -> new ExecutorNode(environment, parent, own).start());
+  }
+
+  private Environment environment(Network network, JobLoader jobs) {
+    return new Environment(
+        scheduler,
+        network,
+        Storage.files(),
+        Storage.localDisk(settings.state),
+        Storage.output(),
+        jobs);
   }
 
   /** Takes the first port of the range that is free. */

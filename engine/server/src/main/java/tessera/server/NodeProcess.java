@@ -87,6 +87,7 @@ public abstract sealed class NodeProcess permits ControllerProcess, WorkerProces
         scheduler,
         network,
         files,
+        Storage.localDisk(state.path()),
         Storage.output(),
         (name, _) -> {
           throw new IllegalStateException("a node loads no job's code, and was asked for " + name);

@@ -228,7 +228,8 @@ public final class Cluster {
   }
 
   private static Environment environmentOf(SimulatedProcess process, JobLoader loader) {
-    return new Environment(process, process.network(), process.files(), Storage.output(), loader);
+    return new Environment(
+        process, process.network(), process.files(), process.localDisk(), Storage.output(), loader);
   }
 
   private Job load(String code, byte[] jar) {

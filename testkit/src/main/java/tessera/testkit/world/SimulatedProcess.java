@@ -20,6 +20,7 @@ public final class SimulatedProcess implements Scheduler {
 
   private final World world;
   private final Machine machine;
+  private final SimulatedLocalDisk localDisk;
   private final int port;
   private final SimulatedNetwork network;
   private final List<SimulatedLauncher.SimulatedChild> children = new ArrayList<>();
@@ -42,6 +43,7 @@ public final class SimulatedProcess implements Scheduler {
     this.port = port;
     this.world = world;
     this.machine = machine;
+    localDisk = new SimulatedLocalDisk(world, machine.disk().health());
     network = new SimulatedNetwork(world, this);
     countedUntil = world.eventQueue().now();
   }
@@ -70,6 +72,10 @@ public final class SimulatedProcess implements Scheduler {
 
   public FileStore files() {
     return new SimulatedFiles(world, machine);
+  }
+
+  public SimulatedLocalDisk localDisk() {
+    return localDisk;
   }
 
   boolean alive() {

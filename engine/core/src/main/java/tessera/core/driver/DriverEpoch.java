@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import tessera.core.checkpoint.Manifest;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.driver.program.ProgramRun;
+import tessera.core.input.LocalFiles;
 import tessera.core.job.Declarations;
 import tessera.core.kernel.InputProvider;
 import tessera.core.kernel.KernelInput;
@@ -106,7 +107,8 @@ public final class DriverEpoch {
   void run(Start start) throws IOException {
     handles.steps.begin();
 
-    List<KernelInput> tables = InputProvider.openAll(job, environment);
+    List<KernelInput> tables =
+        InputProvider.openAll(job, environment, new LocalFiles(environment.disk()));
     List<InputTable.Loaded> inputs = load(tables, start.inputs);
     handles.scope.post(() -> progress.loaded(inputs));
 

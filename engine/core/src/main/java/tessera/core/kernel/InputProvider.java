@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
 import tessera.api.Input;
+import tessera.core.input.LocalFiles;
 import tessera.core.job.Declarations;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
@@ -12,7 +13,7 @@ import tessera.core.spi.FileStore;
 /** Implements some kinds of {@link Input}. A library lists its provider as a service. */
 public interface InputProvider {
   /** An empty table for the handle, if it is of a kind that this provider implements. */
-  Optional<KernelInput> open(Input<?> handle, Environment environment);
+  Optional<KernelInput> open(Input<?> handle, Environment environment, LocalFiles localFiles);
 
   /**
    * Samples the handle's files, if it is of a kind that this provider implements and workers hold.
@@ -25,13 +26,14 @@ public interface InputProvider {
   }
 
   /** A job's input tables, as yet empty, in the order declared. */
-  static List<KernelInput> openAll(Declarations job, Environment environment) {
-    return job.allInputs().stream().map(handle -> find(handle, environment)).toList();
+  static List<KernelInput> openAll(
+      Declarations job, Environment environment, LocalFiles localFiles) {
+    return job.allInputs().stream().map(handle -> find(handle, environment, localFiles)).toList();
   }
 
-  private static KernelInput find(Input<?> handle, Environment environment) {
+  private static KernelInput find(Input<?> handle, Environment environment, LocalFiles localFiles) {
     for (InputProvider provider : installed()) {
-      Optional<KernelInput> table = provider.open(handle, environment);
+      Optional<KernelInput> table = provider.open(handle, environment, localFiles);
       if (table.isPresent()) {
         return table.get();
       }

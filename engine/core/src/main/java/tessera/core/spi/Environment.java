@@ -5,4 +5,9 @@ import tessera.protocol.spi.Scheduler;
 
 /** Everything that a node gets from outside: real implementations, or simulated ones. */
 public record Environment(
-    Scheduler scheduler, Network network, FileStore files, OutputServices output, JobLoader jobs) {}
+    Scheduler scheduler,
+    Network network,
+    FileStore files,
+    LocalDisk disk,
+    OutputServices output,
+    JobLoader jobs) {}

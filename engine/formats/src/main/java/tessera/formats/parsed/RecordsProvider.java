@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import tessera.api.Codec;
 import tessera.api.Input;
 import tessera.api.Records;
+import tessera.core.input.LocalFiles;
 import tessera.core.kernel.InputEstimate;
 import tessera.core.kernel.InputProvider;
 import tessera.core.kernel.KernelInput;
@@ -23,7 +24,8 @@ public final class RecordsProvider implements InputProvider {
   private static final int SAMPLED_RECORDS_PER_SPLIT = 2000;
 
   @Override
-  public Optional<KernelInput> open(Input<?> handle, Environment environment) {
+  public Optional<KernelInput> open(
+      Input<?> handle, Environment environment, LocalFiles localFiles) {
     return handle instanceof Records<?> records
         ? Optional.of(new RecordTable<>(records, environment.files()))
         : Optional.empty();

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import tessera.api.Input;
 import tessera.api.Points;
+import tessera.core.input.LocalFiles;
 import tessera.core.kernel.InputEstimate;
 import tessera.core.kernel.InputProvider;
 import tessera.core.kernel.KernelInput;
@@ -15,7 +16,8 @@ import tessera.core.spi.FileStore;
 /** Implements {@link Points}. */
 public final class PointsProvider implements InputProvider {
   @Override
-  public Optional<KernelInput> open(Input<?> handle, Environment environment) {
+  public Optional<KernelInput> open(
+      Input<?> handle, Environment environment, LocalFiles localFiles) {
     return handle instanceof Points points
         ? Optional.of(new PointTable(points, environment.files()))
         : Optional.empty();

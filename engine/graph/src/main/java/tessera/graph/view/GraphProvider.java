@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;
 import tessera.api.Input;
+import tessera.core.input.LocalFiles;
 import tessera.core.kernel.InputEstimate;
 import tessera.core.kernel.InputProvider;
 import tessera.core.kernel.KernelInput;
@@ -27,7 +28,8 @@ import tessera.graph.values.ValueTable;
 /** Implements {@link Graph} and {@link VertexValues}. */
 public final class GraphProvider implements InputProvider {
   @Override
-  public Optional<KernelInput> open(Input<?> handle, Environment environment) {
+  public Optional<KernelInput> open(
+      Input<?> handle, Environment environment, LocalFiles localFiles) {
     EdgeReader source = Storage.links(environment.files());
     return switch (handle) {
       case Graph graph -> {

@@ -3,6 +3,7 @@ package tessera.core.kernel.published;
 import java.util.Optional;
 import tessera.api.Input;
 import tessera.api.PublishedInput;
+import tessera.core.input.LocalFiles;
 import tessera.core.kernel.InputEstimate;
 import tessera.core.kernel.InputProvider;
 import tessera.core.kernel.KernelInput;
@@ -12,7 +13,8 @@ import tessera.core.spi.FileStore;
 /** Implements {@link PublishedInput}. */
 public final class PublishedInputProvider implements InputProvider {
   @Override
-  public Optional<KernelInput> open(Input<?> handle, Environment environment) {
+  public Optional<KernelInput> open(
+      Input<?> handle, Environment environment, LocalFiles localFiles) {
     return handle instanceof PublishedInput input
         ? Optional.of(new PublishedInputTable(input, environment.scheduler()))
         : Optional.empty();

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.core.checkpoint.CheckpointDirectory;
+import tessera.core.input.LocalFiles;
 import tessera.core.job.Declarations;
 import tessera.core.kernel.InputProvider;
 import tessera.core.kernel.KernelInput;
@@ -20,11 +21,15 @@ import tessera.protocol.Plan;
  * tasks have ended.
  */
 public record CachedInputs(
-    Declarations job, long loadEpoch, List<KernelInput> inputs, WrittenParts written) {
+    Declarations job,
+    long loadEpoch,
+    List<KernelInput> inputs,
+    LocalFiles localFiles,
+    WrittenParts written) {
   /** Keeps what the plan can use of what an earlier epoch cached. On a task. */
   static CachedInputs carriedInto(
       Plan plan, Optional<CachedInputs> earlier, Environment environment) throws IOException {
-    if (earlier.isPresent() && earlier.get().loadEpoch == plan.loadEpoch()) {
+    if (earlier.isPresent() && earlier.get().canBeKeptFor(plan)) {
       return earlier.get();
     }
     Declarations job =
@@ -32,8 +37,19 @@ public record CachedInputs(
             .map(CachedInputs::job)
             .orElseGet(() -> Declarations.of(plan.spec(), environment.jobs()));
     checkSameDirectories(job, plan, environment);
-    return new CachedInputs(
-        job, plan.loadEpoch(), InputProvider.openAll(job, environment), new WrittenParts());
+    LocalFiles localFiles = new LocalFiles(environment.disk());
+    List<KernelInput> inputs = InputProvider.openAll(job, environment, localFiles);
+    earlier.ifPresent(CachedInputs::release);
+    return new CachedInputs(job, plan.loadEpoch(), inputs, localFiles, new WrittenParts());
+  }
+
+  boolean canBeKeptFor(Plan plan) {
+    return loadEpoch == plan.loadEpoch() && !localFiles.hasFailed();
+  }
+
+  /** Deletes the inputs' files, once no task can touch them. */
+  public void release() {
+    localFiles.close();
   }
 
   /** The driver created these when the job was submitted, under names that nothing else has. */

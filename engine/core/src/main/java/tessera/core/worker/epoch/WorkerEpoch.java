@@ -158,6 +158,7 @@ public final class WorkerEpoch {
 
     progressReporter.doing(() -> stepShuffle.activity(activity));
     byte[] result = step.finish(stepShuffle.threads());
+    tables.checkLocalFiles();
     long computeMicros = (nowNanos() - startNanos) / 1000 - exchangeMicros;
 
     progressReporter.finished(

@@ -68,8 +68,7 @@ final class WorkerTables {
   void takeOver() throws IOException {
     Optional<CachedInputs> earlier = context.scope().await(inherited);
     cached = CachedInputs.carriedInto(context.plan(), earlier, environment);
-    inputsWereKept =
-        earlier.filter(kept -> kept.loadEpoch() == context.plan().loadEpoch()).isPresent();
+    inputsWereKept = earlier.filter(kept -> kept.canBeKeptFor(context.plan())).isPresent();
     inputs().forEach(input -> input.connect(nodes));
   }
 
@@ -96,6 +95,11 @@ final class WorkerTables {
       case FIND_SCHEMA -> published.orElseThrow().schemaStep();
       case WRITE_TABLE -> published.orElseThrow().writeStep(command.common(), checkpoints);
     };
+  }
+
+  /** A kernel may have caught the exception, and gone on without part of its input. */
+  void checkLocalFiles() {
+    Objects.requireNonNull(cached).localFiles().throwIfFailed();
   }
 
   /** What the worker is doing in a step that cannot say so itself. */

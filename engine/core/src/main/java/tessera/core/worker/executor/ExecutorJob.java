@@ -78,7 +78,7 @@ final class ExecutorJob {
     if (directive.epoch() > epoch) {
       leave();
       if (!directive.member()) {
-        cached = CompletableFuture.completedFuture(Optional.empty());
+        releaseInputs();
       }
     }
   }
@@ -86,7 +86,19 @@ final class ExecutorJob {
   /** Stops for good. The future completes once the job's last task has ended. */
   CompletableFuture<?> close() {
     leave();
+    releaseInputs();
     return tasksEnded;
+  }
+
+  /** Deleting large files takes time, so it is done on a task. */
+  private void releaseInputs() {
+    CompletableFuture<?> unused =
+        cached.thenAccept(
+            kept ->
+                kept.ifPresent(
+                    inputs -> environment.scheduler().start("release", inputs::release)));
+    tasksEnded = CompletableFuture.allOf(tasksEnded, unused);
+    cached = CompletableFuture.completedFuture(Optional.empty());
   }
 
   private void leave() {

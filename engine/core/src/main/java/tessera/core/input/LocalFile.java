@@ -1,0 +1,212 @@
+package tessera.core.input;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.reflect.Array;
+import java.nio.ByteBuffer;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import tessera.core.spi.LocalDisk;
+
+/**
+ * An append-only temporary file of checksummed blocks. A block is a run of elements from an array
+ * of bytes, chars, ints, longs, floats or doubles. The operating system's page cache keeps what
+ * fits, as in Lucene and Kafka.
+ *
+ * <p>Any number of tasks may append and read at once. No call waits through the scheduler, so a
+ * caller may hold a lock. Each call is at least one system call: blocks of 64 KiB to 1 MiB suit it.
+ */
+public final class LocalFile implements AutoCloseable {
+  /** Small enough to stay in the processor's cache between the copy in and the copy out. */
+  private static final int TRANSFER_BYTES = 128 << 10;
+
+  /** The system reads only into native memory. There are as many buffers as calls at once. */
+  private static final Queue<ByteBuffer> TRANSFER_BUFFERS = new ConcurrentLinkedQueue<>();
+
+  /**
+   * The disk is full or failing, or a block is damaged. See {@link LocalFiles} for what follows.
+   */
+  public static final class DiskException extends UncheckedIOException {
+    private static final long serialVersionUID = 1;
+
+    DiskException(String action, IOException cause) {
+      super(
+          "cannot %s a temporary file in a worker's state directory: %s"
+              .formatted(action, cause.getMessage()),
+          cause);
+    }
+  }
+
+  private final LocalFiles owner;
+  private final LocalDisk disk;
+  private final long heapLimitBytes;
+  private volatile LocalDisk.@Nullable File file;
+  private long heapBytes;
+  private long diskBytes;
+  private boolean closed;
+
+  LocalFile(LocalFiles owner, LocalDisk disk, long heapLimitBytes) {
+    this.owner = owner;
+    this.disk = disk;
+    this.heapLimitBytes = heapLimitBytes;
+  }
+
+  /** Appends a copy of {@code array[from, from + length)}, where the array is a primitive one. */
+  public <A> Block<A> append(A array, int from, int length) {
+    MemorySegment source = bytesOf(array, from, length);
+    if (reserveHeap(source.byteSize())) {
+      A copy = newArray(array, length);
+      System.arraycopy(array, from, copy, 0, length);
+      return new Block<>(length, copy, 0, 0);
+    }
+    ByteBuffer buffer = takeBuffer();
+    try {
+      long position = reserveDisk(source.byteSize());
+      CRC32C checksum = new CRC32C();
+      for (long done = 0; done < source.byteSize(); done += TRANSFER_BYTES) {
+        int bytes = (int) Math.min(TRANSFER_BYTES, source.byteSize() - done);
+        MemorySegment.copy(source, done, MemorySegment.ofBuffer(buffer.clear()), 0, bytes);
+        checksum.update(buffer.limit(bytes));
+        file().write(position + done, buffer.rewind());
+      }
+      return new Block<>(length, null, position, (int) checksum.getValue());
+    } catch (IOException e) {
+      throw owner.failed("write", e);
+    } finally {
+      TRANSFER_BUFFERS.add(buffer);
+    }
+  }
+
+  /** The bytes of all blocks. */
+  public synchronized long bytes() {
+    return heapBytes + diskBytes;
+  }
+
+  /** The bytes of the blocks that are on the heap. */
+  public synchronized long heapBytes() {
+    return heapBytes;
+  }
+
+  /** Deletes the file. Its blocks must not be read afterwards. */
+  @Override
+  public void close() {
+    owner.closed(this);
+    synchronized (this) {
+      closed = true;
+      try (LocalDisk.File _ = file) {
+        file = null;
+      } catch (IOException _) {
+        // The file has no name, so it goes with the process at the latest.
+      }
+    }
+  }
+
+  /** Where some elements were appended. {@code A} is their type of array. */
+  public final class Block<A> {
+    private final int length;
+    private final @Nullable A onHeap;
+    private final long position;
+    private final int checksum;
+
+    private Block(int length, @Nullable A onHeap, long position, int checksum) {
+      this.length = length;
+      this.onHeap = onHeap;
+      this.position = position;
+      this.checksum = checksum;
+    }
+
+    /** The number of elements. */
+    public int length() {
+      return length;
+    }
+
+    /**
+     * Returns an array that begins with the elements, and that the caller must not change: the
+     * block's own if it is on the heap, otherwise the buffer, or a new array if that is too short.
+     */
+    public A read(A buffer) {
+      if (onHeap != null) {
+        return onHeap;
+      }
+      A into = Array.getLength(buffer) < length ? newArray(buffer, length) : buffer;
+      copyTo(into, 0);
+      return into;
+    }
+
+    /** Copies the elements into the array, from an index on. */
+    public void copyTo(A into, int at) {
+      if (onHeap != null) {
+        System.arraycopy(onHeap, 0, into, at, length);
+        return;
+      }
+      MemorySegment target = bytesOf(into, at, length);
+      ByteBuffer buffer = takeBuffer();
+      try {
+        CRC32C found = new CRC32C();
+        for (long done = 0; done < target.byteSize(); done += TRANSFER_BYTES) {
+          int bytes = (int) Math.min(TRANSFER_BYTES, target.byteSize() - done);
+          file().read(position + done, buffer.clear().limit(bytes));
+          if (buffer.hasRemaining()) {
+            throw new IOException("it has been cut short; check that disk");
+          }
+          MemorySegment.copy(MemorySegment.ofBuffer(buffer.rewind()), 0, target, done, bytes);
+          found.update(buffer);
+        }
+        if ((int) found.getValue() != checksum) {
+          throw new IOException("a block does not match its checksum; check that disk");
+        }
+      } catch (IOException e) {
+        throw owner.failed("read", e);
+      } finally {
+        TRANSFER_BUFFERS.add(buffer);
+      }
+    }
+  }
+
+  private synchronized boolean reserveHeap(long bytes) {
+    boolean fits = heapBytes + bytes <= heapLimitBytes;
+    heapBytes += fits ? bytes : 0;
+    return fits;
+  }
+
+  private synchronized long reserveDisk(long bytes) throws IOException {
+    if (file == null && !closed) {
+      file = disk.create();
+    }
+    diskBytes += bytes;
+    return diskBytes - bytes;
+  }
+
+  private LocalDisk.File file() {
+    LocalDisk.File open = file;
+    if (open == null) {
+      throw new IllegalStateException("the local file has been deleted");
+    }
+    return open;
+  }
+
+  private static ByteBuffer takeBuffer() {
+    ByteBuffer free = TRANSFER_BUFFERS.poll();
+    return free != null ? free : ByteBuffer.allocateDirect(TRANSFER_BYTES);
+  }
+
+  @SuppressWarnings("unchecked") // It has the example's type.
+  private static <A> A newArray(A example, int length) {
+    return (A) Array.newInstance(example.getClass().getComponentType(), length);
+  }
+
+  private static MemorySegment bytesOf(Object array, long from, long length) {
+    return switch (array) {
+      case byte[] bytes -> MemorySegment.ofArray(bytes).asSlice(from, length);
+      case char[] chars -> MemorySegment.ofArray(chars).asSlice(2 * from, 2 * length);
+      case int[] ints -> MemorySegment.ofArray(ints).asSlice(4 * from, 4 * length);
+      case float[] floats -> MemorySegment.ofArray(floats).asSlice(4 * from, 4 * length);
+      case long[] longs -> MemorySegment.ofArray(longs).asSlice(8 * from, 8 * length);
+      case double[] doubles -> MemorySegment.ofArray(doubles).asSlice(8 * from, 8 * length);
+      default -> throw new IllegalArgumentException("a block cannot hold a " + array.getClass());
+    };
+  }
+}

@@ -1,0 +1,21 @@
+package tessera.core.spi;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** Temporary files on this machine's own disk. Nothing is synced. Safe for concurrent use. */
+@FunctionalInterface
+public interface LocalDisk {
+  /** An empty file with no name, so that it is gone once it is closed or the process ends. */
+  File create() throws IOException;
+
+  /** An open file. Interrupting a thread that uses it neither closes it nor fails the call. */
+  interface File extends Closeable {
+    /** Writes all that remains in the buffer. */
+    void write(long position, ByteBuffer from) throws IOException;
+
+    /** Fills the buffer, unless the file ends first. */
+    void read(long position, ByteBuffer into) throws IOException;
+  }
+}

@@ -1,0 +1,83 @@
+package tessera.formats.local;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.core.input.LocalFile;
+import tessera.core.input.LocalFiles;
+import tessera.core.spi.LocalDisk;
+
+/** The core's local files on a real disk. */
+class UnlinkedFilesTest {
+  @TempDir Path directory;
+
+  @Test
+  void blocksThatThreadsAppendAtOnceAreReadBack() {
+    long[] numbers = LongStream.range(0, 100_000).toArray();
+    try (LocalFiles files = new LocalFiles(new UnlinkedFiles(directory))) {
+      LocalFile file = files.create();
+      List<LocalFile.Block<long[]>> blocks =
+          IntStream.range(0, 40)
+              .parallel()
+              .mapToObj(i -> file.append(numbers, i, 2000 * i))
+              .toList();
+
+      for (int i = 0; i < blocks.size(); i++) {
+        assertArrayEquals(
+            Arrays.copyOfRange(numbers, i, 2001 * i), blocks.get(i).read(new long[0]));
+      }
+      assertEquals(0, directory.toFile().list().length);
+    }
+  }
+
+  @Test
+  void onlyBlocksBeyondTheHeapLimitGoToTheDisk() {
+    try (LocalFiles files = new LocalFiles(new UnlinkedFiles(directory))) {
+      LocalFile file = files.create(4);
+      LocalFile.Block<char[]> first = file.append("abc".toCharArray(), 1, 2);
+      LocalFile.Block<char[]> second = file.append("abc".toCharArray(), 0, 2);
+      char[] buffer = "xyz".toCharArray();
+
+      assertEquals("bc", new String(first.read(buffer)));
+      assertSame(buffer, second.read(buffer));
+      assertEquals("abz", new String(buffer));
+      assertEquals(List.of(8L, 4L), List.of(file.bytes(), file.heapBytes()));
+    }
+  }
+
+  @Test
+  void anInterruptedThreadLeavesTheFileOpen() {
+    try (LocalFiles files = new LocalFiles(new UnlinkedFiles(directory))) {
+      LocalFile.Block<int[]> block = files.create().append(new int[] {7}, 0, 1);
+
+      Thread.currentThread().interrupt();
+      assertArrayEquals(new int[] {7}, block.read(new int[1]));
+      assertTrue(Thread.interrupted());
+      assertArrayEquals(new int[] {7}, block.read(new int[1]));
+    }
+  }
+
+  @Test
+  void aDamagedBlockIsRefusedAndRemembered() throws IOException {
+    LocalDisk.File onDisk = new UnlinkedFiles(directory).create();
+    try (LocalFiles files = new LocalFiles(() -> onDisk)) {
+      LocalFile.Block<byte[]> block = files.create().append(new byte[100], 0, 100);
+      onDisk.write(50, ByteBuffer.wrap(new byte[] {1}));
+
+      assertThrows(LocalFile.DiskException.class, () -> block.read(new byte[100]));
+      assertThrows(LocalFile.DiskException.class, files::throwIfFailed);
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package tessera.testkit.world;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import tessera.core.spi.LocalDisk;
+
+/** One process's temporary files. They fill and fail with its machine's disk, and take no time. */
+public final class SimulatedLocalDisk implements LocalDisk {
+  private static final String NAME = "a temporary file";
+
+  private final World world;
+  private final DiskHealth health;
+  private final List<Content> open = new ArrayList<>();
+
+  SimulatedLocalDisk(World world, DiskHealth health) {
+    this.world = world;
+    this.health = health;
+  }
+
+  public int openFiles() {
+    return open.size();
+  }
+
+  /** Flips a bit of one open file, or cuts it short. */
+  public void corruptOne() {
+    if (!open.isEmpty()) {
+      world.reach("a temporary file was damaged");
+      open.get(world.random().below(open.size())).corrupt(world.random());
+    }
+  }
+
+  @Override
+  public File create() {
+    Content content = new Content(false);
+    open.add(content);
+    return new File() {
+      @Override
+      public void write(long position, ByteBuffer from) throws IOException {
+        health.requireUp(NAME);
+        health.requireRoom(NAME);
+        byte[] bytes = new byte[from.remaining()];
+        from.get(bytes);
+        content.write(Math.toIntExact(position), bytes, 0, bytes.length);
+      }
+
+      @Override
+      public void read(long position, ByteBuffer into) throws IOException {
+        health.requireUp(NAME);
+        byte[] bytes = new byte[into.remaining()];
+        into.put(bytes, 0, content.read(position, bytes, 0, bytes.length));
+      }
+
+      @Override
+      public void close() {
+        open.remove(content);
+      }
+    };
+  }
+}
