@@ -77,8 +77,9 @@ record PlantedBug(
 
   /** The named file; or if it has been renamed or moved, all the sources of its module. */
   private List<Path> candidates() throws IOException {
-    Path sources =
-        Path.of("../../engine", file.substring(0, file.indexOf('/')), "src/main/java/tessera");
+    String module = file.substring(0, file.indexOf('/'));
+    Path parent = Path.of(module.equals("api") ? "../.." : "../../engine");
+    Path sources = parent.resolve(module).resolve("src/main/java/tessera");
     Path named = sources.resolve(file + ".java");
     if (Files.exists(named)) {
       return List.of(named);
