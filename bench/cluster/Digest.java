@@ -12,11 +12,13 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import tessera.api.Aggregate;
 import tessera.api.Codec;
+import tessera.api.FileInput;
 import tessera.api.Job;
 import tessera.api.Kernel;
 import tessera.api.Options;
 import tessera.api.Partitioner;
 import tessera.api.Program;
+import tessera.api.Records;
 import tessera.api.Shared;
 import tessera.api.Tables;
 import tessera.core.spi.FileStore;
@@ -31,6 +33,7 @@ import tessera.jobs.ledger.LedgerReference;
  *
  * <pre>
  * tessera run --jar rig.jar DigestJob --input OUTPUT --cluster CLUSTER   as a note event
+ *     [--parquet numbers|text]                          if it is Parquet, with such ids
  * java Digest OUTPUT                                    the same in one plain process
  * java Digest ROUNDS SENDERS UPDATES KEYS               what that ledger must give
  * </pre>
@@ -153,6 +156,10 @@ public final class Digest implements Job {
   @Override
   public Program declare(Tables tables, Options options) {
     String output = options.location("--input");
+    Aggregate<Total> total = tables.aggregate("total", Total.CODEC, Total::plus);
+    if (options.optionalText("--parquet").isPresent()) {
+      return ofParquet(tables, output, options.text("--parquet").equals("text"), total);
+    }
     Aggregate<Map<Integer, String>> hosts =
         tables.aggregate(
             "hosts",
@@ -163,7 +170,6 @@ public final class Digest implements Job {
               return all;
             });
     Shared<List<List<String>>> shares = tables.shared("shares", Codec.listOf(Codec.listOf(TEXT)));
-    Aggregate<Total> total = tables.aggregate("total", Total.CODEC, Total::plus);
     Kernel<Codec.Nothing> locate =
         tables.kernel("locate", at -> at.update(hosts, Map.of(at.index(), hostName())));
     Kernel<Codec.Nothing> read =
@@ -183,6 +189,31 @@ public final class Digest implements Job {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+    };
+  }
+
+  /** Digests each row as the line that a text output would have. */
+  private static Program ofParquet(
+      Tables tables, String output, boolean textIds, Aggregate<Total> total) {
+    Records<String> lines =
+        Records.columns(
+                FileInput.of(output),
+                List.of("0", "1"),
+                row -> (textIds ? row.getString(0) : row.getLong(0)) + " " + row.getDouble(1))
+            .scan(tables, "lines");
+    Kernel<Codec.Nothing> read =
+        tables.kernel(
+            "read",
+            at -> {
+              Total own = new Total();
+              at.of(lines)
+                  .forEach(
+                      line -> own.addLine(line.getBytes(StandardCharsets.UTF_8), 0, line.length()));
+              at.update(total, own);
+            });
+    return controller -> {
+      controller.pass(read);
+      controller.note(controller.get(total).orElseThrow().toString());
     };
   }
 

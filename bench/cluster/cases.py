@@ -1,4 +1,4 @@
-"""The cases that can be named, as WORKLOAD[:SIZE][/PARTITIONS_A_WORKER][+FAULT][@DEADLINE_SECONDS]."""
+"""The cases that can be named, as WORKLOAD[.parquet][:SIZE][/PARTITIONS_A_WORKER][+FAULT][@DEADLINE_SECONDS]."""
 import random
 import re
 from typing import NamedTuple
@@ -42,10 +42,11 @@ class Strike(NamedTuple):
 
 class Case:
     def __init__(self, machine, table, number, text):
-        words = re.fullmatch(r"(\w+)(?::(\d+[KM]))?(?:/(\d+))?(?:\+([\w-]+))?(?:@(\d+))?", text)
+        words = re.fullmatch(r"(\w+)(?:\.parquet)?(?::(\d+[KM]))?(?:/(\d+))?(?:\+([\w-]+))?(?:@(\d+))?", text)
         if not words or words[1] not in WORKLOADS or words[4] not in (None, "chaos", "outside", *FAULTS):
             raise SystemExit(f"{text}: expected one of {WORKLOADS}, and perhaps +chaos, +outside or one of {tuple(FAULTS)}")
         self.machine, self.workload, self.fault = machine, words[1], words[4]
+        self.parquet, self.ids = ".parquet" in text, "text" if "urls" in WEB.get(self.workload, []) else "numbers"
         each = (dict.fromkeys(WEB, 67) | {"warm": 4, "kmeans": 1.5}).get(self.workload)
         self.size = words[2] or (f"{int(each * len(machine.workers))}M" if each else "500M")
         self.partitions = ["--partitions", str(int(words[3]) * len(machine.workers))] if words[3] else []
@@ -82,7 +83,8 @@ class Case:
             "hubs": ["pagerank", "--input", rmat + "&hubs=3"],
             "kmeans": ["kmeans", "--input", self.input, "--k", "256", "--iterations", "20"],
             "ledger": ["ledger", *map("=".join, zip(("--rounds", "--senders", "--updates", "--keys"), LEDGER))],
-        })[self.workload] + ["--output", self.output, "--checkpoint-every", self.checkpoint_every, *self.partitions]
+        })[self.workload] + ["--output", self.output, "--checkpoint-every", self.checkpoint_every, *self.partitions,
+                             *(["--output-format", "parquet"] if self.parquet else [])]
 
     def strikes(self):
         """Every machine draws the same victims. Within a table they differ, as far as there are workers."""

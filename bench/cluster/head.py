@@ -1,5 +1,6 @@
 """Runs a table of cases from the head, and appends a line for each to the file "summary"."""
 import json
+import math
 import statistics
 import subprocess
 import threading
@@ -7,8 +8,8 @@ import time
 import urllib.request
 
 import inputs
-import memory
 import summary
+import usage
 from layout import KIT
 
 
@@ -26,6 +27,7 @@ class Head:
     def __init__(self, machine, points):
         self.machine, self.points = machine, points
         self.token = None
+        self.started = math.inf  # When the latest job's clock began, by this machine's.
         self.unchecked = []
         self.fit = len(machine.workers)
         self.clean = {}  # The events of each input's last run without a fault, to aim faults by.
@@ -93,6 +95,7 @@ class Head:
         points.reach(f"{name}/starting")
         events = self.run_job(name, case.job(), case.deadline, lambda events: self.follow(case, events, leaders))
         points.reach(f"{name}/ended")
+        started = self.started
 
         words = [name, f"{case.data} workers={workers}", summary.line(events, workers)]
         if victims:
@@ -104,20 +107,25 @@ class Head:
         points.wait_for_all([f"{name}/back/{host}" for host in victims], 25)
         if summary.values(events, "done") and case.workload not in ("empty", "warm"):
             self.unchecked.append(case)
-        time.sleep(0.5)  # For the workers' reports.
-        words += memory.words(points, case)
-        say(self.machine, " ".join(words))
+        reporting = [f"{name}/usage/{host}" for host in self.machine.workers if host not in (*absent, *victims)]
+        points.wait_for_all(reporting, 3)
+        reports = [points.measured[point] for point in reporting if point in points.measured]
+        say(self.machine, " ".join(words + usage.words(reports)))
+        with open(self.machine.results / "phases", "a") as file:
+            print(name, *usage.table(reports, events, started), sep="\n", file=file)
 
     def run_job(self, name, job, seconds, follow=None):
         path = self.machine.results / f"{name}.jsonl"
         path.write_text("")
         with open(self.machine.results / f"{name}.log", "w") as log:
             client = subprocess.Popen(self.tessera("run", *job, "--name", name, "--events", path), stdout=log, stderr=log)
-        deadline, size = time.monotonic() + seconds, -1
+        deadline, size, self.started = time.monotonic() + seconds, 0, math.inf
         try:
             while client.poll() is None and time.monotonic() < deadline:
                 if follow and size != (size := path.stat().st_size):
-                    follow(summary.read(path))
+                    events = summary.read(path)
+                    self.started = min([self.started] + [time.time() - event["at"] for event in events[-1:]])
+                    follow(events)
                 time.sleep(0.01)
         finally:
             if client.poll() is None:
@@ -160,7 +168,8 @@ class Head:
 
     def check(self, case):
         """Compares with a known answer. Where there is none, the first run's becomes the answer."""
-        job = ["--jar", KIT / "rig.jar", "DigestJob", "--input", case.output, "--checkpoint-every", 0]
+        job = ["--jar", KIT / "rig.jar", "DigestJob", "--input", case.output, "--checkpoint-every", 0,
+               *(["--parquet", case.ids] if case.parquet else [])]
         notes = summary.values(self.run_job(f"{case.name}-digest", job, case.deadline), "note", "message")
         if not notes:
             return "answer=UNCHECKED"

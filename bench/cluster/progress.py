@@ -1,9 +1,10 @@
 """How far a table of cases has come: named points, which the head keeps and any machine can wait for.
 
-Only names of points travel. What a machine does at each follows from its own command line.
+Only names of points and measurements travel. What a machine does at each follows from its own command line.
 """
 import http.client
 import http.server
+import json
 import threading
 import time
 import urllib.parse
@@ -16,13 +17,16 @@ class Points:
     """The head's side."""
 
     def __init__(self, table):
-        self.table, self.events, self.times = table, {}, {}
+        self.table, self.events, self.times, self.measured = table, {}, {}, {}
         points = self
 
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_GET(self):
                 _, table, verb, point = urllib.parse.unquote(self.path).split("/", 3)
+                body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 if table == points.table and verb == "reach":
+                    if body:
+                        points.measured[point] = json.loads(body)
                     points.reach(point)
                 reached = table == points.table and points.wait(point, POLL_SECONDS if verb == "wait" else 0)
                 self.send_response(204 if reached else 404)
@@ -61,10 +65,10 @@ class Remote:
     def __init__(self, head, table):
         self.head, self.table = head, table
 
-    def ask(self, verb, point):
+    def ask(self, verb, point, body=None):
         connection = http.client.HTTPConnection(self.head, PORT, timeout=2 * POLL_SECONDS)
         try:
-            connection.request("GET", urllib.parse.quote(f"/{self.table}/{verb}/{point}"))
+            connection.request("GET", urllib.parse.quote(f"/{self.table}/{verb}/{point}"), body)
             return connection.getresponse().status == 204
         except (OSError, http.client.HTTPException):
             return False
@@ -74,6 +78,10 @@ class Remote:
     def reach(self, point):
         while not self.ask("reach", point):
             time.sleep(0.5)
+
+    def send(self, point, measurements):
+        """Tries once, since the table may have ended."""
+        self.ask("reach", point, json.dumps(measurements))
 
     def wait(self, point):
         while True:
