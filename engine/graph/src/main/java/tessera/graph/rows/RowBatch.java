@@ -1,0 +1,103 @@
+package tessera.graph.rows;
+
+import java.util.Arrays;
+
+/**
+ * Some rows, by column. Row {@code r} has the edges from {@code starts[r]} up to {@code starts[r +
+ * 1]}. The arrays are replaced as they grow, and are usually longer than their contents.
+ */
+public final class RowBatch {
+  /** Whether {@link #weights} is in use. If not, every edge weighs 1. */
+  public final boolean weighted;
+
+  public int rows;
+  public long[] sources = new long[0];
+  public int[] starts = new int[1];
+  public long[] targets = new long[0];
+  public double[] weights = new double[0];
+
+  public RowBatch(boolean weighted) {
+    this.weighted = weighted;
+  }
+
+  public int edges() {
+    return starts[rows];
+  }
+
+  public void clear() {
+    rows = 0;
+  }
+
+  /** Makes room for so many more rows and edges. */
+  public void reserve(int moreRows, int moreEdges) {
+    if (sources.length < rows + moreRows) {
+      sources = Arrays.copyOf(sources, rows + rows / 2 + moreRows);
+      starts = Arrays.copyOf(starts, sources.length + 1);
+    }
+    if (targets.length < edges() + moreEdges) {
+      targets = Arrays.copyOf(targets, edges() + edges() / 2 + moreEdges);
+      weights = Arrays.copyOf(weights, weighted ? targets.length : 0);
+    }
+  }
+
+  /** Appends edges. Consecutive ones with the same source share a row. */
+  public void addEdges(long[] from, long[] to, double[] weighing, int offset, int count) {
+    reserve(count + 1, count);
+    int first = edges();
+    System.arraycopy(to, offset, targets, first, count);
+    if (weighted) {
+      System.arraycopy(weighing, offset, weights, first, count);
+    }
+    int row = rows;
+    long previous = row > 0 ? sources[row - 1] : ~from[offset];
+    for (int i = 0; i < count; i++) {
+      // Without a branch: the row is written every time, and kept only if its source is new.
+      long source = from[offset + i];
+      sources[row] = source;
+      starts[row] = first + i;
+      long difference = source ^ previous;
+      row += (int) ((difference | -difference) >>> 63);
+      previous = source;
+    }
+    rows = row;
+    starts[row] = first + count;
+  }
+
+  /** Appends some rows of another batch as they are. */
+  public void addRows(RowBatch other, int fromRow, int toRow) {
+    int firstEdge = other.starts[fromRow];
+    int count = other.starts[toRow] - firstEdge;
+    reserve(toRow - fromRow, count);
+    System.arraycopy(other.sources, fromRow, sources, rows, toRow - fromRow);
+    System.arraycopy(other.targets, firstEdge, targets, edges(), count);
+    if (weighted) {
+      System.arraycopy(other.weights, firstEdge, weights, edges(), count);
+    }
+    int shift = edges() - firstEdge;
+    for (int row = fromRow; row < toRow; row++) {
+      starts[++rows] = other.starts[row + 1] + shift;
+    }
+  }
+
+  /** Appends a row without edges. */
+  public void addVertex(long id) {
+    reserve(1, 0);
+    sources[rows] = id;
+    starts[rows + 1] = starts[rows];
+    rows++;
+  }
+
+  /** In a sorted batch, the first row from {@code fromRow} on whose source is above the id. */
+  public int firstRowAbove(long id, int fromRow) {
+    int low = fromRow;
+    for (int high = rows; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (Long.compareUnsigned(sources[middle], id) <= 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}
