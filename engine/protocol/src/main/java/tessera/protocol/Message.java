@@ -16,7 +16,7 @@ public sealed interface Message {
   /**
    * One message in the reliable stream between two members of an epoch.
    *
-   * @param sender its number in the epoch, or {@link Plan#LEADER}
+   * @param sender its number in the epoch, or {@link EpochPlan#LEADER}
    * @param sequence from 1; 0 if this only acknowledges, and then there is no body
    * @param received how many messages the sender has had from the receiver
    */

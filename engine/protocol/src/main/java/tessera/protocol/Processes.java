@@ -68,11 +68,11 @@ public record Processes(
   public record Report(
       long job,
       boolean reserved,
-      Optional<Plan.Executor> ready,
+      Optional<EpochPlan.Executor> ready,
       boolean silent,
       Optional<Exited> exited) {}
 
-  /** How the executor with this {@link Plan.Executor#id} ended. */
+  /** How the executor with this {@link EpochPlan.Executor#id} ended. */
   public record Exited(long id, ProcessExit exit) {}
 
   public Optional<Report> of(long job) {

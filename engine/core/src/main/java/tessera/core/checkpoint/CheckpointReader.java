@@ -19,9 +19,9 @@ import tessera.core.shuffle.EpochContext;
 import tessera.core.shuffle.Grid;
 import tessera.core.spi.FileStore;
 import tessera.core.task.Scope;
+import tessera.protocol.EpochPlan;
 import tessera.protocol.Member;
 import tessera.protocol.Payload;
-import tessera.protocol.Plan;
 
 /**
  * Reads checkpoint files for one worker: from its own disk, from shared storage, or from another
@@ -71,7 +71,7 @@ final class CheckpointReader {
   /** For a restore. The addresses are those of the holders that are alive, by name. */
   static CheckpointReader inEpoch(
       EpochContext context, CheckpointStore store, Map<String, String> holders) {
-    Plan plan = context.plan();
+    EpochPlan plan = context.plan();
     Map<String, String> addresses = new HashMap<>(holders);
     // A member's executor reads its worker's disk too, and has the connections already.
     for (int member = 0; member < plan.members().size(); member++) {

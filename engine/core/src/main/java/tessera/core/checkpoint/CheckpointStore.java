@@ -12,9 +12,9 @@ import tessera.core.spi.FileStore;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
 import tessera.protocol.CheckpointFileName;
+import tessera.protocol.EpochPlan;
 import tessera.protocol.Message;
 import tessera.protocol.Payload;
-import tessera.protocol.Plan;
 import tessera.protocol.spi.Network.Connection;
 
 /**
@@ -54,7 +54,7 @@ public final class CheckpointStore {
    * Where this worker reads and writes a job's checkpoint files: in shared storage, or else on its
    * disk.
    */
-  CheckpointDirectory directoryFor(Plan plan) {
+  CheckpointDirectory directoryFor(EpochPlan plan) {
     return CheckpointDirectory.shared(files, plan.spec()).orElseGet(() -> onDisk(plan.job()));
   }
 

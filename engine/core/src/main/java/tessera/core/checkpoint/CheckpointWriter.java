@@ -15,8 +15,8 @@ import tessera.core.task.Scope;
 import tessera.protocol.CheckpointFileName;
 import tessera.protocol.EpochMessage.ChainChange;
 import tessera.protocol.EpochMessage.CheckpointFileReport;
+import tessera.protocol.EpochPlan;
 import tessera.protocol.Payload;
-import tessera.protocol.Plan;
 import tessera.protocol.spi.Scheduler;
 
 /**
@@ -77,7 +77,7 @@ final class CheckpointWriter {
   record Context(
       Scope scope,
       Scheduler scheduler,
-      Plan plan,
+      EpochPlan plan,
       long dataset,
       ReplicaWriter replicaWriter,
       SpareHolders spares,
@@ -347,7 +347,7 @@ final class CheckpointWriter {
     List<Integer> winners =
         slots.stream().map(slot -> slot.winner().orElseThrow().holder()).toList();
     winners.forEach(spares::stopAvoiding);
-    Plan plan = context.plan;
+    EpochPlan plan = context.plan;
     return new CheckpointFileReport(
         checkpointFile,
         spares.areWorkersDisks() ? winners.stream().map(plan::nameOf).toList() : List.of(),

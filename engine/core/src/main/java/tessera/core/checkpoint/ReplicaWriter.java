@@ -16,8 +16,8 @@ import tessera.core.task.TaskQueue;
 import tessera.protocol.CheckpointFileName;
 import tessera.protocol.EpochMessage.Append;
 import tessera.protocol.EpochMessage.Appended;
+import tessera.protocol.EpochPlan;
 import tessera.protocol.Payload;
-import tessera.protocol.Plan;
 
 /**
  * Transfers replicas of checkpoint files during one epoch. It sends this worker's files to their
@@ -29,7 +29,7 @@ final class ReplicaWriter {
   private final Scope scope;
   private final Streams streams;
   private final CheckpointStore store;
-  private final Plan plan;
+  private final EpochPlan plan;
   private final int self;
   private final Map<Source, Copy> byWriter = new LinkedHashMap<>();
   private final Map<Long, Consumer<String>> unanswered = new HashMap<>();

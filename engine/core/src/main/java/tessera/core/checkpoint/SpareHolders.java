@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import tessera.core.shuffle.Grid;
+import tessera.protocol.EpochPlan;
 import tessera.protocol.Member;
-import tessera.protocol.Plan;
 
 /**
  * Chooses replacements for holders in a worker's usual {@link ReplicaSet}. A holder that failed or
@@ -38,7 +38,7 @@ final class SpareHolders {
   private final LongSupplier clock;
   private final Map<Integer, Abandoned> abandonedByHolder = new HashMap<>();
 
-  SpareHolders(Plan plan, int self, boolean workersDisks, LongSupplier clock) {
+  SpareHolders(EpochPlan plan, int self, boolean workersDisks, LongSupplier clock) {
     this.workersDisks = workersDisks;
     this.clock = clock;
     members = plan.members();

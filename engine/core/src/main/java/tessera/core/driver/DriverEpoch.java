@@ -24,9 +24,9 @@ import tessera.core.step.Steps;
 import tessera.core.task.Scope;
 import tessera.protocol.EpochMessage.Report;
 import tessera.protocol.EpochMessage.StepKind;
+import tessera.protocol.EpochPlan;
 import tessera.protocol.Frames;
 import tessera.protocol.Placement;
-import tessera.protocol.Plan;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
 
@@ -70,7 +70,7 @@ public final class DriverEpoch {
   }
 
   /** The parts of an epoch that its task may use. */
-  record Handles(long epoch, Plan plan, Scope scope, StepRunner steps) {}
+  record Handles(long epoch, EpochPlan plan, Scope scope, StepRunner steps) {}
 
   /**
    * What the epoch starts from, copied on the event loop.

@@ -13,9 +13,9 @@ import tessera.core.process.ProcessPool;
 import tessera.core.spi.Launcher;
 import tessera.core.step.InputTable;
 import tessera.protocol.EpochMessage;
+import tessera.protocol.EpochPlan;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
-import tessera.protocol.Plan;
 import tessera.protocol.Request;
 import tessera.protocol.TableInfo;
 
@@ -64,7 +64,7 @@ public final class DriverMessage {
   public record Resumed(JobMetadata.Submitted job, Optional<Publication> publication) {}
 
   /** Run an epoch's {@link DriverEpoch}. */
-  public record RunEpoch(long epoch, Plan plan, DriverEpoch.Start start) implements ToDriver {}
+  public record RunEpoch(long epoch, EpochPlan plan, DriverEpoch.Start start) implements ToDriver {}
 
   /** The workers' {@linkplain tessera.core.step.Steps#speeds speeds}, in percent of the median. */
   public record Speeds(int[] percents) implements ToDriver {}

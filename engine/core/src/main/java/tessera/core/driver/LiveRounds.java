@@ -17,10 +17,10 @@ import tessera.core.step.InputTable;
 import tessera.core.task.Scope;
 import tessera.protocol.EpochMessage.Report;
 import tessera.protocol.EpochMessage.StepKind;
+import tessera.protocol.EpochPlan;
 import tessera.protocol.Event.Field;
 import tessera.protocol.Failure;
 import tessera.protocol.Placement;
-import tessera.protocol.Plan;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Wire;
@@ -83,7 +83,7 @@ public final class LiveRounds implements Rounds {
     this.staging = staging;
     this.listener = listener;
     scope = handles.scope();
-    Plan plan = handles.plan();
+    EpochPlan plan = handles.plan();
     placement = plan.placement();
     votingIsCheaper = 2 * (Math.sqrt(plan.members().size()) - 1) > plan.fanOut();
   }

@@ -9,9 +9,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tessera.core.task.Ticks;
 import tessera.protocol.EpochMessage;
+import tessera.protocol.EpochPlan;
 import tessera.protocol.Message.Envelope;
 import tessera.protocol.Payload;
-import tessera.protocol.Plan;
 import tessera.protocol.spi.Network.Connection;
 
 /**
@@ -37,14 +37,14 @@ public final class Streams {
   private record Sent(long sequence, EpochMessage message, Payload payload) {}
 
   private final Peers peers;
-  private final Plan plan;
+  private final EpochPlan plan;
   private final long epoch;
   private final int self;
   private final Receiver receiver;
   private final NavigableMap<Integer, Stream> streams = new TreeMap<>();
   private long payloadBytes;
 
-  public Streams(Peers peers, Plan plan, long epoch, int self, Receiver receiver) {
+  public Streams(Peers peers, EpochPlan plan, long epoch, int self, Receiver receiver) {
     this.peers = peers;
     this.plan = plan;
     this.epoch = epoch;
@@ -75,7 +75,7 @@ public final class Streams {
   /** Takes an envelope of this job. One from another epoch is dropped. */
   public void received(Connection from, Envelope envelope, Payload payload) {
     int sender = envelope.sender();
-    if (envelope.epoch() != epoch || sender < Plan.LEADER || sender >= plan.members().size()) {
+    if (envelope.epoch() != epoch || sender < EpochPlan.LEADER || sender >= plan.members().size()) {
       return;
     }
     Stream stream = streamTo(sender);

@@ -3,7 +3,7 @@ package tessera.core.shuffle;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import tessera.protocol.Plan;
+import tessera.protocol.EpochPlan;
 
 /**
  * The tree of workers that commands go down and reports come up. Worker 0 is the leader's only
@@ -12,12 +12,12 @@ import tessera.protocol.Plan;
 public record CommandTree(int workers, int fanOut) {
   public static final int ROOT = 0;
 
-  public static CommandTree of(Plan plan) {
+  public static CommandTree of(EpochPlan plan) {
     return new CommandTree(plan.members().size(), plan.fanOut());
   }
 
   public int parentOf(int worker) {
-    return worker == ROOT ? Plan.LEADER : (worker - 1) / fanOut;
+    return worker == ROOT ? EpochPlan.LEADER : (worker - 1) / fanOut;
   }
 
   public int[] childrenOf(int worker) {

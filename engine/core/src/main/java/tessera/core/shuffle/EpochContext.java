@@ -2,8 +2,8 @@ package tessera.core.shuffle;
 
 import tessera.core.rpc.Streams;
 import tessera.core.task.Scope;
+import tessera.protocol.EpochPlan;
 import tessera.protocol.Member;
-import tessera.protocol.Plan;
 
 /**
  * What all the protocols of one epoch share on one worker.
@@ -11,7 +11,7 @@ import tessera.protocol.Plan;
  * @param scope the tasks that end with the epoch
  * @param self the worker's rank among the plan's members
  */
-public record EpochContext(Scope scope, Streams streams, Plan plan, int self) {
+public record EpochContext(Scope scope, Streams streams, EpochPlan plan, int self) {
   public Member member() {
     return plan.members().get(self);
   }
@@ -23,7 +23,7 @@ public record EpochContext(Scope scope, Streams streams, Plan plan, int self) {
     return Math.min(16 << 10, plan.windowBytes() / 4);
   }
 
-  /** In the {@link CommandTree}; the root's is {@link Plan#LEADER}. */
+  /** In the {@link CommandTree}; the root's is {@link EpochPlan#LEADER}. */
   public int parent() {
     return CommandTree.of(plan).parentOf(self);
   }

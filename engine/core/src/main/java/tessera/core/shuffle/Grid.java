@@ -1,7 +1,7 @@
 package tessera.core.shuffle;
 
 import java.util.stream.IntStream;
-import tessera.protocol.Plan;
+import tessera.protocol.EpochPlan;
 
 /**
  * Routes messages in at most two hops. Workers are arranged in rows; a message goes along its
@@ -16,7 +16,7 @@ public record Grid(int workers, int columns) {
 
   static final int HOPS = 2;
 
-  public static Grid of(Plan plan) {
+  public static Grid of(EpochPlan plan) {
     return new Grid(plan.members().size(), plan.columns());
   }
 

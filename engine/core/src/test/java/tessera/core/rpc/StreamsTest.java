@@ -9,9 +9,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tessera.core.spi.FakeConnection;
 import tessera.protocol.EpochMessage;
+import tessera.protocol.EpochPlan;
 import tessera.protocol.Message.Envelope;
 import tessera.protocol.Payload;
-import tessera.protocol.Plan;
 import tessera.protocol.spi.Network;
 import tessera.protocol.spi.Network.Connection;
 
@@ -19,8 +19,8 @@ import tessera.protocol.spi.Network.Connection;
 class StreamsTest {
   private static final long EPOCH = 7;
 
-  private final Plan plan =
-      new Plan(1, null, 0, "leader:1", List.of(), List.of(), new int[0], 0, 1, 1, 1);
+  private final EpochPlan plan =
+      new EpochPlan(1, null, 0, "leader:1", List.of(), List.of(), new int[0], 0, 1, 1, 1);
   private final List<EpochMessage> delivered = new ArrayList<>();
   private final FakeConnection live = new FakeConnection();
   private final FakeConnection dead = new FakeConnection();
@@ -59,7 +59,7 @@ class StreamsTest {
   private void arrive(FakeConnection on, long epoch, long sequence) {
     streams.received(
         on,
-        new Envelope(1, epoch, Plan.LEADER, sequence, 0, Optional.of(numbered(sequence))),
+        new Envelope(1, epoch, EpochPlan.LEADER, sequence, 0, Optional.of(numbered(sequence))),
         Payload.NONE);
   }
 

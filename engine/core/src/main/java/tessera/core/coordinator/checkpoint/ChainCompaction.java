@@ -16,8 +16,8 @@ import tessera.core.checkpoint.Manifest.CheckpointFile;
 import tessera.core.checkpoint.ReplicaSet;
 import tessera.protocol.CheckpointFileName;
 import tessera.protocol.EpochMessage.SegmentRewrite;
+import tessera.protocol.EpochPlan;
 import tessera.protocol.Member;
-import tessera.protocol.Plan;
 
 /**
  * Chooses segments of lasting chains for checkpoints to rewrite, so that the old files which hold
@@ -48,7 +48,7 @@ public final class ChainCompaction {
   private final boolean ownDisks;
   private final long paceBytes;
 
-  public ChainCompaction(Plan plan, long epoch, boolean serves) {
+  public ChainCompaction(EpochPlan plan, long epoch, boolean serves) {
     this(
         plan.owners(),
         plan.members().stream().map(Member::name).collect(Collectors.toSet()),

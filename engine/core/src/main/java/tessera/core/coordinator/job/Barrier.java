@@ -18,10 +18,10 @@ import tessera.core.task.Scope;
 import tessera.protocol.Activity;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.EpochMessage.Report;
+import tessera.protocol.EpochPlan;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
 import tessera.protocol.Payload;
-import tessera.protocol.Plan;
 import tessera.protocol.Status;
 import tessera.protocol.spi.Network.Connection;
 
@@ -45,7 +45,7 @@ import tessera.protocol.spi.Network.Connection;
  */
 public final class Barrier {
   private final Scope scope;
-  private final Plan plan;
+  private final EpochPlan plan;
   private final HopPolicy hopPolicy;
   private final Streams streams;
   private final Consumer<EpochMessage.FilesDurable> onFilesDurable;
@@ -57,7 +57,7 @@ public final class Barrier {
   public Barrier(
       Scope scope,
       Peers peers,
-      Plan plan,
+      EpochPlan plan,
       HopPolicy hopPolicy,
       long epoch,
       Consumer<EpochMessage.FilesDurable> onFilesDurable) {
@@ -65,7 +65,8 @@ public final class Barrier {
     this.plan = plan;
     this.hopPolicy = hopPolicy;
     this.onFilesDurable = onFilesDurable;
-    streams = new Streams(peers, plan, epoch, Plan.LEADER, (_, message, _) -> receive(message));
+    streams =
+        new Streams(peers, plan, epoch, EpochPlan.LEADER, (_, message, _) -> receive(message));
   }
 
   /** Calls back once every worker has left earlier epochs and is in this one. */

@@ -25,11 +25,11 @@ import tessera.core.shuffle.Grid;
 import tessera.core.shuffle.HopPolicy;
 import tessera.core.step.InputTable;
 import tessera.core.task.Scope;
+import tessera.protocol.EpochPlan;
 import tessera.protocol.Event.Field;
 import tessera.protocol.Failure;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
-import tessera.protocol.Plan;
 import tessera.protocol.ProcessExit;
 import tessera.protocol.Request;
 import tessera.protocol.Status;
@@ -60,7 +60,7 @@ final class Epoch {
   }
 
   final long stamp;
-  final Plan plan;
+  final EpochPlan plan;
   final EpochPublishedTables tables;
 
   private final LeaderContext cluster;
@@ -273,11 +273,11 @@ final class Epoch {
     return workers.size() <= 3 ? first : first + " and " + (workers.size() - 3) + " more";
   }
 
-  private static Plan planOf(
+  private static EpochPlan planOf(
       LeaderContext cluster, JobMetadata metadata, ExecutorAllocation allocation, long stamp) {
     JobMetadata.Owners owners = metadata.owners.get().orElseThrow();
     int workers = owners.members().size();
-    return new Plan(
+    return new EpochPlan(
         metadata.id,
         metadata.spec(),
         metadata.job().staging(),

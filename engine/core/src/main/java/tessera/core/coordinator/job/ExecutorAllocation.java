@@ -6,8 +6,8 @@ import tessera.core.coordinator.membership.FailureDetector;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.task.Ticks;
+import tessera.protocol.EpochPlan;
 import tessera.protocol.Member;
-import tessera.protocol.Plan;
 import tessera.protocol.ProcessExit;
 import tessera.protocol.Processes;
 
@@ -140,14 +140,14 @@ final class ExecutorAllocation {
    * An executor that was reported before the worker heard this request may have been released
    * since.
    */
-  Optional<Plan.Executor> executorOn(Member worker) {
+  Optional<EpochPlan.Executor> executorOn(Member worker) {
     return reportOf(worker)
         .filter(_ -> failureDetector.processes(worker).followed() > request.since())
         .flatMap(Processes.Report::ready);
   }
 
   /** How a live worker's executor ended, if it has. */
-  Optional<ProcessExit> exitOf(Member worker, Plan.Executor executor) {
+  Optional<ProcessExit> exitOf(Member worker, EpochPlan.Executor executor) {
     // A later leader may have released it, and this one is then about to learn that it is deposed.
     if (executorOn(worker).filter(executor::equals).isPresent()
         || Term.of(failureDetector.processes(worker).followed()) > term.version().term()) {

@@ -13,7 +13,7 @@ import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.output.WrittenParts;
 import tessera.core.output.OutputDirectory;
 import tessera.core.spi.Environment;
-import tessera.protocol.Plan;
+import tessera.protocol.EpochPlan;
 
 /**
  * What a worker keeps of a job from one epoch to the next: its code, the parts that it has written,
@@ -28,7 +28,7 @@ public record CachedInputs(
     WrittenParts written) {
   /** Keeps what the plan can use of what an earlier epoch cached. On a task. */
   static CachedInputs carriedInto(
-      Plan plan, Optional<CachedInputs> earlier, Environment environment) throws IOException {
+      EpochPlan plan, Optional<CachedInputs> earlier, Environment environment) throws IOException {
     if (earlier.isPresent() && earlier.get().canBeKeptFor(plan)) {
       return earlier.get();
     }
@@ -43,7 +43,7 @@ public record CachedInputs(
     return new CachedInputs(job, plan.loadEpoch(), inputs, localFiles, new WrittenParts());
   }
 
-  boolean canBeKeptFor(Plan plan) {
+  boolean canBeKeptFor(EpochPlan plan) {
     return loadEpoch == plan.loadEpoch() && !localFiles.hasFailed();
   }
 
@@ -53,8 +53,8 @@ public record CachedInputs(
   }
 
   /** The driver created these when the job was submitted, under names that nothing else has. */
-  private static void checkSameDirectories(Declarations job, Plan plan, Environment environment)
-      throws IOException {
+  private static void checkSameDirectories(
+      Declarations job, EpochPlan plan, Environment environment) throws IOException {
     List<String> made = new ArrayList<>();
     job.declaredOutput()
         .ifPresent(

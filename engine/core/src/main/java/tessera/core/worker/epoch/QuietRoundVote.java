@@ -5,7 +5,7 @@ import tessera.core.rpc.Streams;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.task.Scope;
 import tessera.protocol.EpochMessage;
-import tessera.protocol.Plan;
+import tessera.protocol.EpochPlan;
 
 /**
  * Finds out through the tree whether anybody sent a message in a step. That takes two messages a
@@ -44,7 +44,7 @@ final class QuietRoundVote {
     if (++votes <= children.length) {
       return;
     }
-    if (parent == Plan.LEADER) {
+    if (parent == EpochPlan.LEADER) {
       decided(anySent);
     } else {
       streams.send(parent, new EpochMessage.Vote(anySent));

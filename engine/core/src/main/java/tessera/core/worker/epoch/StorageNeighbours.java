@@ -9,8 +9,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tessera.core.shuffle.Grid;
 import tessera.core.spi.PeerHosts;
+import tessera.protocol.EpochPlan;
 import tessera.protocol.Member;
-import tessera.protocol.Plan;
 
 /**
  * Tells a store which machines a worker is connected to, and on which of them to put replicas.
@@ -22,7 +22,7 @@ import tessera.protocol.Plan;
 public final class StorageNeighbours {
   private StorageNeighbours() {}
 
-  public static PeerHosts.Workers of(Plan plan, int self) {
+  public static PeerHosts.Workers of(EpochPlan plan, int self) {
     return of(Grid.of(plan), plan.members().stream().map(Member::host).toList(), self);
   }
 

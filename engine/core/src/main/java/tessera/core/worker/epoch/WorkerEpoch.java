@@ -21,10 +21,10 @@ import tessera.core.task.TaskQueue;
 import tessera.protocol.Activity;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.EpochMessage.Report;
+import tessera.protocol.EpochPlan;
 import tessera.protocol.Failure;
 import tessera.protocol.Message;
 import tessera.protocol.Payload;
-import tessera.protocol.Plan;
 import tessera.protocol.spi.Network.Connection;
 
 /**
@@ -52,7 +52,7 @@ public final class WorkerEpoch {
       Peers peers,
       Forwarder requests,
       CheckpointStore store,
-      Plan plan,
+      EpochPlan plan,
       long epoch,
       int self,
       CompletableFuture<Optional<CachedInputs>> inherited,

@@ -14,11 +14,11 @@ import tessera.core.spi.Environment;
 import tessera.core.worker.epoch.CachedInputs;
 import tessera.core.worker.epoch.WorkerEpoch;
 import tessera.protocol.Activity;
+import tessera.protocol.EpochPlan;
 import tessera.protocol.Failure;
 import tessera.protocol.Health;
 import tessera.protocol.Message;
 import tessera.protocol.Payload;
-import tessera.protocol.Plan;
 import tessera.protocol.spi.Network.Connection;
 
 /** One job in its executor, through its epochs. Runs on the event loop. */
@@ -56,7 +56,7 @@ final class ExecutorJob {
   }
 
   /** Leaves the present epoch for a higher one. */
-  void begin(Plan plan, long nextEpoch, int self) {
+  void begin(EpochPlan plan, long nextEpoch, int self) {
     if (nextEpoch <= epoch) {
       return;
     }

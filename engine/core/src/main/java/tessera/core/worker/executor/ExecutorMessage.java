@@ -1,9 +1,9 @@
 package tessera.core.worker.executor;
 
 import java.util.List;
+import tessera.protocol.EpochPlan;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
-import tessera.protocol.Plan;
 
 /** What a worker tells its executor. The executor answers with {@link Report}s. */
 public sealed interface ExecutorMessage {
@@ -22,5 +22,5 @@ public sealed interface ExecutorMessage {
       implements ExecutorMessage {}
 
   /** Sent once assigned, at a failure, and at every tick. */
-  record Report(Plan.Executor executor, Message.JobProgress progress) {}
+  record Report(EpochPlan.Executor executor, Message.JobProgress progress) {}
 }

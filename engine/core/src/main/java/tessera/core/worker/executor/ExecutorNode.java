@@ -13,9 +13,9 @@ import tessera.core.rpc.Peers;
 import tessera.core.spi.Environment;
 import tessera.core.spi.ParentChannel;
 import tessera.protocol.EpochMessage;
+import tessera.protocol.EpochPlan;
 import tessera.protocol.Message;
 import tessera.protocol.Payload;
-import tessera.protocol.Plan;
 import tessera.protocol.Wire;
 import tessera.protocol.spi.Network.Connection;
 
@@ -38,7 +38,8 @@ public final class ExecutorNode implements ChildEndpoint.Role {
    */
   public record Settings(String stateDirectory, List<String> controllers, long heapBytes) {}
 
-  private record Assignment(ExecutorMessage.Assign assign, Plan.Executor self, ExecutorJob job) {}
+  private record Assignment(
+      ExecutorMessage.Assign assign, EpochPlan.Executor self, ExecutorJob job) {}
 
   private final Environment environment;
   private final Settings settings;
@@ -70,7 +71,8 @@ public final class ExecutorNode implements ChildEndpoint.Role {
         assignment =
             new Assignment(
                 assign,
-                new Plan.Executor(assign.id(), environment.network().address(), settings.heapBytes),
+                new EpochPlan.Executor(
+                    assign.id(), environment.network().address(), settings.heapBytes),
                 new ExecutorJob(environment, peers, requests, store, assign.job(), this::report));
         report();
       }
@@ -113,7 +115,7 @@ public final class ExecutorNode implements ChildEndpoint.Role {
     if (current == null || envelope.job() != current.assign.job()) {
       return;
     }
-    if (envelope.body().orElse(null) instanceof EpochMessage.Begin(Plan plan)) {
+    if (envelope.body().orElse(null) instanceof EpochMessage.Begin(EpochPlan plan)) {
       int self = plan.members().indexOf(current.assign.worker());
       // The plan is for an earlier process at this address, or from a deposed leader.
       if (self < 0

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * @param columns the width of the grid; with more than one, messages take two hops
  * @param windowBytes the most that a worker may have unmerged at one neighbour
  */
-public record Plan(
+public record EpochPlan(
     long job,
     JobSpec spec,
     long staging,
