@@ -159,8 +159,8 @@ class PlantedBugsTest {
           new PlantedBug(
               "a drain that overlooks failed jobs",
               "core/coordinator/job/JobRun",
-              "(mayRunAgain() && !recovery",
-              "(ended.isEmpty() && !recovery",
+              "(mayRunAgain() && !supervisor",
+              "(ended.isEmpty() && !supervisor",
               "DrainedMeansUnneeded"),
           new PlantedBug(
               "re-replication that makes only two copies",

@@ -38,8 +38,8 @@ import tessera.protocol.spi.Network.Connection;
  *     `-------a bug, bad input or a cancel-------------^ ^------a failed job is cancelled--'
  * </pre>
  *
- * <p>While it is under way, {@link Recovery} runs its epochs. Publishing and stopping are its
- * {@link JobCompletion}. A failed job that is resumed gets a new run.
+ * <p>While it is under way, {@link EpochSupervisor} runs its epochs. Publishing and stopping are
+ * its {@link JobCompletion}. A failed job that is resumed gets a new run.
  */
 public final class JobRun {
   private static final Logger LOG = LoggerFactory.getLogger(JobRun.class);
@@ -50,7 +50,7 @@ public final class JobRun {
   private final LeaderContext cluster;
   private final JobMetadata metadata;
   private final Calls calls = new Calls();
-  private final Recovery recovery;
+  private final EpochSupervisor supervisor;
   private final Optional<Lease> lease;
   private final Rereplication rereplication;
   private @Nullable JobCompletion completion;
@@ -64,7 +64,7 @@ public final class JobRun {
     this.cluster = cluster;
     this.metadata = metadata;
     ended = metadata.ending.get();
-    recovery = new Recovery(cluster, metadata, calls, cause, new RecoveryOutcome());
+    supervisor = new EpochSupervisor(cluster, metadata, calls, cause, new SupervisorOutcome());
     rereplication =
         new Rereplication(
             new SavedData(),
@@ -84,7 +84,7 @@ public final class JobRun {
         cluster.environment().files(),
         JobCompletion.output(cluster, metadata),
         cluster.term().nextStamp(),
-        recovery::failed);
+        supervisor::failed);
   }
 
   /** Keeps the job's checkpoint replicated in every state from which the job may run again. */
@@ -99,7 +99,7 @@ public final class JobRun {
       return;
     }
     CheckpointFileName.parse(report.problem())
-        .filter(recovery.checkpoints().neededFrom(worker.name())::contains)
+        .filter(supervisor.checkpoints().neededFrom(worker.name())::contains)
         .ifPresent(
             missing -> {
               repairUntilTick = cluster.failureDetector().now() + REPAIR_TICKS;
@@ -108,7 +108,7 @@ public final class JobRun {
   }
 
   public CheckpointState checkpoints() {
-    return recovery.checkpoints();
+    return supervisor.checkpoints();
   }
 
   /** Whether it takes outside updates, or has failed and would if it were resumed. */
@@ -127,7 +127,7 @@ public final class JobRun {
 
   /** A final state is shown only once it is recorded. */
   public JobState state() {
-    return ended.map(JobMetadata.Ending::state).orElse(recovery.state());
+    return ended.map(JobMetadata.Ending::state).orElse(supervisor.state());
   }
 
   /** Why the job failed, if it has stopped for that. */
@@ -151,37 +151,37 @@ public final class JobRun {
   }
 
   public void tick() {
-    recovery.tick();
+    supervisor.tick();
     rereplication.tick();
   }
 
   public void received(Connection from, Message.Envelope envelope) {
-    recovery.epoch().ifPresent(epoch -> epoch.received(from, envelope));
+    supervisor.epoch().ifPresent(epoch -> epoch.received(from, envelope));
   }
 
   public void lost(String address) {
-    recovery.epoch().ifPresent(epoch -> epoch.lost(address));
+    supervisor.epoch().ifPresent(epoch -> epoch.lost(address));
   }
 
   /** A worker's heartbeat says that its part of an epoch failed. */
   public void reported(Member worker, long failedEpoch, Failure failure) {
-    recovery.reported(worker, failedEpoch, failure);
+    supervisor.reported(worker, failedEpoch, failure);
   }
 
   /** A worker has said something of its executors, which the next epoch may be waiting for. */
   public void executorsChanged() {
-    if (recovery.epoch().isEmpty()) {
-      recovery.tick();
+    if (supervisor.epoch().isEmpty()) {
+      supervisor.tick();
     }
   }
 
   /** The executor that every worker is to have for this job, if any. */
   public Optional<Processes.Request> executorRequest() {
-    return recovery.executorRequest().filter(_ -> ended.isEmpty());
+    return supervisor.executorRequest().filter(_ -> ended.isEmpty());
   }
 
   public void call(Request.Call call, Consumer<Reply> client) {
-    if (recovery.isOver()) {
+    if (supervisor.isOver()) {
       client.accept(notRunning());
     } else if (!metadata.job().serves()) {
       client.accept(Reply.badInput(call.job() + " takes no outside reads or updates"));
@@ -211,7 +211,7 @@ public final class JobRun {
 
   /** The leader's term is over. */
   public void close() {
-    recovery.end();
+    supervisor.end();
     lease.ifPresent(Lease::close);
     if (completion != null) {
       completion.close();
@@ -221,12 +221,13 @@ public final class JobRun {
 
   /** Whether the job still has partitions or checkpoint copies on a worker. */
   public boolean needs(Member worker) {
-    boolean member = recovery.epoch().filter(epoch -> epoch.has(worker)).isPresent();
-    return member || (mayRunAgain() && !recovery.checkpoints().neededFrom(worker.name()).isEmpty());
+    boolean member = supervisor.epoch().filter(epoch -> epoch.has(worker)).isPresent();
+    return member
+        || (mayRunAgain() && !supervisor.checkpoints().neededFrom(worker.name()).isEmpty());
   }
 
   public int partitionsOf(Member worker) {
-    return recovery.epoch().map(epoch -> epoch.partitionsOf(worker)).orElse(0);
+    return supervisor.epoch().map(epoch -> epoch.partitionsOf(worker)).orElse(0);
   }
 
   /** What a worker must keep of this job; nothing once it is done or cancelled. */
@@ -235,24 +236,25 @@ public final class JobRun {
       return Optional.empty();
     }
     // Between epochs every worker keeps what it has loaded, since the next one may want it.
-    boolean member = recovery.epoch().map(epoch -> epoch.has(worker)).orElse(!recovery.isOver());
-    CheckpointState checkpoints = recovery.checkpoints();
+    boolean member =
+        supervisor.epoch().map(epoch -> epoch.has(worker)).orElse(!supervisor.isOver());
+    CheckpointState checkpoints = supervisor.checkpoints();
     List<CheckpointFileName> keep = new ArrayList<>(checkpoints.neededFrom(worker.name()));
     keep.addAll(rereplication.unfinishedOn(worker));
     return Optional.of(
         new Message.JobDirective(
             metadata.id,
-            recovery.endedBefore(),
+            supervisor.endedBefore(),
             member,
             checkpoints.deletableBefore(),
             keep,
-            recovery.slowHosts()));
+            supervisor.slowHosts()));
   }
 
   public Status.Job status() {
-    Optional<Epoch> epoch = recovery.epoch();
+    Optional<Epoch> epoch = supervisor.epoch();
     return status(
-        epoch.map(Epoch::delay).orElse(recovery.waitingFor()),
+        epoch.map(Epoch::delay).orElse(supervisor.waitingFor()),
         openStep(),
         epoch.map(Epoch::waitingFor).orElse(List.of()),
         isStopping() ? List.of() : metadata.events.counts());
@@ -260,11 +262,11 @@ public final class JobRun {
 
   /** The status without events, and without anything that takes a look at every worker. */
   public Status.Job summary() {
-    return status(recovery.waitingFor(), Optional.empty(), List.of(), List.of());
+    return status(supervisor.waitingFor(), Optional.empty(), List.of(), List.of());
   }
 
   public Optional<Status.OpenStep> openStep() {
-    return recovery.epoch().flatMap(Epoch::openStep);
+    return supervisor.epoch().flatMap(Epoch::openStep);
   }
 
   private Status.Job status(
@@ -277,8 +279,8 @@ public final class JobRun {
         metadata.id,
         metadata.spec().code(),
         state(),
-        recovery.round(),
-        recovery.checkpoints().recorded().map(Manifest::round).orElse(0L),
+        supervisor.round(),
+        supervisor.checkpoints().recorded().map(Manifest::round).orElse(0L),
         failure().map(Failure::message).orElse(detail),
         metadata.events.elapsedNanos() / 1_000_000,
         step,
@@ -291,7 +293,7 @@ public final class JobRun {
   }
 
   private JobCompletion beginCompletion() {
-    recovery.end();
+    supervisor.end();
     lease.ifPresent(Lease::close);
     calls.refuseAll(notRunning());
     completion =
@@ -324,7 +326,7 @@ public final class JobRun {
     public Optional<Manifest> manifest() {
       boolean resuming = ended.isPresent() && metadata.ending.get().isEmpty();
       boolean savesItself =
-          recovery.epoch().isPresent()
+          supervisor.epoch().isPresent()
               && !metadata.job().serves()
               && cluster.failureDetector().now() >= repairUntilTick;
       return resuming || savesItself || !metadata.spec().savesOnWorkers()
@@ -334,7 +336,7 @@ public final class JobRun {
 
     @Override
     public Optional<List<Member>> writers() {
-      return recovery.epoch().map(epoch -> epoch.plan.members());
+      return supervisor.epoch().map(epoch -> epoch.plan.members());
     }
 
     @Override
@@ -351,20 +353,20 @@ public final class JobRun {
 
     @Override
     public void relocate(List<Manifest.Relocation> relocations) {
-      recovery.checkpointCoordinator().relocate(relocations);
+      supervisor.checkpointCoordinator().relocate(relocations);
     }
 
     @Override
     public void discardAbandoned() {
-      recovery.checkpoints().allowDeletingBefore(cluster.term().nextStamp());
+      supervisor.checkpoints().allowDeletingBefore(cluster.term().nextStamp());
     }
   }
 
-  private final class RecoveryOutcome implements Recovery.Outcome {
+  private final class SupervisorOutcome implements EpochSupervisor.Outcome {
     @Override
     public void finished(Optional<Publication> publication) {
       Optional<Catalog.StagedVersion> table =
-          recovery.epoch().flatMap(epoch -> epoch.tables.takeStagedVersion());
+          supervisor.epoch().flatMap(epoch -> epoch.tables.takeStagedVersion());
       beginCompletion().finish(publication, table);
     }
 

@@ -5,7 +5,7 @@
  * <ol>
  *   <li>{@link tessera.core.coordinator.job.JobRun} is the job, and ends in a {@code
  *       JobCompletion}.
- *   <li>{@code Recovery} replaces an epoch that has ended. It asks {@code Readiness}, {@code
+ *   <li>{@code EpochSupervisor} replaces an epoch that has ended. It asks {@code Readiness}, {@code
  *       MissingCheckpointFiles}, {@code StorageFailures} and {@code ExecutorAllocation} whether and
  *       when to begin the next.
  *   <li>{@code Epoch} watches its members for faults. {@code Rebalancing} may end it to change its

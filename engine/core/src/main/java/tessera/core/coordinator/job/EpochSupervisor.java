@@ -41,7 +41,7 @@ import tessera.protocol.Processes;
  * harm. {@link tessera.core.driver.DriverEpoch} does the setting up: it reloads lost input,
  * restores the checkpoint, and replays the program's history.
  */
-final class Recovery implements Epoch.Outcome {
+final class EpochSupervisor implements Epoch.Outcome {
   /** Why there will be no further epoch. */
   interface Outcome {
     void finished(Optional<Publication> publication);
@@ -82,7 +82,7 @@ final class Recovery implements Epoch.Outcome {
   private long notBeforeTick;
 
   /** The cause says what interrupted the job, if it has run before. */
-  Recovery(
+  EpochSupervisor(
       LeaderContext cluster, JobMetadata metadata, Calls calls, String cause, Outcome outcome) {
     this.cluster = cluster;
     this.metadata = metadata;
