@@ -90,7 +90,7 @@ final class Backups {
       client.accept(new Reply.UnknownTransfer());
       return;
     }
-    transfer.polledTick = cluster.failureDetector().now();
+    transfer.polledTick = cluster.clock().now();
     // Only a poll can finish a transfer, so a late copy of its first request changes nothing.
     if (request instanceof Request.PollTransfer && transfer.isCopying()) {
       transfer.advance();
@@ -101,7 +101,7 @@ final class Backups {
   void tick() {
     for (Map.Entry<Long, Transfer> each : List.copyOf(transfers.entrySet())) {
       Transfer transfer = each.getValue();
-      if (!transfer.writing && cluster.failureDetector().now() - transfer.polledTick > IDLE_TICKS) {
+      if (!transfer.writing && cluster.clock().now() - transfer.polledTick > IDLE_TICKS) {
         transfer.release();
         transfers.remove(each.getKey());
       } else if (transfer.isCopying()) {
@@ -135,7 +135,7 @@ final class Backups {
     final CopyScheduler copies =
         new CopyScheduler(
             cluster.failureDetector(),
-            cluster.exclusions(),
+            cluster.health(),
             cluster.term()::nextStamp,
             Math.max(64, cluster.shuffleSettings().inFlightBytes()));
     Optional<Reply> outcome = Optional.empty();
@@ -351,7 +351,7 @@ final class Backups {
 
     private Optional<String> lackOfWorkers() {
       int needed = backup.subject() instanceof Backup.Job job ? job.spec().minWorkers() : 1;
-      int present = cluster.exclusions().eligible().size();
+      int present = cluster.health().eligible().size();
       return present >= Math.max(1, needed)
           ? Optional.empty()
           : Optional.of("waiting for workers: it needs " + needed + " and has " + present);
@@ -364,7 +364,7 @@ final class Backups {
 
     private void recordJob(Backup.Job job, Manifest checkpoint) {
       JobMetadata.Owners owners =
-          Assignment.first(cluster.exclusions().eligible(), job.spec().partitions());
+          Assignment.first(cluster.health().eligible(), job.spec().partitions());
       writing = true;
       submissions.restore(
           job.spec(),

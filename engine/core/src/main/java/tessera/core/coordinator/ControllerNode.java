@@ -12,10 +12,10 @@ import tessera.core.coordinator.assignment.MemberRanks;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.job.LeaderContext;
 import tessera.core.coordinator.job.StorageCleanup;
-import tessera.core.coordinator.membership.Exclusions;
-import tessera.core.coordinator.membership.FailureDetector;
-import tessera.core.coordinator.membership.SlowMachines;
 import tessera.core.driver.DriverMessage;
+import tessera.core.health.FailureDetector;
+import tessera.core.health.HealthLedger;
+import tessera.core.health.SlowMachines;
 import tessera.core.metadata.Term;
 import tessera.core.process.LogFile;
 import tessera.core.process.ProcessPool;
@@ -26,6 +26,7 @@ import tessera.core.shuffle.ShuffleSettings;
 import tessera.core.spi.Environment;
 import tessera.core.spi.Launcher;
 import tessera.core.spi.MetadataStore;
+import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
 import tessera.protocol.Failure;
 import tessera.protocol.Identity;
@@ -53,6 +54,7 @@ public final class ControllerNode {
   private final Peers peers;
   private final LogFile log;
   private final Forwarder forwarder;
+  private final TickClock clock = new TickClock();
   private final FailureDetector failureDetector = new FailureDetector();
   private final Controllers controllers;
   private final ProcessPool drivers;
@@ -100,19 +102,20 @@ public final class ControllerNode {
     standBy();
     LOG.info("leading in term {}", metadata.term());
     Term term = new Term(metadata, settings.incarnation() + ++termsLed);
-    Exclusions exclusions = new Exclusions(failureDetector);
+    HealthLedger health = new HealthLedger(failureDetector);
     LeaderContext cluster =
         new LeaderContext(
             environment,
+            clock,
             peers,
             drivers,
             failureDetector,
-            exclusions,
+            health,
             new SlowMachines(failureDetector),
             new MemberRanks(),
             term,
             new StorageCleanup(environment, term),
-            new Catalog(term, failureDetector, exclusions),
+            new Catalog(term, failureDetector, health),
             shuffleSettings);
     leader = new Leader(cluster, controllers, forwarder);
   }
@@ -134,6 +137,7 @@ public final class ControllerNode {
   }
 
   private void tick() {
+    clock.advance();
     List<Member> silent = failureDetector.tick();
     if (failureDetector.names().size() > shuffleSettings.mostHeardDirectly()) {
       silent.forEach(worker -> peers.hangUp(worker.address()));

@@ -42,7 +42,7 @@ final class Drains {
     byte[] recorded = cluster.term().initial().get(KEY);
     if (recorded != null) {
       drained.addAll(Wire.decode(Listed.class, recorded).workers);
-      drained.forEach(cluster.exclusions()::drain);
+      drained.forEach(cluster.health()::drain);
     }
   }
 
@@ -51,7 +51,7 @@ final class Drains {
     if (drained.contains(worker)) {
       return;
     }
-    cluster.exclusions().drain(worker);
+    cluster.health().drain(worker);
     drained.removeIf(earlier -> earlier.name().equals(worker.name()));
     drained.add(worker);
     drained.subList(0, Math.max(0, drained.size() - MAX_REMEMBERED)).clear();

@@ -12,7 +12,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.LeaderContext;
-import tessera.core.coordinator.membership.HeartbeatRelaySelection;
 import tessera.core.metadata.EventLog;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
@@ -65,7 +64,7 @@ final class Leader {
     relaySelection =
         new HeartbeatRelaySelection(
             cluster.failureDetector(),
-            cluster.exclusions(),
+            cluster.health(),
             cluster.shuffleSettings().mostHeardDirectly());
     relaySelection.review(Optional.empty());
     if (rollbackCheck.halt().isEmpty()) {
@@ -87,13 +86,13 @@ final class Leader {
         .tick(version -> jobs.all().stream().anyMatch(job -> job.metadata().hasPinned(version)));
     drains.tick();
     backups.tick();
-    if (cluster.failureDetector().now() % REVIEW_TICKS == 0) {
+    if (cluster.clock().now() % REVIEW_TICKS == 0) {
       relaySelection.review(largestJobMembers());
     }
     for (JobRun job : jobs.all()) {
       job.tick();
       EventLog events = job.metadata().events;
-      if (cluster.failureDetector().now() % Ticks.PER_SECOND == 0 && events.hasUnwritten()) {
+      if (cluster.clock().now() % Ticks.PER_SECOND == 0 && events.hasUnwritten()) {
         cluster.term().write(events.flush(new Term.Changes()));
       }
     }

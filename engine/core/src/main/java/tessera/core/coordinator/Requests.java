@@ -159,8 +159,8 @@ final class Requests {
   }
 
   private Optional<String> exclusionOf(Member worker) {
-    if (!cluster.exclusions().isDrained(worker)) {
-      return cluster.exclusions().reason(worker);
+    if (!cluster.health().isDrained(worker)) {
+      return cluster.health().reason(worker);
     }
     return Optional.of(
         whoNeeds(worker)

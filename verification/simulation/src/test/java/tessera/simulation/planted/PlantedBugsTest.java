@@ -217,7 +217,7 @@ class PlantedBugsTest {
               "two copies of a published table for as long as a worker is being drained",
               "core/coordinator/checkpoint/Rereplication",
               "Math.min(ReplicaSet.COPIES, staying.size())",
-              "Math.min(live.values().stream().anyMatch(exclusions::isDrained) ? 2 : 3, staying.size())",
+              "Math.min(live.values().stream().anyMatch(health::isDrained) ? 2 : 3, staying.size())",
               "PublishedMeansDurable",
               Simulation.FIRST_PUBLISHING_SEED),
           new PlantedBug(
@@ -234,7 +234,7 @@ class PlantedBugsTest {
               "JobsFinish"),
           new PlantedBug(
               "a processor that is judged by its load and not by its speed",
-              "core/coordinator/membership/SlowMachines",
+              "core/health/SlowMachines",
               ">= slowCost;",
               ">= (resource == Resource.PROCESSOR ? 0 : slowCost);",
               "OnlySlowMachinesAreBlamed",

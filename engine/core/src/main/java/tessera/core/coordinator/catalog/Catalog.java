@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 import tessera.api.Row;
 import tessera.core.backup.Backup;
 import tessera.core.checkpoint.Manifest;
-import tessera.core.coordinator.membership.Exclusions;
-import tessera.core.coordinator.membership.FailureDetector;
+import tessera.core.health.FailureDetector;
+import tessera.core.health.HealthLedger;
 import tessera.core.metadata.Term;
 import tessera.core.published.WriteStep;
 import tessera.core.task.Ticks;
@@ -64,7 +64,7 @@ public final class Catalog {
 
   private final Term term;
   private final FailureDetector failureDetector;
-  private final Exclusions exclusions;
+  private final HealthLedger health;
   private final Map<Long, TableVersion> versions = new TreeMap<>();
   private final Set<Long> staged = new TreeSet<>();
 
@@ -77,10 +77,10 @@ public final class Catalog {
   private Names intended = recorded;
   private long horizon;
 
-  public Catalog(Term term, FailureDetector failureDetector, Exclusions exclusions) {
+  public Catalog(Term term, FailureDetector failureDetector, HealthLedger health) {
     this.term = term;
     this.failureDetector = failureDetector;
-    this.exclusions = exclusions;
+    this.health = health;
   }
 
   /** Takes over the tables of earlier leaders. */
@@ -90,7 +90,7 @@ public final class Catalog {
       recorded = Wire.decode(Names.class, names);
       intended = recorded;
     }
-    TableVersion.inherited(term, failureDetector, exclusions)
+    TableVersion.inherited(term, failureDetector, health)
         .forEach(each -> versions.put(each.id(), each));
   }
 
@@ -174,7 +174,7 @@ public final class Catalog {
       List<Runnable> afterWrite) {
     TableVersion version =
         new TableVersion(
-            new TableVersion.Contents(info, files), manifest, term, failureDetector, exclusions);
+            new TableVersion.Contents(info, files), manifest, term, failureDetector, health);
     version.record(changes);
     versions.put(info.version(), version);
     staged.remove(manifest.id());

@@ -11,8 +11,8 @@ import java.util.Optional;
 import tessera.core.checkpoint.Manifest;
 import tessera.core.checkpoint.ReplicaSet;
 import tessera.core.coordinator.checkpoint.Rereplication;
-import tessera.core.coordinator.membership.Exclusions;
-import tessera.core.coordinator.membership.FailureDetector;
+import tessera.core.health.FailureDetector;
+import tessera.core.health.HealthLedger;
 import tessera.core.metadata.Term;
 import tessera.core.published.ShardLocation;
 import tessera.protocol.CheckpointFileName;
@@ -55,7 +55,7 @@ final class TableVersion {
       Manifest manifest,
       Term term,
       FailureDetector failureDetector,
-      Exclusions exclusions) {
+      HealthLedger health) {
     this.contents = contents;
     this.term = term;
     this.failureDetector = failureDetector;
@@ -64,17 +64,17 @@ final class TableVersion {
     deletableBefore = term.nextStamp();
     latestTick = failureDetector.now();
     usedTick = latestTick;
-    rereplication = new Rereplication(new Repair(), failureDetector, exclusions, term::nextStamp);
+    rereplication = new Rereplication(new Repair(), failureDetector, health, term::nextStamp);
   }
 
   static List<TableVersion> inherited(
-      Term term, FailureDetector failureDetector, Exclusions exclusions) {
+      Term term, FailureDetector failureDetector, HealthLedger health) {
     List<TableVersion> versions = new ArrayList<>();
     for (String key : term.initial().keySet().stream().sorted().toList()) {
       if (key.startsWith(CONTENTS)) {
         Contents contents = read(term, key, Contents.class);
         Manifest manifest = read(term, MANIFEST + contents.info.version(), Manifest.class);
-        versions.add(new TableVersion(contents, manifest, term, failureDetector, exclusions));
+        versions.add(new TableVersion(contents, manifest, term, failureDetector, health));
       }
     }
     return versions;

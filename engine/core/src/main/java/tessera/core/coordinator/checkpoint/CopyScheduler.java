@@ -20,8 +20,8 @@ import tessera.core.checkpoint.ReplicaSet;
 import tessera.core.checkpoint.Replicator;
 import tessera.core.checkpoint.Replicator.Place;
 import tessera.core.checkpoint.Replicator.Source;
-import tessera.core.coordinator.membership.Exclusions;
-import tessera.core.coordinator.membership.FailureDetector;
+import tessera.core.health.FailureDetector;
+import tessera.core.health.HealthLedger;
 import tessera.core.task.Ticks;
 import tessera.protocol.CheckpointFileName;
 import tessera.protocol.Member;
@@ -78,7 +78,7 @@ public final class CopyScheduler {
   }
 
   private final FailureDetector failureDetector;
-  private final Exclusions exclusions;
+  private final HealthLedger health;
   private final LongSupplier stamps;
   private final int partBytes;
   private final List<NewFile> files = new ArrayList<>();
@@ -90,9 +90,9 @@ public final class CopyScheduler {
 
   /** The part size is as in {@link Rereplication.Dataset#partBytes}. */
   public CopyScheduler(
-      FailureDetector failureDetector, Exclusions exclusions, LongSupplier stamps, int partBytes) {
+      FailureDetector failureDetector, HealthLedger health, LongSupplier stamps, int partBytes) {
     this.failureDetector = failureDetector;
-    this.exclusions = exclusions;
+    this.health = health;
     this.stamps = stamps;
     this.partBytes = partBytes;
   }
@@ -139,7 +139,7 @@ public final class CopyScheduler {
     for (Member member : List.copyOf(workers.keySet())) {
       Worker worker = stateOf(member);
       long bytes = worker.tasks.values().stream().mapToLong(task -> task.file.bytes).sum();
-      if (!failureDetector.isAlive(member) || exclusions.isDrained(member)) {
+      if (!failureDetector.isAlive(member) || health.isDrained(member)) {
         withdrawTasks(member);
         workers.remove(member);
         if (!to.isShared()) {
@@ -151,7 +151,7 @@ public final class CopyScheduler {
         failed(member, "took too long to copy a file");
       }
     }
-    List<Member> eligible = exclusions.eligible();
+    List<Member> eligible = health.eligible();
     int copies = copiesWanted();
     int blocked = 0;
     for (int at = 0; at < files.size() && blocked < LOOK_AHEAD; at++) {
@@ -204,7 +204,7 @@ public final class CopyScheduler {
 
   /** The latest failure, unless a task has succeeded since; or empty. */
   public String problem() {
-    return exclusions.eligible().isEmpty() ? "no worker is available" : problem;
+    return health.eligible().isEmpty() ? "no worker is available" : problem;
   }
 
   public long totalBytes() {
@@ -241,7 +241,7 @@ public final class CopyScheduler {
   }
 
   private int copiesWanted() {
-    return to.isShared() ? 1 : Math.clamp(exclusions.eligible().size(), 1, ReplicaSet.COPIES);
+    return to.isShared() ? 1 : Math.clamp(health.eligible().size(), 1, ReplicaSet.COPIES);
   }
 
   private boolean isCopied(NewFile file) {

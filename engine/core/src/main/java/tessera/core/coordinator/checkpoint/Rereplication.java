@@ -20,8 +20,8 @@ import tessera.core.checkpoint.Manifest.CheckpointFile;
 import tessera.core.checkpoint.Manifest.Segment;
 import tessera.core.checkpoint.ReplicaSet;
 import tessera.core.checkpoint.Replicator;
-import tessera.core.coordinator.membership.Exclusions;
-import tessera.core.coordinator.membership.FailureDetector;
+import tessera.core.health.FailureDetector;
+import tessera.core.health.HealthLedger;
 import tessera.core.task.Ticks;
 import tessera.protocol.CheckpointFileName;
 import tessera.protocol.Member;
@@ -115,7 +115,7 @@ public final class Rereplication {
 
   private final Dataset dataset;
   private final FailureDetector failureDetector;
-  private final Exclusions exclusions;
+  private final HealthLedger health;
   private final LongSupplier stamps;
   private final Map<Member, Worker> workers = new LinkedHashMap<>();
   private final Map<CheckpointFileName, Copy> copies = new LinkedHashMap<>();
@@ -133,13 +133,10 @@ public final class Rereplication {
 
   /** Each stamp must be greater than all before it, those of earlier leaders included. */
   public Rereplication(
-      Dataset dataset,
-      FailureDetector failureDetector,
-      Exclusions exclusions,
-      LongSupplier stamps) {
+      Dataset dataset, FailureDetector failureDetector, HealthLedger health, LongSupplier stamps) {
     this.dataset = dataset;
     this.failureDetector = failureDetector;
-    this.exclusions = exclusions;
+    this.health = health;
     this.stamps = stamps;
     unwrittenSinceTick = failureDetector.now();
   }
@@ -262,7 +259,7 @@ public final class Rereplication {
       CheckpointFileName source = copy.relocation.source();
       if (!current.contains(source)
           || !review.isEnough(copy.source, copy.targets.size())
-          || copy.targets.stream().anyMatch(exclusions::isDrained)) {
+          || copy.targets.stream().anyMatch(health::isDrained)) {
         abandon(source);
       } else if (copy.durable.containsAll(copy.targets)) {
         copies.remove(source);
@@ -348,7 +345,7 @@ public final class Rereplication {
       failureDetector.workers().forEach(member -> live.put(member.name(), member));
       List<Member> staying =
           dataset.writers().orElseGet(failureDetector::workers).stream()
-              .filter(member -> failureDetector.isAlive(member) && !exclusions.isDrained(member))
+              .filter(member -> failureDetector.isAlive(member) && !health.isDrained(member))
               .toList();
       possibleCopies = Math.min(ReplicaSet.COPIES, staying.size());
       candidates = staying.stream().filter(member -> !isAvoided(member)).toList();
@@ -463,7 +460,7 @@ public final class Rereplication {
               .sorted(
                   Comparator.comparing(
                           (Member each) -> !checkpointFile.holders().contains(each.name()))
-                      .thenComparing(each -> exclusions.reason(each).isPresent())
+                      .thenComparing(each -> health.reason(each).isPresent())
                       .thenComparingLong(each -> Partitioner.mix(group + each.name().hashCode())))
               .toList();
       return ReplicaSet.acrossRacks(preferred, ReplicaSet::rack, count);
@@ -503,11 +500,11 @@ public final class Rereplication {
     }
 
     private boolean hasDrainedHolder(CheckpointFile checkpointFile) {
-      return liveHolders(checkpointFile).stream().anyMatch(exclusions::isDrained);
+      return liveHolders(checkpointFile).stream().anyMatch(health::isDrained);
     }
 
     private boolean isSound(Member holder, CheckpointFile checkpointFile) {
-      return !exclusions.isDrained(holder)
+      return !health.isDrained(holder)
           && stateOf(holder).intact.getOrDefault(checkpointFile.name(), true);
     }
 

@@ -103,8 +103,7 @@ final class CheckpointCoordinator {
     if (from.isPresent() && metadata.spec().savesOnWorkers()) {
       boolean urgent =
           damaged
-              || cluster.failureDetector().workers().stream()
-                  .anyMatch(cluster.exclusions()::isDrained);
+              || cluster.failureDetector().workers().stream().anyMatch(cluster.health()::isDrained);
       resaveNanos =
           OptionalLong.of(now() + (urgent ? 0 : resavePolicy.delayNanos(from.get(), members)));
       continueCompaction();

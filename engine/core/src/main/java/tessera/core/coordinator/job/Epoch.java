@@ -11,13 +11,13 @@ import java.util.stream.IntStream;
 import tessera.core.checkpoint.Manifest;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.coordinator.checkpoint.ChainCompaction;
-import tessera.core.coordinator.membership.BrokenPaths;
 import tessera.core.driver.ConsistentCut;
 import tessera.core.driver.DriverEpoch;
 import tessera.core.driver.DriverMessage;
 import tessera.core.driver.EventFields;
 import tessera.core.driver.LiveRounds;
 import tessera.core.driver.program.Calls;
+import tessera.core.health.BrokenPaths;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.output.Publication;
@@ -108,7 +108,7 @@ final class Epoch {
     barrier =
         new Barrier(
             scope, cluster.peers(), plan, hopPolicy, stamp, checkpointCoordinator::filesDurable);
-    paths = new BrokenPaths(cluster.failureDetector(), cluster.exclusions(), plan.members(), stamp);
+    paths = new BrokenPaths(cluster.failureDetector(), cluster.health(), plan.members(), stamp);
     rebalancing =
         new Rebalancing(cluster, metadata, checkpointCoordinator, selection, this, outcome);
     tables = new EpochPublishedTables(cluster, metadata);
@@ -182,7 +182,7 @@ final class Epoch {
   private Optional<String> brokenPaths() {
     List<Member> suspects = paths.tick(barrier.unreachable());
     String reason = "could not be reached by all its peers";
-    suspects.forEach(culprit -> cluster.exclusions().suspend(culprit, reason));
+    suspects.forEach(culprit -> cluster.health().suspend(culprit, reason));
     return suspects.isEmpty() ? Optional.empty() : Optional.of(names(suspects) + " " + reason);
   }
 

@@ -138,7 +138,7 @@ final class EpochSupervisor implements Epoch.Outcome {
       outcome.finished(metadata.publication.get());
       return;
     }
-    List<Member> eligible = cluster.exclusions().eligible();
+    List<Member> eligible = cluster.health().eligible();
     Optional<String> lackOfWorkers =
         Readiness.waitReason(metadata, cluster.failureDetector(), eligible.size(), !hadEpoch);
     if (lackOfWorkers.isPresent()) {
@@ -156,7 +156,7 @@ final class EpochSupervisor implements Epoch.Outcome {
         metadata.events.add("waiting", Field.of("message", waitReason.get()));
       }
       waitingFor = waitReason.get();
-    } else if (cluster.failureDetector().now() >= notBeforeTick) {
+    } else if (cluster.clock().now() >= notBeforeTick) {
       allocation
           .acquire(downtime.isRebalancing() ? eligible : selection.withoutBusyNewcomers(eligible))
           .ifPresentOrElse(this::begin, () -> waitingFor = allocation.describeWait(eligible));
@@ -336,7 +336,7 @@ final class EpochSupervisor implements Epoch.Outcome {
   }
 
   private void pause(long ticks) {
-    notBeforeTick = cluster.failureDetector().now() + ticks;
+    notBeforeTick = cluster.clock().now() + ticks;
   }
 
   private void endEpoch() {

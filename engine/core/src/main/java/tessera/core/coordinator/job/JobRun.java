@@ -69,7 +69,7 @@ public final class JobRun {
         new Rereplication(
             new SavedData(),
             cluster.failureDetector(),
-            cluster.exclusions(),
+            cluster.health(),
             cluster.term()::nextStamp);
     boolean staging =
         ended.isEmpty()
@@ -102,7 +102,7 @@ public final class JobRun {
         .filter(supervisor.checkpoints().neededFrom(worker.name())::contains)
         .ifPresent(
             missing -> {
-              repairUntilTick = cluster.failureDetector().now() + REPAIR_TICKS;
+              repairUntilTick = cluster.clock().now() + REPAIR_TICKS;
               rereplication.checkAgain(worker, missing);
             });
   }
@@ -328,7 +328,7 @@ public final class JobRun {
       boolean savesItself =
           supervisor.epoch().isPresent()
               && !metadata.job().serves()
-              && cluster.failureDetector().now() >= repairUntilTick;
+              && cluster.clock().now() >= repairUntilTick;
       return resuming || savesItself || !metadata.spec().savesOnWorkers()
           ? Optional.empty()
           : metadata.checkpoint.get();

@@ -2,22 +2,24 @@ package tessera.core.coordinator.job;
 
 import tessera.core.coordinator.assignment.MemberRanks;
 import tessera.core.coordinator.catalog.Catalog;
-import tessera.core.coordinator.membership.Exclusions;
-import tessera.core.coordinator.membership.FailureDetector;
-import tessera.core.coordinator.membership.SlowMachines;
+import tessera.core.health.FailureDetector;
+import tessera.core.health.HealthLedger;
+import tessera.core.health.SlowMachines;
 import tessera.core.metadata.Term;
 import tessera.core.process.ProcessPool;
 import tessera.core.rpc.Peers;
 import tessera.core.shuffle.ShuffleSettings;
 import tessera.core.spi.Environment;
+import tessera.core.task.TickClock;
 
 /** What all of a leader's jobs share. */
 public record LeaderContext(
     Environment environment,
+    TickClock clock,
     Peers peers,
     ProcessPool drivers,
     FailureDetector failureDetector,
-    Exclusions exclusions,
+    HealthLedger health,
     SlowMachines slowMachines,
     MemberRanks ranks,
     Term term,

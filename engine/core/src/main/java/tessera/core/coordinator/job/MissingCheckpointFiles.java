@@ -84,7 +84,7 @@ final class MissingCheckpointFiles {
 
   /** Returns whether to go on waiting. If not, it has discarded the checkpoint. */
   boolean keepWaitingOrDiscard(String why) {
-    long now = cluster.failureDetector().now();
+    long now = cluster.clock().now();
     missedSinceTick = missedSinceTick < 0 ? now : missedSinceTick;
     if (metadata.job().serves() || now - missedSinceTick < TIMEOUT_TICKS) {
       return true;

@@ -2,7 +2,7 @@ package tessera.core.coordinator.job;
 
 import java.util.Optional;
 import tessera.core.checkpoint.ReplicaSet;
-import tessera.core.coordinator.membership.FailureDetector;
+import tessera.core.health.FailureDetector;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.task.Ticks;
 import tessera.protocol.Member;

@@ -9,10 +9,10 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tessera.core.checkpoint.Manifest;
 import tessera.core.checkpoint.ReplicaSet;
-import tessera.core.coordinator.membership.Exclusions;
-import tessera.core.coordinator.membership.SlowMachines;
-import tessera.core.coordinator.membership.SlowMachines.Resource;
-import tessera.core.coordinator.membership.SlowMachines.Verdict;
+import tessera.core.health.HealthLedger;
+import tessera.core.health.SlowMachines;
+import tessera.core.health.SlowMachines.Resource;
+import tessera.core.health.SlowMachines.Verdict;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.task.Ticks;
 import tessera.protocol.JobSpec;
@@ -128,12 +128,12 @@ final class Rebalancing {
     if (!restored) {
       setUpTicks = now() - begunTick;
       // No round has run in this epoch, so there is nothing to save first.
-      slowMember(cluster.exclusions().eligible()).ifPresent(slow -> outcome.rebalance(slow.cause));
+      slowMember(cluster.health().eligible()).ifPresent(slow -> outcome.rebalance(slow.cause));
       return;
     }
     followCheckpoints();
     if (move == null && now() >= noMoveBeforeTick) {
-      move = reasonToMove(cluster.exclusions().eligible()).orElse(null);
+      move = reasonToMove(cluster.health().eligible()).orElse(null);
     }
     if (move == null) {
       checkpointCoordinator.continueCompaction();
@@ -185,7 +185,7 @@ final class Rebalancing {
     return metadata.job().serves()
         && waitedTicks > 3 * Ticks.PER_SECOND
         && !epoch.saveProblem().isEmpty()
-        && epoch.plan.members().stream().anyMatch(cluster.exclusions()::isDrained);
+        && epoch.plan.members().stream().anyMatch(cluster.health()::isDrained);
   }
 
   private void giveUp(CompletableFuture<Boolean> held) {
@@ -302,15 +302,15 @@ final class Rebalancing {
 
   /** A drain is obeyed even by a job that otherwise takes no checkpoints. */
   private Optional<String> leavers() {
-    Exclusions exclusions = cluster.exclusions();
+    HealthLedger health = cluster.health();
     List<Member> leaving =
         epoch.plan.members().stream()
-            .filter(member -> exclusions.reason(member).isPresent())
-            .filter(member -> mayCheckpoint || exclusions.isDrained(member))
+            .filter(member -> health.reason(member).isPresent())
+            .filter(member -> mayCheckpoint || health.isDrained(member))
             .toList();
     return leaving.stream()
         .findFirst()
-        .flatMap(exclusions::reason)
+        .flatMap(health::reason)
         .map(reason -> Epoch.names(leaving) + " " + reason);
   }
 
@@ -341,6 +341,6 @@ final class Rebalancing {
   }
 
   private long now() {
-    return cluster.failureDetector().now();
+    return cluster.clock().now();
   }
 }

@@ -40,10 +40,10 @@ final class StorageFailures {
       return false;
     }
     if (failures.isEmpty()) {
-      if (cluster.exclusions().eligible().size() < PeerHosts.WORKERS_WITH_ONE_TO_SPARE) {
+      if (cluster.health().eligible().size() < PeerHosts.WORKERS_WITH_ONE_TO_SPARE) {
         return false;
       }
-      dueTick = cluster.failureDetector().now() + STARTUP_GRACE_TICKS;
+      dueTick = cluster.clock().now() + STARTUP_GRACE_TICKS;
     }
     failures.putIfAbsent(worker, failure);
     return true;
@@ -51,9 +51,7 @@ final class StorageFailures {
 
   /** The first failure, once the others have had their time. */
   Optional<Failure> due() {
-    return failures.values().stream()
-        .findFirst()
-        .filter(_ -> cluster.failureDetector().now() >= dueTick);
+    return failures.values().stream().findFirst().filter(_ -> cluster.clock().now() >= dueTick);
   }
 
   /** Counts an epoch that failed. The count starts again when the job gets further than before. */
@@ -73,8 +71,7 @@ final class StorageFailures {
     if (failures.size() <= Math.max(1, workers / WORKERS_PER_CULPRIT)) {
       failures
           .keySet()
-          .forEach(
-              worker -> cluster.exclusions().suspend(worker, "could not use the job's storage"));
+          .forEach(worker -> cluster.health().suspend(worker, "could not use the job's storage"));
     }
     failures.clear();
   }

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import tessera.core.checkpoint.ReplicaSet;
-import tessera.core.coordinator.membership.SlowMachines;
+import tessera.core.health.SlowMachines;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.task.Ticks;
 import tessera.protocol.Event.Field;
@@ -56,7 +56,7 @@ final class WorkerSelection {
   WorkerSelection(LeaderContext cluster, JobMetadata metadata) {
     this.cluster = cluster;
     this.metadata = metadata;
-    begunTick = cluster.failureDetector().now();
+    begunTick = cluster.clock().now();
   }
 
   /** The verdicts that this job heeds: those confirmed since it began. */
@@ -94,7 +94,7 @@ final class WorkerSelection {
   /** An epoch is about to end because a member is slow. */
   void noteRemoval() {
     recentRemovals = recentRemovals() + 1;
-    removalTick = cluster.failureDetector().now();
+    removalTick = cluster.clock().now();
   }
 
   /**
@@ -108,7 +108,7 @@ final class WorkerSelection {
   }
 
   private int recentRemovals() {
-    boolean forgotten = cluster.failureDetector().now() - removalTick > REMOVALS_FORGOTTEN_TICKS;
+    boolean forgotten = cluster.clock().now() - removalTick > REMOVALS_FORGOTTEN_TICKS;
     return forgotten ? 0 : recentRemovals;
   }
 

@@ -1,4 +1,4 @@
-package tessera.core.coordinator.membership;
+package tessera.core.health;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -172,7 +172,7 @@ public final class FailureDetector {
     return entryOf(worker).map(entry -> entry.paths.heartbeatRelays()).orElse(List.of());
   }
 
-  boolean isHeardDirectly(Member worker) {
+  public boolean isHeardDirectly(Member worker) {
     return entryOf(worker).filter(entry -> entry.paths.isDirect()).isPresent();
   }
 

@@ -1,4 +1,4 @@
-package tessera.core.coordinator.membership;
+package tessera.core.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,7 +45,7 @@ class BrokenPathsTest {
     report(3);
     report(0, "w3");
     BrokenPaths paths =
-        new BrokenPaths(failureDetector, new Exclusions(failureDetector), members, EPOCH);
+        new BrokenPaths(failureDetector, new HealthLedger(failureDetector), members, EPOCH);
 
     assertThat(Stream.generate(() -> paths.tick(List.of())).limit(300)).allMatch(List::isEmpty);
     assertThat(paths.tick(List.of())).containsExactly(members.get(3));
@@ -81,7 +81,7 @@ class BrokenPathsTest {
 
   private List<Member> culprits() {
     BrokenPaths paths =
-        new BrokenPaths(failureDetector, new Exclusions(failureDetector), members, EPOCH);
+        new BrokenPaths(failureDetector, new HealthLedger(failureDetector), members, EPOCH);
     return Stream.generate(() -> paths.tick(List.of()))
         .limit(100)
         .filter(culprits -> !culprits.isEmpty())

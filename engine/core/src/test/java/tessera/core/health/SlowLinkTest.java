@@ -1,4 +1,4 @@
-package tessera.core.coordinator.membership;
+package tessera.core.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package tessera.core.coordinator.membership;
+package tessera.core.coordinator;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tessera.api.Partitioner;
+import tessera.core.health.FailureDetector;
+import tessera.core.health.HealthLedger;
 import tessera.core.task.Ticks;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
@@ -23,7 +25,7 @@ import tessera.protocol.Message;
  * in its row and two in its column, and needs no new path. It uses three at once. A worker remains
  * a relay until it is gone, even across a change of leader.
  */
-public final class HeartbeatRelaySelection {
+final class HeartbeatRelaySelection {
   private static final int RELAYS_PER_WORKER = 3;
   private static final int DIAGONALS = 2;
 
@@ -31,17 +33,17 @@ public final class HeartbeatRelaySelection {
   private static final int SETTLING_TICKS = 20 * Ticks.PER_SECOND;
 
   private final FailureDetector failureDetector;
-  private final Exclusions exclusions;
+  private final HealthLedger health;
   private final int mostHeardDirectly;
   private final Set<String> heartbeatRelays = new LinkedHashSet<>();
   private final Map<Member, List<String>> chosen = new HashMap<>();
   private final Map<String, Integer> ranks = new HashMap<>();
   private int columns = 1;
 
-  public HeartbeatRelaySelection(
-      FailureDetector failureDetector, Exclusions exclusions, int mostHeardDirectly) {
+  HeartbeatRelaySelection(
+      FailureDetector failureDetector, HealthLedger health, int mostHeardDirectly) {
     this.failureDetector = failureDetector;
-    this.exclusions = exclusions;
+    this.health = health;
     this.mostHeardDirectly = mostHeardDirectly;
   }
 
@@ -50,7 +52,7 @@ public final class HeartbeatRelaySelection {
    *
    * @param jobMembers the members of the largest job that has not stopped, in order
    */
-  public void review(Optional<List<Member>> jobMembers) {
+  void review(Optional<List<Member>> jobMembers) {
     List<Member> live = failureDetector.workers();
     chosen.keySet().removeIf(worker -> !failureDetector.isAlive(worker));
     if (live.size() <= mostHeardDirectly) {
@@ -66,7 +68,7 @@ public final class HeartbeatRelaySelection {
     if (settled || jobMembers.isPresent() || !heartbeatRelays.isEmpty()) {
       int rows = (int) Math.round(Math.sqrt(live.size()));
       appoint(
-          jobMembers.orElseGet(exclusions::eligible),
+          jobMembers.orElseGet(health::eligible),
           Math.min(DIAGONALS * rows, Math.max(Message.HeartbeatRoute.MIN_RELAYS, live.size() / 2)));
     }
   }
@@ -74,7 +76,7 @@ public final class HeartbeatRelaySelection {
   /**
    * Tells a worker where to send its heartbeats. It keeps its old relays until the new ones work.
    */
-  public Message.HeartbeatRoute routeFor(Message.Heartbeat heartbeat) {
+  Message.HeartbeatRoute routeFor(Message.Heartbeat heartbeat) {
     Member worker = heartbeat.worker();
     List<String> working = failureDetector.heartbeatRelaysOf(worker);
     List<String> wanted = heartbeatRelays.contains(worker.address()) ? List.of() : choose(worker);
@@ -104,7 +106,7 @@ public final class HeartbeatRelaySelection {
   }
 
   private boolean isFit(Member worker) {
-    return failureDetector.isAlive(worker) && exclusions.reason(worker).isEmpty();
+    return failureDetector.isAlive(worker) && health.reason(worker).isEmpty();
   }
 
   private List<String> choose(Member worker) {

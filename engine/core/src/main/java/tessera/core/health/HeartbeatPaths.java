@@ -1,4 +1,4 @@
-package tessera.core.coordinator.membership;
+package tessera.core.health;
 
 import java.util.List;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package tessera.core.coordinator.membership;
+package tessera.core.health;
 
 import java.util.HashMap;
 import java.util.List;
@@ -11,7 +11,7 @@ import tessera.protocol.Member;
  * Live workers that are given no partitions: for a while if they are hard to reach, longer each
  * time, and until they restart if they are drained. Runs on the event loop.
  */
-public final class Exclusions {
+public final class HealthLedger {
   private static final int FIRST_SUSPENSION_TICKS = 15 * Ticks.PER_SECOND;
 
   /** The larger the cluster, the less one worker adds and the more a second fault of its costs. */
@@ -26,7 +26,7 @@ public final class Exclusions {
   private final FailureDetector failureDetector;
   private final Map<String, Exclusion> byName = new HashMap<>();
 
-  public Exclusions(FailureDetector failureDetector) {
+  public HealthLedger(FailureDetector failureDetector) {
     this.failureDetector = failureDetector;
   }
 
@@ -55,6 +55,11 @@ public final class Exclusions {
     return of(worker)
         .filter(exclusion -> failureDetector.now() < exclusion.untilTick)
         .map(Exclusion::reason);
+  }
+
+  /** Whether new copies of saved files should go elsewhere, if they can. */
+  public boolean shouldStorageAvoid(Member worker) {
+    return reason(worker).isPresent();
   }
 
   /** How often a worker has been suspended lately. */

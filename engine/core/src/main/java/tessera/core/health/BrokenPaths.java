@@ -1,4 +1,4 @@
-package tessera.core.coordinator.membership;
+package tessera.core.health;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,15 +26,15 @@ public final class BrokenPaths {
   private record Path(String from, String to) {}
 
   private final FailureDetector failureDetector;
-  private final Exclusions exclusions;
+  private final HealthLedger health;
   private final List<Member> members;
   private final long epoch;
   private int reportedTicks;
 
   public BrokenPaths(
-      FailureDetector failureDetector, Exclusions exclusions, List<Member> members, long epoch) {
+      FailureDetector failureDetector, HealthLedger health, List<Member> members, long epoch) {
     this.failureDetector = failureDetector;
-    this.exclusions = exclusions;
+    this.health = health;
     this.members = members;
     this.epoch = epoch;
   }
@@ -87,6 +87,6 @@ public final class BrokenPaths {
     return Collections.max(
         members,
         Comparator.comparingInt((Member member) -> blame.getOrDefault(member.name(), 0))
-            .thenComparingInt(exclusions::suspensions));
+            .thenComparingInt(health::suspensions));
   }
 }
