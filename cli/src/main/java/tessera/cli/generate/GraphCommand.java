@@ -1,9 +1,14 @@
 package tessera.cli.generate;
 
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
 import tessera.formats.Storage;
@@ -26,8 +31,9 @@ final class GraphCommand implements Action {
   @Option(
       names = "--shape",
       required = true,
-      paramLabel = "rmat|web",
-      description = "rmat has no locality; web has sites, with ids in URL order.")
+      paramLabel = "rmat|web|crawl",
+      description =
+          "rmat has no locality; web has sites, with ids in URL order; crawl also has very large sites, and traits that vary with the seed.")
   String shape;
 
   @Option(
@@ -73,8 +79,44 @@ final class GraphCommand implements Action {
   @Option(
       names = "--non-local",
       paramLabel = "SHARE",
-      description = "The share of a web graph's edges that leave their site. Default: 0.1.")
-  double nonLocal = GraphRecipe.DEFAULT_NON_LOCAL;
+      description = "The share of links that leave their site. Default for web: 0.1.")
+  double nonLocal;
+
+  @Option(
+      names = "--pages",
+      paramLabel = "COUNT",
+      converter = Numbers.Count.class,
+      description = "For crawl: how many pages.")
+  long pages;
+
+  @Option(
+      names = "--largest-site",
+      paramLabel = "SHARE",
+      description = "For crawl: its share of all pages.")
+  double largestSite;
+
+  @Option(
+      names = "--dangling-pages",
+      paramLabel = "SHARE",
+      description = "For crawl: the share of pages that have no links.")
+  double danglingPages;
+
+  @Option(
+      names = "--dangling-links",
+      paramLabel = "SHARE",
+      description = "For crawl: the share of links that go to those pages.")
+  double danglingLinks;
+
+  @Option(
+      names = "--refetched",
+      paramLabel = "SHARE",
+      description = "Writes only this share of the pages, with some links changed, for --changes.")
+  double refetched;
+
+  @Option(names = "--rows", description = "Writes each page once, followed by all its targets.")
+  boolean rows;
+
+  @Spec CommandSpec command = CommandSpec.create();
 
   @Option(names = "--compression", paramLabel = "none|gzip|zstd", description = "Default: none.")
   String compression = "none";
@@ -92,11 +134,16 @@ final class GraphCommand implements Action {
   @Override
   public void perform() throws IOException {
     Destination.Part part = destination.part;
-    GraphRecipe.Ids kind = randomIds ? GraphRecipe.Ids.HASHED : GraphRecipe.Ids.parse(ids);
     Compression format = Compression.forWriting("--compression", compression);
-    new GraphFiles(
-            Storage.files(),
-            new GraphRecipe(shape, links, seed, hubs, fanOut, kind, shuffle, nonLocal))
+    Map<String, String> parameters = new HashMap<>();
+    for (OptionSpec given : command.commandLine().getParseResult().matchedOptions()) {
+      parameters.put(given.longestName().substring(2), String.valueOf(given.<Object>getValue()));
+    }
+    GraphRecipe recipe = GraphRecipe.of(shape, parameters);
+    if (shape.equals("crawl")) {
+      System.err.println("This crawl's traits: " + recipe.traits());
+    }
+    new GraphFiles(Storage.files(), recipe, rows)
         .write(
             destination.location(),
             new GraphFiles.Layout(part.index(), part.count(), files, uneven, format),

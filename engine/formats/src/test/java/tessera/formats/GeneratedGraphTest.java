@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,8 @@ class GeneratedGraphTest {
       strings = {
         "rmat?links=1",
         "web?links=1",
+        "crawl?links=1",
+        "crawl?links=150001&seed=5&hubs=1",
         "web?links=14&hubs=2",
         "rmat?links=150001&seed=2&hubs=3&random-ids=true",
         "web?links=150001&seed=3&fan-out=5K",
@@ -59,6 +62,7 @@ class GeneratedGraphTest {
         "web?links=1",
         "web?links=30&seed=4",
         "web?links=200003&seed=2&hubs=2&fan-out=1K&ids=hashed",
+        "crawl?links=20001&seed=3",
         "rmat?links=70001&hubs=1"
       })
   void shufflingChangesOnlyTheOrder(String name) throws IOException {
@@ -138,6 +142,19 @@ class GeneratedGraphTest {
   }
 
   @Test
+  void crawlIsSortedAndHasTheTraitsAskedFor() throws IOException {
+    List<String> links =
+        Read.links(
+            "generated:crawl?links=520K&pages=40K&dangling-pages=0.4&dangling-links=0.3", 1 << 20);
+    assertThat(links.stream().map(link -> end(link, 0)).toList()).isSorted();
+    Map<Long, Long> dangling = new HashMap<>(degrees(links, 1));
+    dangling.keySet().removeAll(degrees(links, 0).keySet());
+    assertThat(degrees(links, 0).size() / 40e3).isBetween(0.59, 0.61);
+    assertThat(dangling.size() / 40e3).isBetween(0.38, 0.41);
+    assertThat(dangling.values().stream().mapToLong(n -> n).sum() / 520e3).isBetween(0.29, 0.31);
+  }
+
+  @Test
   void theLastLinksOfFortyBillionStayAmongThreeBillionPagesAndMostlyNearHome() throws IOException {
     EdgeReader source = Storage.links(Storage.files());
     long[] near = {0};
@@ -182,6 +199,7 @@ class GeneratedGraphTest {
         "web?links=1&sede=1",
         "web?links=0",
         "web?links=1&ids=odd",
+        "web?links=1&pages=1",
         "rmat?links=1&non-local=0.5"
       })
   void aBadRecipeIsRefused(String name) {

@@ -52,6 +52,15 @@ public interface EdgeReader {
   /** Takes edges a few thousand at a time. It may overwrite the arrays, but not keep them. */
   interface Sink {
     void accept(long[] sources, long[] targets, double[] weights, int count);
+
+    /**
+     * Takes sources that have no edge here: their list is empty, or all of it was left out. An id
+     * may come more than once, or also have edges. A sink that may be given rows or a filtered
+     * input must override this.
+     */
+    default void acceptVertices(long[] ids, int count) {
+      throw new UnsupportedOperationException("this reader takes only edges");
+    }
   }
 
   /** Takes edges whose ids are text. The batch is valid only during the call. */

@@ -12,6 +12,8 @@ public final class TextEdges {
   public static final int LONGEST_ID_BYTES = 16 << 10;
   public static final int CAPACITY = RecordBatch.CAPACITY;
 
+  static final int NO_TARGET = -1;
+
   private static final int LONGEST_DECIMAL_BYTES = 20;
 
   private final int[] sourceStarts = new int[CAPACITY];
@@ -42,9 +44,11 @@ public final class TextEdges {
       for (int first = 0; first < count; first += CAPACITY) {
         int size = Math.min(CAPACITY, count - first);
         for (int i = 0, end = 0; i < size; i++) {
-          edges.sourceStarts[i] = end;
-          edges.sourceEnds[i] = speller.append(sources[first + i], text, end);
-          edges.targetStarts[i] = edges.sourceEnds[i];
+          boolean repeated = i > 0 && sources[first + i] == sources[first + i - 1];
+          edges.sourceStarts[i] = repeated ? edges.sourceStarts[i - 1] : end;
+          end = repeated ? end : speller.append(sources[first + i], text, end);
+          edges.sourceEnds[i] = repeated ? edges.sourceEnds[i - 1] : end;
+          edges.targetStarts[i] = end;
           end = speller.append(targets[first + i], text, edges.targetStarts[i]);
           edges.targetEnds[i] = end;
           edges.weights[i] = weights[first + i];
@@ -71,6 +75,18 @@ public final class TextEdges {
 
   public int count() {
     return count;
+  }
+
+  /** If not, the entry only says that its source is a vertex, and has no edges here. */
+  public boolean hasTarget(int index) {
+    return targetStarts[index] != NO_TARGET;
+  }
+
+  /** Whether the entry is known to have the source of the one before it, as within a row. */
+  public boolean repeatsSource(int index) {
+    return index > 0
+        && sourceStarts[index] == sourceStarts[index - 1]
+        && sourceEnds[index] == sourceEnds[index - 1];
   }
 
   /** The sink must not change it. */

@@ -2,10 +2,14 @@ package tessera.formats.generate;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tessera.protocol.encoding.Decimal;
 
-/** A run of a graph's links as lines of text, in a buffer that is used again and again. */
+/**
+ * A run of a graph's links as lines of text, in a buffer that is used again and again. With rows,
+ * consecutive links of one source share a line.
+ */
 final class EdgeText {
   static final int MOST_LINKS = 1 << 16;
 
@@ -16,9 +20,18 @@ final class EdgeText {
   private final long[] sources = new long[GeneratedGraph.BATCH_LINKS];
   private final long[] targets = new long[GeneratedGraph.BATCH_LINKS];
   private final byte[] text;
+  private final boolean rows;
   private int length;
+  private long firstSource;
+  private long lastSource;
 
-  EdgeText(GraphRecipe recipe) {
+  /** Where the last source is in the text. */
+  private int sourceStart;
+
+  private int sourceBytes;
+
+  EdgeText(GraphRecipe recipe, boolean rows) {
+    this.rows = rows;
     graph = new GeneratedGraph(recipe);
     urls = recipe.ids() == GraphRecipe.Ids.URLS ? graph.urls() : null;
     int lineBytes = urls == null ? LONGEST_LINE_BYTES : 2 * Urls.MAX_BYTES + 2;
@@ -30,45 +43,56 @@ final class EdgeText {
     length = 0;
     for (long first = start; first < end; first += GeneratedGraph.BATCH_LINKS) {
       int count = (int) Math.min(GeneratedGraph.BATCH_LINKS, end - first);
-      graph.fill(first, count, sources, targets);
-      if (urls == null) {
-        appendLines(count);
-      } else {
-        appendLines(count, urls);
-      }
+      count = graph.fill(first, count, sources, targets);
+      firstSource = length == 0 ? sources[0] : firstSource;
+      appendLinks(count);
     }
     return this;
   }
 
-  void writeTo(OutputStream file) throws IOException {
-    file.write(text, 0, length);
+  /**
+   * Writes the text without its last newline, as the next may continue its last row.
+   *
+   * @param before the last source that is in the file
+   * @return the last source that is in the file now
+   */
+  OptionalLong writeTo(OutputStream file, OptionalLong before) throws IOException {
+    if (length == 0) {
+      return before;
+    }
+    int start = before.isEmpty() ? 1 : 0;
+    while (rows && before.equals(OptionalLong.of(firstSource)) && text[start] != ' ') {
+      start++;
+    }
+    file.write(text, start, length - start);
+    return OptionalLong.of(lastSource);
   }
 
-  private void appendLines(int count) {
+  /** Each line is preceded by a newline. */
+  private void appendLinks(int count) {
     int position = length;
     for (int i = 0; i < count; i++) {
-      position = Decimal.writeUnsigned(text, position, sources[i]);
+      boolean repeated = position > 0 && sources[i] == lastSource;
+      if (!repeated) {
+        text[position++] = '\n';
+        lastSource = sources[i];
+        sourceStart = position;
+        position = append(lastSource, position);
+        sourceBytes = position - sourceStart;
+      } else if (!rows) {
+        text[position++] = '\n';
+        System.arraycopy(text, sourceStart, text, position, sourceBytes);
+        position += sourceBytes;
+      }
       text[position++] = ' ';
-      position = Decimal.writeUnsigned(text, position, targets[i]);
-      text[position++] = '\n';
+      position = append(targets[i], position);
     }
     length = position;
   }
 
-  private void appendLines(int count, Urls names) {
-    int sourceStart = 0;
-    int sourceLength = 0;
-    for (int i = 0; i < count; i++) {
-      if (i > 0 && sources[i] == sources[i - 1]) {
-        System.arraycopy(text, sourceStart, text, length, sourceLength);
-      } else {
-        sourceStart = length;
-        sourceLength = names.append(sources[i], text, length) - length;
-      }
-      length += sourceLength;
-      text[length++] = ' ';
-      length = names.append(targets[i], text, length);
-      text[length++] = '\n';
-    }
+  private int append(long id, int position) {
+    return urls == null
+        ? Decimal.writeUnsigned(text, position, id)
+        : urls.append(id, text, position);
   }
 }

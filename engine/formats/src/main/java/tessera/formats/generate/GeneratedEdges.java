@@ -81,7 +81,7 @@ public final class GeneratedEdges implements EdgeReader {
         throw new InterruptedIOException("stopped generating " + split.location());
       }
       int count = (int) Math.min(GeneratedGraph.BATCH_LINKS, split.end() - first);
-      graph.fill(first, count, sources, targets);
+      count = graph.fill(first, count, sources, targets);
       if (columns == Columns.WEIGHTED_LINKS) {
         Arrays.fill(weights, 1);
       }

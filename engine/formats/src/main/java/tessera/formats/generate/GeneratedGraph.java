@@ -13,6 +13,7 @@ final class GeneratedGraph {
   private final GraphRecipe recipe;
   private final GraphShape shape;
   private final CounterRandom ids;
+  private final CounterRandom refetches;
   private final Permutation order;
   private final long[] hubs;
   private final long[] numbers = new long[BATCH_LINKS];
@@ -21,9 +22,12 @@ final class GeneratedGraph {
     this.recipe = recipe;
     CounterRandom random = new CounterRandom(recipe.seed());
     shape =
-        recipe.shape().equals("web")
-            ? new Web(recipe.links(), recipe.nonLocal(), random.fork(0))
-            : new Rmat(recipe.links(), random.fork(1));
+        switch (recipe.shape()) {
+          case "web" -> new Web(recipe.links(), recipe.traits().nonLocal(), random.fork(0));
+          case "crawl" -> new Crawl(recipe.links(), recipe.traits(), random.fork(6));
+          default -> new Rmat(recipe.links(), random.fork(1));
+        };
+    refetches = random.fork(7);
     ids = random.fork(2);
     order = new Permutation(recipe.links(), random.fork(3));
     hubs = new long[recipe.hubs()];
@@ -38,8 +42,11 @@ final class GeneratedGraph {
     return new Urls(shape.sites(), new CounterRandom(recipe.seed()).fork(4));
   }
 
-  /** Makes the links of {@code count} lines, from line {@code first}. */
-  void fill(long first, int count, long[] sources, long[] targets) {
+  /**
+   * Makes the links of {@code count} lines, from line {@code first}. Returns how many are left if
+   * only refetched pages are wanted.
+   */
+  int fill(long first, int count, long[] sources, long[] targets) {
     for (int i = 0; i < count; i++) {
       numbers[i] = recipe.shuffle() ? order.of(first + i) : first + i;
     }
@@ -51,8 +58,22 @@ final class GeneratedGraph {
     if (recipe.fanOut() > 0 || hubs.length > 0) {
       addSkew(count, sources, targets);
     }
-    rename(sources, count);
-    rename(targets, count);
+    int kept = recipe.refetched() < 1 ? refetch(count, sources, targets) : count;
+    rename(sources, kept);
+    rename(targets, kept);
+    return kept;
+  }
+
+  /** Keeps the links of the pages that were fetched again, and gives one in eight a new target. */
+  private int refetch(int count, long[] sources, long[] targets) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      if (CounterRandom.fraction(refetches.roll(sources[i])) < recipe.refetched()) {
+        sources[kept] = sources[i];
+        targets[kept++] = numbers[i] % 8 == 0 ? shape.page(numbers[i] / 8) : targets[i];
+      }
+    }
+    return kept;
   }
 
   private void addSkew(int count, long[] sources, long[] targets) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -19,9 +20,16 @@ import tessera.formats.compression.Compression;
 public final class GraphFiles {
   private final FileStore store;
   private final GraphRecipe recipe;
+  private final boolean rows;
   private final Queue<EdgeText> spareTexts = new ConcurrentLinkedQueue<>();
 
   public GraphFiles(FileStore store, GraphRecipe recipe) {
+    this(store, recipe, /* rows= */ false);
+  }
+
+  /** With {@code rows}, a record is a page and its targets. A file's end may cut one in two. */
+  public GraphFiles(FileStore store, GraphRecipe recipe, boolean rows) {
+    this.rows = rows;
     this.store = store;
     this.recipe = recipe;
   }
@@ -98,6 +106,7 @@ public final class GraphFiles {
   private void writeLinks(OutputStream out, long start, long end, Executor formatters, int ahead)
       throws IOException {
     Deque<CompletableFuture<EdgeText>> coming = new ArrayDeque<>();
+    OptionalLong lastSource = OptionalLong.empty();
     for (long next = start; next < end || !coming.isEmpty(); ) {
       if (next < end && coming.size() < ahead) {
         long from = next;
@@ -106,14 +115,17 @@ public final class GraphFiles {
         next = to;
       } else {
         EdgeText text = coming.remove().join();
-        text.writeTo(out);
+        lastSource = text.writeTo(out, lastSource);
         spareTexts.add(text);
       }
+    }
+    if (lastSource.isPresent()) {
+      out.write('\n');
     }
   }
 
   private EdgeText spareText() {
     EdgeText spare = spareTexts.poll();
-    return spare != null ? spare : new EdgeText(recipe);
+    return spare != null ? spare : new EdgeText(recipe, rows);
   }
 }

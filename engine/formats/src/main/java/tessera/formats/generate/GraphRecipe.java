@@ -5,18 +5,20 @@ import static tessera.formats.generate.Recipes.require;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
 import tessera.api.BadInputException;
 
 /**
  * All that decides a generated graph.
  *
- * @param shape {@code rmat}, whose links come in random order, or {@code web}, sorted by source
+ * @param shape {@code rmat}, whose links come in random order, or {@code web} or {@code crawl},
+ *     sorted by source
  * @param hubs how many pages are each the target of a fifth of all links
  * @param fanOut how many of the links, the first ones, leave one single page
  * @param ids how the vertices are named; the graph is the same with each choice
  * @param shuffle whether the same edges come in random order
- * @param nonLocal the share of a {@code web} graph's edges that leave their site
+ * @param refetched if below 1, only this share of the pages, with some of their links changed
  */
 public record GraphRecipe(
     String shape,
@@ -26,11 +28,67 @@ public record GraphRecipe(
     long fanOut,
     Ids ids,
     boolean shuffle,
-    double nonLocal) {
-  public static final double DEFAULT_NON_LOCAL = 0.1;
+    Traits traits,
+    double refetched) {
+  private static final List<String> PARAMETERS =
+      List.of(
+          "links",
+          "seed",
+          "hubs",
+          "fan-out",
+          "ids",
+          "random-ids",
+          "shuffle",
+          "refetched",
+          "pages",
+          "largest-site",
+          "dangling-pages",
+          "dangling-links",
+          "non-local");
 
   static final int LINKS_A_HUB_LINK = 5;
   private static final long MOST_LINKS = 1_000_000_000_000_000L;
+
+  /**
+   * The traits of a {@code crawl}. A {@code web} graph has only the last.
+   *
+   * @param largestSite the share of all pages that the largest site has
+   * @param danglingPages the share of pages that have no links
+   * @param danglingLinks the share of links that go to those
+   * @param nonLocal the share of links that leave their site
+   */
+  public record Traits(
+      long pages, double largestSite, double danglingPages, double danglingLinks, double nonLocal) {
+    /** Those that are not given are drawn from the seed, over the range of real crawls. */
+    private static Traits from(Query query, long links, long seed) {
+      CounterRandom random = new CounterRandom(seed).fork(5);
+      double[] drawn = new double[5];
+      Arrays.setAll(drawn, i -> CounterRandom.fraction(random.roll(i)));
+      double dangling = query.number("dangling-pages", 0, 0.9, round(0.1 + 0.5 * drawn[2]));
+      double nonLocal = query.kind().equals("crawl") ? round(0.1 + 0.19 * drawn[4]) : 0.1;
+      return new Traits(
+          query.integer("pages", 1, MOST_LINKS, (long) Math.ceil(links / (11 + 5 * drawn[0]))),
+          query.number("largest-site", 1e-6, 1, round(0.001 * StrictMath.pow(50, drawn[1]))),
+          dangling,
+          query.number(
+              "dangling-links",
+              0,
+              1,
+              round(Math.clamp(dangling * (0.3 + 0.7 * drawn[3]), 0.05, 0.45))),
+          query.number("non-local", 0, 1, nonLocal));
+    }
+
+    private static double round(double share) {
+      return Math.round(share * 1000) / 1000.0;
+    }
+
+    /** As options of {@code generate graph}. */
+    @Override
+    public String toString() {
+      return "--pages %s --largest-site %s --dangling-pages %s --dangling-links %s --non-local %s"
+          .formatted(pages, largestSite, danglingPages, danglingLinks, nonLocal);
+    }
+  }
 
   /** How vertices are named. */
   public enum Ids {
@@ -60,41 +118,50 @@ public record GraphRecipe(
     }
   }
 
-  public GraphRecipe {
-    require(shape.equals("rmat") || shape.equals("web"), "shape", "rmat or web", shape);
-    require(links >= 1 && links <= MOST_LINKS, "links", "1 to " + MOST_LINKS, links);
-    require(hubs >= 0 && hubs <= LINKS_A_HUB_LINK, "hubs", "0 to " + LINKS_A_HUB_LINK, hubs);
-    require(fanOut >= 0 && fanOut <= links, "fan-out", "0 to " + links, fanOut);
-    require(nonLocal >= 0 && nonLocal <= 1, "non-local", "0 to 1", nonLocal);
-    require(
-        shape.equals("web") || nonLocal == DEFAULT_NON_LOCAL,
-        "non-local",
-        "the shape web, as only it has local edges",
-        shape);
+  public static GraphRecipe of(String shape, long links, long seed) {
+    return of(shape, Map.of("links", Long.toString(links), "seed", Long.toString(seed)));
   }
 
-  public static GraphRecipe of(String shape, long links, long seed) {
-    return new GraphRecipe(shape, links, seed, 0, 0, Ids.DENSE, false, DEFAULT_NON_LOCAL);
+  /** Takes the parameters of a {@code generated:} location, and ignores any others. */
+  public static GraphRecipe of(String shape, Map<String, String> parameters) {
+    return from(new Query(shape, parameters));
   }
 
   /** Reads {@code generated:web?links=500M&seed=1&hubs=3&ids=hashed&shuffle&non-local=0.3}. */
   public static GraphRecipe parse(String location) {
-    return Query.read(
-        location,
-        List.of("links", "seed", "hubs", "fan-out", "ids", "random-ids", "shuffle", "non-local"),
-        query -> {
-          require(
-              query.optionalText("links").isPresent(), "links", "a size such as links=500M", "");
-          Ids usual = query.flag("random-ids") ? Ids.HASHED : Ids.DENSE;
-          return new GraphRecipe(
-              query.kind(),
-              query.integer("links", 1, MOST_LINKS),
-              query.integer("seed", Long.MIN_VALUE, Long.MAX_VALUE, 1),
-              (int) query.integer("hubs", 0, LINKS_A_HUB_LINK, 0),
-              query.integer("fan-out", 0, MOST_LINKS, 0),
-              query.optionalText("ids").map(Ids::parse).orElse(usual),
-              query.flag("shuffle"),
-              query.number("non-local", 0, 1, DEFAULT_NON_LOCAL));
-        });
+    return Query.read(location, PARAMETERS, GraphRecipe::from);
+  }
+
+  private static GraphRecipe from(Query query) {
+    String shape = query.kind();
+    require(List.of("rmat", "web", "crawl").contains(shape), "shape", "rmat, web or crawl", shape);
+    require(query.optionalText("links").isPresent(), "links", "a size such as links=500M", "");
+    for (String name : List.of("pages", "largest-site", "dangling-pages", "dangling-links")) {
+      require(
+          shape.equals("crawl") || query.optionalText(name).isEmpty(),
+          name,
+          "the shape crawl",
+          shape);
+    }
+    require(
+        !shape.equals("rmat") || query.optionalText("non-local").isEmpty(),
+        "non-local",
+        "the shape web or crawl, as only they have sites",
+        shape);
+    long links = query.integer("links", 1, MOST_LINKS);
+    long seed = query.integer("seed", Long.MIN_VALUE, Long.MAX_VALUE, 1);
+    return new GraphRecipe(
+        shape,
+        links,
+        seed,
+        (int) query.integer("hubs", 0, LINKS_A_HUB_LINK, 0),
+        query.integer("fan-out", 0, links, 0),
+        query
+            .optionalText("ids")
+            .map(Ids::parse)
+            .orElse(query.flag("random-ids") ? Ids.HASHED : Ids.DENSE),
+        query.flag("shuffle"),
+        Traits.from(query, links, seed),
+        query.number("refetched", 0, 1, 1));
   }
 }

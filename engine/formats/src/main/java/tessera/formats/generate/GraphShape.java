@@ -1,7 +1,16 @@
 package tessera.formats.generate;
 
+import java.util.function.LongFunction;
+
 /** A kind of graph, as a function from a link's number to its ends. For one thread at a time. */
-sealed interface GraphShape permits Rmat, Web {
+sealed interface GraphShape permits Crawl, Rmat, Web {
+  /** Pages that share a host when they are written as URLs. The end is exclusive. */
+  record Site(long start, long end) {
+    boolean holds(long page) {
+      return page >= start && page < end;
+    }
+  }
+
   /** Makes {@code count} links from number {@code first}. */
   void fill(long first, int count, long[] sources, long[] targets);
 
@@ -11,6 +20,6 @@ sealed interface GraphShape permits Rmat, Web {
   /** Some page. Consecutive numbers give different pages, far apart, while pages last. */
   long page(long number);
 
-  /** Which pages share a host when they are written as URLs. */
-  Sites sites();
+  /** Finds a page's site. */
+  LongFunction<Site> sites();
 }

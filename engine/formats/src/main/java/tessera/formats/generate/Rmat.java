@@ -2,6 +2,7 @@ package tessera.formats.generate;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.LongFunction;
 
 /**
  * R-MAT (0.57, 0.19, 0.19, 0.05) with up to 16 links for each possible id, duplicates kept and ids
@@ -66,8 +67,8 @@ final class Rmat implements GraphShape {
   }
 
   @Override
-  public Sites sites() {
-    return new Sites(mask + 1, random.fork(0));
+  public LongFunction<Site> sites() {
+    return new Sites(mask + 1, random.fork(0))::find;
   }
 
   /** Takes every link ten levels further down. */

@@ -1,6 +1,8 @@
 package tessera.formats.generate;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
+import tessera.formats.generate.GraphShape.Site;
 
 /**
  * A cursor over a crawl's sites: runs of pages whose sizes follow Pareto's law with exponent 1.
@@ -8,12 +10,15 @@ import java.util.stream.IntStream;
  */
 final class Sites {
   private static final int SMALLEST_SITE_PAGES = 8;
-  static final int REGION_PAGES = 1 << 20;
+  private static final int REGION_PAGES = 1 << 20;
 
   private final long pages;
   private final CounterRandom random;
   private long start;
   private long end;
+
+  /** {@link #startsInRegion} for each region that {@link #find} has met. */
+  private int[][] siteStarts = new int[0][];
 
   Sites(long pages, CounterRandom random) {
     this.pages = pages;
@@ -44,8 +49,24 @@ final class Sites {
     seek(page);
   }
 
+  /** The site of a page anywhere. The cursor stays where it is. */
+  Site find(long page) {
+    int region = Math.toIntExact(page / REGION_PAGES);
+    long first = (long) region * REGION_PAGES;
+    if (region >= siteStarts.length) {
+      siteStarts = Arrays.copyOf(siteStarts, 2 * region + 1);
+    }
+    if (siteStarts[region] == null) {
+      siteStarts[region] = startsInRegion(first);
+    }
+    int[] starts = siteStarts[region];
+    int found = Arrays.binarySearch(starts, (int) (page - first));
+    int site = found >= 0 ? found : -found - 2;
+    return new Site(first + starts[site], first + starts[site + 1]);
+  }
+
   /** Where a region's sites start, and where its last one ends, counted from its first page. */
-  int[] startsInRegion(long region) {
+  private int[] startsInRegion(long region) {
     Sites cursor = new Sites(pages, random);
     IntStream.Builder starts = IntStream.builder().add(0);
     for (long page = region; page < Math.min(pages, region + REGION_PAGES); page = cursor.end) {

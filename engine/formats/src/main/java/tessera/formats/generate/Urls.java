@@ -3,6 +3,8 @@ package tessera.formats.generate;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Arrays;
+import java.util.function.LongFunction;
+import tessera.formats.generate.GraphShape.Site;
 
 /**
  * Gives each vertex of a generated graph a URL of about 70 bytes. For one thread.
@@ -27,20 +29,17 @@ final class Urls {
   /** A site's vertices are spread over about one directory for each so many. */
   private static final int VERTICES_PER_DIRECTORY = 40;
 
-  private final Sites sites;
+  private final LongFunction<Site> sites;
   private final CounterRandom hosts;
   private final CounterRandom paths;
   private final byte[][] words = new byte[VOCABULARY][];
 
-  /**
-   * For each region of {@link Sites} met so far, where its sites start, and where the last ends.
-   */
-  private int[][] siteStarts = new int[0][];
+  /** The two sites last used: most targets are in their source's. */
+  private Site site = new Site(0, 0);
 
-  private long siteStart;
-  private long siteEnd;
+  private Site previous = site;
 
-  Urls(Sites sites, CounterRandom random) {
+  Urls(LongFunction<Site> sites, CounterRandom random) {
     this.sites = sites;
     hosts = random.fork(0);
     paths = random.fork(1);
@@ -56,10 +55,12 @@ final class Urls {
 
   /** Writes a vertex's URL at {@code start}, and returns where it ends. */
   int append(long vertex, byte[] text, int start) {
-    if (vertex < siteStart || vertex >= siteEnd) {
-      findSite(vertex);
+    if (!site.holds(vertex)) {
+      Site next = previous.holds(vertex) ? previous : sites.apply(vertex);
+      previous = site;
+      site = next;
     }
-    long host = hosts.roll(siteStart);
+    long host = hosts.roll(site.start());
     int end = pick(SCHEMES, host, text, start);
     end = pick(SUBDOMAINS, host >>> 2, text, end);
     end = pick(words, host >>> 10, text, end);
@@ -71,7 +72,7 @@ final class Urls {
     end = pick(DOMAINS, host >>> 5, text, end);
 
     long path = paths.roll(vertex);
-    long directory = (path >>> 40) % (1 + (siteEnd - siteStart) / VERTICES_PER_DIRECTORY);
+    long directory = (path >>> 40) % (1 + (site.end() - site.start()) / VERTICES_PER_DIRECTORY);
     text[end++] = '/';
     end = pick(words, paths.roll(host + directory % 16), text, end);
     if (directory >= 16) {
@@ -84,23 +85,6 @@ final class Urls {
       text[end++] = '-';
     }
     return pick(ENDINGS, host >>> 47, text, decimal(vertex, text, end));
-  }
-
-  private void findSite(long vertex) {
-    int region = Math.toIntExact(vertex / Sites.REGION_PAGES);
-    long first = (long) region * Sites.REGION_PAGES;
-    if (region >= siteStarts.length) {
-      siteStarts = Arrays.copyOf(siteStarts, 2 * region + 1);
-    }
-    int[] starts = siteStarts[region];
-    if (starts == null) {
-      starts = sites.startsInRegion(first);
-      siteStarts[region] = starts;
-    }
-    int found = Arrays.binarySearch(starts, (int) (vertex - first));
-    int site = found >= 0 ? found : -found - 2;
-    siteStart = first + starts[site];
-    siteEnd = first + starts[site + 1];
   }
 
   /** Copies the choice that the low bits name. The number of choices is a power of two. */

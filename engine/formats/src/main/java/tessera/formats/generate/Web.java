@@ -1,7 +1,7 @@
 package tessera.formats.generate;
 
 import java.lang.ref.SoftReference;
-import java.math.BigInteger;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,9 +43,7 @@ final class Web implements GraphShape {
   private final Sites sites;
   private final CounterRandom degrees;
   private final CounterRandom destinations;
-  private final long stride;
-  private final long offset;
-  private final double popularityRange;
+  private final Popularity popularity;
 
   /** For each page of the current block, how many of the block's links end with its own. */
   private final int[] ends = new int[BLOCK_PAGES];
@@ -62,13 +60,7 @@ final class Web implements GraphShape {
     sites = new Sites(pages, random.fork(0));
     degrees = random.fork(1);
     destinations = random.fork(2);
-    offset = Long.remainderUnsigned(random.roll(3), pages);
-    long candidate = (long) (pages * 0.6180339887498949);
-    while (!BigInteger.valueOf(candidate).gcd(BigInteger.valueOf(pages)).equals(BigInteger.ONE)) {
-      candidate++;
-    }
-    stride = candidate;
-    popularityRange = StrictMath.pow(pages + 1.0, 0.1) - 1;
+    popularity = new Popularity(pages, random.roll(3));
   }
 
   @Override
@@ -108,14 +100,12 @@ final class Web implements GraphShape {
 
   @Override
   public long page(long number) {
-    // The product overflows, but the quotient from doubles is nearly right and the wrap cancels.
-    long quotient = (long) ((double) number * stride / pages);
-    return Math.floorMod(number * stride - quotient * pages + offset, pages);
+    return popularity.page(number);
   }
 
   @Override
-  public Sites sites() {
-    return sites;
+  public LongFunction<Site> sites() {
+    return sites::find;
   }
 
   private long target(long roll) {
@@ -124,11 +114,7 @@ final class Web implements GraphShape {
       // Pages near the top of a site get more of its links.
       return sites.firstPage() + (long) (fraction * fraction * sites.pageCount());
     }
-    // Zipf's law with exponent 0.9, which gives in-degrees the web's exponent of 2.1.
-    double root = 1 + fraction * popularityRange;
-    double square = root * root;
-    double eighth = square * square * (square * square);
-    return page((long) (eighth * square) - 1);
+    return popularity.draw(fraction);
   }
 
   /** Moves the cursor to the page that has a link of a block. */
