@@ -2,9 +2,9 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.List;
+import tessera.core.input.Split;
 import tessera.formats.Storage;
 import tessera.formats.edges.EdgeReader;
-import tessera.formats.records.Split;
 
 /**
  * Reads inputs on one thread, three times each, and prints the speed. The first pass includes the

@@ -3,9 +3,9 @@ package tessera.bench;
 import java.io.IOException;
 import java.nio.LongBuffer;
 import tessera.api.FileInput;
+import tessera.core.input.Split;
 import tessera.formats.Storage;
 import tessera.formats.edges.EdgeReader;
-import tessera.formats.records.Split;
 
 /** The edges of a generated {@code web} graph, in memory. */
 record Crawl(long[] sources, long[] targets) {

@@ -14,8 +14,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
+import tessera.core.input.BadRecords;
 import tessera.formats.edges.EdgeReader.Columns;
-import tessera.formats.records.BadRecords;
 
 /** Headers, columns, CSV, text ids and bad records. In the tables, ~ stands for a newline. */
 class ColumnsAndCsvTest {

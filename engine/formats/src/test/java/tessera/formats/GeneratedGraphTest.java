@@ -21,12 +21,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
+import tessera.core.input.Split;
 import tessera.formats.compression.Compression;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.generate.GraphFiles;
 import tessera.formats.generate.GraphFiles.Layout;
 import tessera.formats.generate.GraphRecipe;
-import tessera.formats.records.Split;
 
 class GeneratedGraphTest {
   @TempDir Path directory;

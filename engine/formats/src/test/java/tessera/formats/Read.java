@@ -7,12 +7,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import tessera.api.FileInput;
+import tessera.core.input.Split;
 import tessera.core.job.Arguments;
 import tessera.core.spi.FileStore;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.ReadSummary;
-import tessera.formats.records.Split;
 
 /** Reads a whole input, with each edge as a line of text that tests can compare. */
 final class Read {

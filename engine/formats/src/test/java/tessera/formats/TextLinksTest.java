@@ -22,12 +22,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
+import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
 import tessera.formats.compression.Compression;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.generate.ReadOnlyFiles;
-import tessera.formats.records.Split;
 
 class TextLinksTest {
   @TempDir Path directory;

@@ -16,9 +16,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
 import tessera.formats.Storage;
-import tessera.formats.records.Split;
 
 class HdfsIT {
   private final byte[] bytes = Store.randomBytes(20_000_000);

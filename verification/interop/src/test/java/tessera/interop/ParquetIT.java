@@ -17,12 +17,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
+import tessera.core.input.Split;
 import tessera.formats.Storage;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.IdType;
 import tessera.formats.edges.ReadSummary;
 import tessera.formats.edges.TextEdges;
-import tessera.formats.records.Split;
 
 class ParquetIT {
   private static final String LINKS =

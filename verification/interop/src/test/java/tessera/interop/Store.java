@@ -5,10 +5,10 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.LongStream;
+import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
 import tessera.formats.Storage;
 import tessera.formats.edges.EdgeReader;
-import tessera.formats.records.Split;
 
 /** The kinds of store, and short ways to use them. */
 enum Store {

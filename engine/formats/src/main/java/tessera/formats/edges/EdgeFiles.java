@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import tessera.api.FileInput;
+import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
 import tessera.formats.generate.GeneratedEdges;
 import tessera.formats.generate.Recipes;
 import tessera.formats.records.RecordFiles;
-import tessera.formats.records.Split;
 
 /** Edges from the records of files, and from generated graphs. */
 public final class EdgeFiles implements EdgeReader {

@@ -3,7 +3,7 @@ package tessera.formats.edges;
 import java.io.IOException;
 import java.util.List;
 import tessera.api.FileInput;
-import tessera.formats.records.Split;
+import tessera.core.input.Split;
 
 /**
  * Reads edges in any supported format. Methods block. Wrong or missing data, and a file that

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import tessera.api.FileInput;
+import tessera.core.input.Split;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.records.BadRecordLog;
 import tessera.formats.records.LineParser;
@@ -14,7 +15,6 @@ import tessera.formats.records.RecordFiles;
 import tessera.formats.records.RecordSink;
 import tessera.formats.records.Schema;
 import tessera.formats.records.Selection;
-import tessera.formats.records.Split;
 import tessera.formats.records.ValueType;
 
 /** Turns the records of one split into edges, with {@link NumericIds} or {@link TextIds}. */

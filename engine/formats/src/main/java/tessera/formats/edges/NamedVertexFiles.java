@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
+import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.FileStore.Entry;
 import tessera.formats.edges.EdgeReader.Columns;
@@ -15,7 +16,6 @@ import tessera.formats.records.RecordFiles;
 import tessera.formats.records.RecordSink;
 import tessera.formats.records.Schema;
 import tessera.formats.records.Selection;
-import tessera.formats.records.Split;
 
 /**
  * Recognises and reads graphs in the layout of Common Crawl's web graphs: edges between numbers,

@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
-import tessera.formats.records.BadRecords;
+import tessera.core.input.BadRecords;
 
 /**
  * What reading some splits found besides their edges. A loader adds up the summaries of its first

@@ -7,10 +7,10 @@ import java.util.Arrays;
 import java.util.List;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
+import tessera.core.input.Split;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.ReadSummary;
 import tessera.formats.edges.TextEdges;
-import tessera.formats.records.Split;
 
 /** The input {@code generated:web?links=500M&seed=1}. A split is a range of link numbers. */
 public final class GeneratedEdges implements EdgeReader {

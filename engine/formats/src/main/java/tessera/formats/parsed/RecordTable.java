@@ -17,6 +17,8 @@ import tessera.api.BadInputException;
 import tessera.api.Codec;
 import tessera.api.Partitioner;
 import tessera.api.Records;
+import tessera.core.input.BadRecords;
+import tessera.core.input.Split;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.spi.FileStore;
@@ -25,9 +27,7 @@ import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.core.table.OwnedTables;
-import tessera.formats.records.BadRecords;
 import tessera.formats.records.RecordFiles;
-import tessera.formats.records.Split;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 

@@ -10,13 +10,13 @@ import tessera.api.Codec;
 import tessera.api.Input;
 import tessera.api.Records;
 import tessera.core.input.LocalFiles;
+import tessera.core.input.Split;
 import tessera.core.kernel.InputEstimate;
 import tessera.core.kernel.InputProvider;
 import tessera.core.kernel.KernelInput;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
 import tessera.formats.records.RecordFiles;
-import tessera.formats.records.Split;
 
 /** Implements {@link Records}. */
 public final class RecordsProvider implements InputProvider {

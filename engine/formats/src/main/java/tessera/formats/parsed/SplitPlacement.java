@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import tessera.formats.records.Split;
+import tessera.core.input.Split;
 import tessera.protocol.Placement;
 
 /**

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
+import tessera.core.input.BadRecords;
+import tessera.core.input.Split;
 
 /** Collects the bad records of one split, in order, and ends the read at one too many. */
 public final class BadRecordLog {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
+import tessera.core.input.Split;
 import tessera.formats.remote.Sampling;
 
 /** Guesses how many records an input has, from how dense a few of its splits are. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
+import tessera.core.input.Split;
 
 /**
  * The names of a text or CSV file's columns.

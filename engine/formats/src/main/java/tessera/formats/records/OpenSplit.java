@@ -3,6 +3,7 @@ package tessera.formats.records;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
+import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
 import tessera.formats.compression.BulkInput;
 

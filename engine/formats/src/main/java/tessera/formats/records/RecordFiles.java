@@ -8,6 +8,8 @@ import java.util.Objects;
 import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
+import tessera.core.input.BadRecords;
+import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
 
 /**

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
+import tessera.core.input.Split;
 import tessera.core.job.Glob;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.FileStore.Block;

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import tessera.api.FileInput;
+import tessera.core.input.Split;
 import tessera.formats.compression.BulkInput;
 import tessera.formats.compression.Compression;
 

@@ -1,8 +1,8 @@
 package tessera.formats.vectors;
 
 import java.util.List;
+import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
-import tessera.formats.records.Split;
 
 /**
  * One file of vectors.

@@ -14,11 +14,11 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
 import tessera.api.Points;
+import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
 import tessera.formats.records.Footer;
 import tessera.formats.records.RecordFiles;
 import tessera.formats.records.Schema;
-import tessera.formats.records.Split;
 import tessera.formats.records.ValueType;
 import tessera.formats.vectors.PointFile.Encoding;
 

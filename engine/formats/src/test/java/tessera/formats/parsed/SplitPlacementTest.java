@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tessera.formats.records.Split;
+import tessera.core.input.Split;
 import tessera.protocol.Placement;
 
 class SplitPlacementTest {

@@ -3,11 +3,11 @@ package tessera.graph.dictionary;
 import java.io.IOException;
 import java.util.List;
 import tessera.api.FileInput;
+import tessera.core.input.Split;
 import tessera.core.kernel.InputEstimate;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.ReadSummary;
 import tessera.formats.edges.TextEdges;
-import tessera.formats.records.Split;
 
 /**
  * Lets {@code tessera plan} sample a graph with text ids as if it had numbers, and notes on the way

@@ -1,7 +1,7 @@
 package tessera.graph.dictionary;
 
+import tessera.core.input.Split;
 import tessera.formats.edges.ReadSummary;
-import tessera.formats.records.Split;
 import tessera.graph.source.EdgeSource;
 import tessera.protocol.Wire;
 

@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
+import tessera.core.input.Split;
 import tessera.formats.edges.EdgeReader;
-import tessera.formats.records.Split;
 
 /** Some edges that follow each other in the input, and whether any has a weight other than 1. */
 record Excerpt(long[] sources, long[] targets, boolean hasWeights) {

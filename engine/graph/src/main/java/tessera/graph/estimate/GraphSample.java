@@ -7,8 +7,8 @@ import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import tessera.api.BadInputException;
+import tessera.core.input.Split;
 import tessera.formats.edges.EdgeReader;
-import tessera.formats.records.Split;
 import tessera.graph.GraphInput;
 
 /**

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
+import tessera.core.input.Split;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
@@ -18,7 +19,6 @@ import tessera.core.step.TaskThreads;
 import tessera.core.table.KeyRanges;
 import tessera.formats.edges.NamedVertexFiles;
 import tessera.formats.edges.TextEdges;
-import tessera.formats.records.Split;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 

@@ -57,7 +57,7 @@ public final class FileEdges implements EdgeSource {
     // Splits are smaller than usual if some threads would otherwise have little to read.
     Cut usual = cut(USUAL_SPLIT_BYTES);
     long threads = placement.machines().stream().mapToLong(Placement.Machine::threads).sum();
-    long bytes = usual.all().stream().mapToLong(tessera.formats.records.Split::bytes).sum();
+    long bytes = usual.all().stream().mapToLong(tessera.core.input.Split::bytes).sum();
     long chosen =
         Math.clamp(bytes / (threads * SPLITS_PER_THREAD), LEAST_SPLIT_BYTES, USUAL_SPLIT_BYTES);
     return listing(chosen, true, chosen == USUAL_SPLIT_BYTES ? usual : cut(chosen));
@@ -100,8 +100,7 @@ public final class FileEdges implements EdgeSource {
   @Override
   public ReadSummary read(Split split, TaskThread thread, Sink sink) throws IOException {
     Columns ofEdges = weighted ? Columns.WEIGHTED_LINKS : Columns.LINKS;
-    tessera.formats.records.Split part =
-        Wire.decode(tessera.formats.records.Split.class, split.address());
+    tessera.core.input.Split part = Wire.decode(tessera.core.input.Split.class, split.address());
     ReadSummary found =
         files.read(part, split.verticesOnly() ? Columns.IDS : ofEdges, sink::accept);
     if (split.checksum().orElse(found.checksum()) != found.checksum()) {
@@ -112,14 +111,13 @@ public final class FileEdges implements EdgeSource {
   }
 
   private static boolean isCompressed(Split split) {
-    tessera.formats.records.Split part =
-        Wire.decode(tessera.formats.records.Split.class, split.address());
+    tessera.core.input.Split part = Wire.decode(tessera.core.input.Split.class, split.address());
     return part.bytes() > part.end() - part.start();
   }
 
   private record Cut(
-      List<tessera.formats.records.Split> edges, List<tessera.formats.records.Split> vertices) {
-    List<tessera.formats.records.Split> all() {
+      List<tessera.core.input.Split> edges, List<tessera.core.input.Split> vertices) {
+    List<tessera.core.input.Split> all() {
       return Stream.concat(edges.stream(), vertices.stream()).toList();
     }
   }
@@ -134,9 +132,9 @@ public final class FileEdges implements EdgeSource {
     List<Split> splits = new ArrayList<>();
     locations = new ArrayList<>();
     long fingerprint = 0;
-    for (tessera.formats.records.Split part : cut.all()) {
+    for (tessera.core.input.Split part : cut.all()) {
       int index = splits.size();
-      byte[] address = Wire.encode(tessera.formats.records.Split.class, part);
+      byte[] address = Wire.encode(tessera.core.input.Split.class, part);
       splits.add(new Split(index, index >= cut.edges.size(), address));
       locations.add(
           new SplitLocation(index, part.location(), Math.max(1, part.bytes()), part.hosts()));

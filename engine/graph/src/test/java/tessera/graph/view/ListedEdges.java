@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import tessera.api.FileInput;
+import tessera.core.input.Split;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.ReadSummary;
-import tessera.formats.records.Split;
 
 /** Edges in memory, in a fixed number of splits. Counts how many it is asked to read. */
 final class ListedEdges implements EdgeReader {

@@ -1,4 +1,4 @@
-package tessera.formats.records;
+package tessera.core.input;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,7 +15,7 @@ import tessera.api.BadInputException;
 public record BadRecords(long count, List<Example> examples) {
   public static final BadRecords NONE = new BadRecords(0, List.of());
 
-  static final int MOST_EXAMPLES = 20;
+  public static final int MOST_EXAMPLES = 20;
 
   /**
    * One record.

@@ -1,4 +1,4 @@
-package tessera.formats.records;
+package tessera.core.input;
 
 import java.util.List;
 import tessera.api.FileInput;
@@ -22,7 +22,7 @@ public record Split(
   /** How to read it. The fields are those of {@link FileInput}. */
   public record Settings(
       List<String> columns, FileInput.Header header, boolean csv, long maxBadRecords) {
-    static Settings of(FileInput input) {
+    public static Settings of(FileInput input) {
       return new Settings(input.columns(), input.header(), input.csv(), input.maxBadRecords());
     }
   }

@@ -1,0 +1,113 @@
+package tessera.core.input;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import tessera.core.step.Step;
+import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
+import tessera.protocol.Activity;
+import tessera.protocol.Wire;
+
+/**
+ * One worker's part in a {@link Scan}: its threads claim splits until none is left. A table
+ * supplies {@link #read}. If that sends messages, it also overrides {@link #receive}.
+ */
+public abstract class ScanStep implements Step {
+  /** Of a split that has not been read. No {@code int} has this value. */
+  public static final long UNKNOWN_CHECKSUM = 1L << Integer.SIZE;
+
+  /**
+   * A split to read.
+   *
+   * @param index its position in {@link Scan#splits}
+   * @param input see {@link Scan#inputOf}
+   * @param checksum what the first read found, if this is a later one
+   */
+  public record Task(int index, int input, Split split, long checksum) {
+    public boolean isFirstRead() {
+      return checksum == UNKNOWN_CHECKSUM;
+    }
+
+    /** Throws if an earlier read found other bytes. */
+    public void verify(long found) {
+      if (!isFirstRead() && found != checksum) {
+        throw Scan.changed(split.location());
+      }
+    }
+  }
+
+  /** What reading a split found. The report is the table's own, and small. */
+  public record Outcome(long checksum, BadRecords badRecords, byte[] report) {}
+
+  record Done(int split, int worker, Outcome outcome) {}
+
+  record Report(List<Done> splits, Map<Integer, byte[]> workers) {}
+
+  private final int worker;
+  private final SplitQueue queue;
+  private final List<Done> done = new ArrayList<>();
+
+  /** The arguments are those of {@link tessera.core.step.InputTable#step}. */
+  protected ScanStep(int worker, byte[] own) {
+    this.worker = worker;
+    queue = new SplitQueue(worker, own);
+  }
+
+  /** Reads one split. Called on several threads at once. */
+  protected abstract Outcome read(Task task, TaskThread thread) throws IOException;
+
+  /** Called when this worker has read its last split. It may still send messages. */
+  protected void flush(TaskThreads threads) throws IOException {}
+
+  /** Takes the place of {@link Step#finish}, and returns this worker's own report. */
+  protected byte[] complete(TaskThreads threads) throws IOException {
+    return new byte[0];
+  }
+
+  @Override
+  public final void send(TaskThreads threads) throws IOException {
+    threads.forEach(threads.count(), (thread, _) -> readAll(thread));
+    flush(threads);
+  }
+
+  private void readAll(TaskThread thread) throws IOException {
+    for (Optional<Task> next = queue.claim(thread); next.isPresent(); next = queue.claim(thread)) {
+      thread.checkAborted();
+      Outcome outcome = read(next.get(), thread);
+      next.get().verify(outcome.checksum);
+      synchronized (done) {
+        done.add(new Done(next.get().index, worker, outcome));
+      }
+    }
+  }
+
+  @Override
+  public final byte[] answer(byte[] request) {
+    return queue.answer(request);
+  }
+
+  @Override
+  public Optional<Activity> activity() {
+    return Optional.of(Activity.of("reading input").withPercent(queue.percentClaimed()));
+  }
+
+  @Override
+  public final byte[] finish(TaskThreads threads) throws IOException {
+    return Wire.encode(Report.class, new Report(done, Map.of(worker, complete(threads))));
+  }
+
+  @Override
+  public final byte[] combine(byte[] report, byte[] other) {
+    Report both = new Report(new ArrayList<>(), new TreeMap<>());
+    for (byte[] encoded : List.of(report, other)) {
+      Report part = Wire.decode(Report.class, encoded);
+      both.splits.addAll(part.splits);
+      both.workers.putAll(part.workers);
+    }
+    return Wire.encode(Report.class, both);
+  }
+}
