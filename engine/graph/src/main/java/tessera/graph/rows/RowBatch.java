@@ -1,6 +1,7 @@
 package tessera.graph.rows;
 
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
  * Some rows, by column. Row {@code r} has the edges from {@code starts[r]} up to {@code starts[r +
@@ -22,6 +23,11 @@ public final class RowBatch {
 
   public int edges() {
     return starts[rows];
+  }
+
+  /** Rows and edges together: the unit in which batches, blocks and buffers are bounded. */
+  public int size() {
+    return rows + edges();
   }
 
   public void clear() {
@@ -63,20 +69,36 @@ public final class RowBatch {
     starts[row] = first + count;
   }
 
-  /** Appends some rows of another batch as they are. */
+  /**
+   * Appends one or more rows of another batch. The first joins the last row if it has its source.
+   */
   public void addRows(RowBatch other, int fromRow, int toRow) {
     int firstEdge = other.starts[fromRow];
     int count = other.starts[toRow] - firstEdge;
     reserve(toRow - fromRow, count);
-    System.arraycopy(other.sources, fromRow, sources, rows, toRow - fromRow);
     System.arraycopy(other.targets, firstEdge, targets, edges(), count);
     if (weighted) {
       System.arraycopy(other.weights, firstEdge, weights, edges(), count);
     }
     int shift = edges() - firstEdge;
+    int at = rows > 0 && sources[rows - 1] == other.sources[fromRow] ? rows - 1 : rows;
+    System.arraycopy(other.sources, fromRow, sources, at, toRow - fromRow);
     for (int row = fromRow; row < toRow; row++) {
-      starts[++rows] = other.starts[row + 1] + shift;
+      starts[++at] = other.starts[row + 1] + shift;
     }
+    rows = at;
+  }
+
+  /** Appends a row with some edges of another batch. */
+  void addRow(long source, RowBatch other, int firstEdge, int count) {
+    reserve(1, count);
+    int at = edges();
+    System.arraycopy(other.targets, firstEdge, targets, at, count);
+    if (weighted) {
+      System.arraycopy(other.weights, firstEdge, weights, at, count);
+    }
+    sources[rows] = source;
+    starts[++rows] = at + count;
   }
 
   /** Appends a row without edges. */
@@ -85,6 +107,27 @@ public final class RowBatch {
     sources[rows] = id;
     starts[rows + 1] = starts[rows];
     rows++;
+  }
+
+  /** Copies some rows into {@code piece}, at most {@code maxSize} at a time. Long rows are cut. */
+  public void cut(int fromRow, int toRow, int maxSize, RowBatch piece, Consumer<RowBatch> pieces) {
+    for (int row = fromRow; row < toRow; ) {
+      int end = row;
+      while (end < toRow && end + 1 - row + starts[end + 1] - starts[row] <= maxSize) {
+        end++;
+      }
+      if (end > row) {
+        piece.clear();
+        piece.addRows(this, row, end);
+        pieces.accept(piece);
+      }
+      for (int edge = starts[row]; end == row && edge < starts[row + 1]; edge += maxSize - 1) {
+        piece.clear();
+        piece.addRow(sources[row], this, edge, Math.min(maxSize - 1, starts[row + 1] - edge));
+        pieces.accept(piece);
+      }
+      row = Math.max(end, row + 1);
+    }
   }
 
   /** In a sorted batch, the first row from {@code fromRow} on whose source is above the id. */

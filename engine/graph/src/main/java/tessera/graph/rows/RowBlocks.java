@@ -52,6 +52,17 @@ public final class RowBlocks {
     return encoded;
   }
 
+  /** The same array, made at least so long, to read a block into. */
+  public byte[] buffer(int length) {
+    encoded = encoded.length < length ? new byte[length + length / 8] : encoded;
+    return encoded;
+  }
+
+  /** The most bytes that a batch of this {@linkplain RowBatch#size size} takes, with padding. */
+  public static int maxBytes(int size) {
+    return HEADER_BYTES + 17 * size + 2 * PADDING;
+  }
+
   /**
    * Encodes a batch that is sorted by source, and returns its length in bytes.
    *
@@ -62,8 +73,7 @@ public final class RowBlocks {
     int rows = batch.rows;
     int edges = batch.edges();
     long[] values = column(Math.max(rows, edges));
-    int maxBytes = HEADER_BYTES + 14 * rows + 17 * edges + 4 * PADDING;
-    encoded = encoded.length < maxBytes ? new byte[maxBytes] : encoded;
+    buffer(maxBytes(batch.size()));
     for (int row = 0; row < rows; row++) {
       values[row] = batch.sources[row] - (row == 0 ? 0 : batch.sources[row - 1]);
     }
@@ -136,7 +146,7 @@ public final class RowBlocks {
   }
 
   private long[] column(int length) {
-    column = column.length <= length ? new long[length + 1] : column;
+    column = column.length <= length ? new long[length + length / 8 + 1] : column;
     return column;
   }
 

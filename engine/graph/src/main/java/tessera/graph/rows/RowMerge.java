@@ -1,0 +1,121 @@
+package tessera.graph.rows;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import tessera.core.step.TaskThread;
+
+/**
+ * Merges blocks into one ascending stream: the second phase of an external sort.
+ *
+ * <p>Blocks are opened in the order of their first sources. A block that overlaps no other is
+ * passed on as it is, which is all that happens to sorted input. Otherwise a window of blocks is
+ * opened, and all rows up to the next unopened block are radix-sorted together. With hundreds of
+ * runs that costs less than a heap.
+ */
+final class RowMerge implements RowCursor {
+  static final Comparator<StoredBlock> ORDER =
+      Comparator.comparing(StoredBlock::first, Long::compareUnsigned)
+          .thenComparing(StoredBlock::last, Long::compareUnsigned);
+
+  /** An open block, and how many of its rows have been passed on. */
+  private static final class Open {
+    final RowBatch rows;
+    int taken;
+
+    Open(boolean weighted) {
+      rows = new RowBatch(weighted);
+    }
+  }
+
+  private final List<StoredBlock> blocks;
+  private final int windowSize;
+  private final TaskThread thread;
+  private final RowBlocks codec = new RowBlocks();
+  private final RowSorter sorter = new RowSorter();
+  private final RowBatch window;
+  private final RowBatch batch;
+  private final List<Open> open = new ArrayList<>();
+  private final Deque<Open> spare = new ArrayDeque<>();
+  private int nextBlock;
+
+  /** The blocks are in {@link #ORDER}. */
+  RowMerge(List<StoredBlock> blocks, boolean weighted, int windowSize, TaskThread thread) {
+    this.blocks = blocks;
+    this.windowSize = windowSize;
+    this.thread = thread;
+    window = new RowBatch(weighted);
+    batch = new RowBatch(weighted);
+  }
+
+  /** The greatest total size of the blocks, in {@link #ORDER}, that a merge has open at once. */
+  static long overlap(List<StoredBlock> blocks) {
+    Queue<StoredBlock> open =
+        new PriorityQueue<>(Comparator.comparing(StoredBlock::last, Long::compareUnsigned));
+    long size = 0;
+    long greatest = 0;
+    for (StoredBlock block : blocks) {
+      while (!open.isEmpty() && Long.compareUnsigned(open.peek().last(), block.first()) <= 0) {
+        size -= open.remove().size();
+      }
+      open.add(block);
+      size += block.size();
+      greatest = Math.max(greatest, size);
+    }
+    return greatest;
+  }
+
+  @Override
+  public boolean next() {
+    thread.checkAborted();
+    if (nextBlock == blocks.size()) {
+      return false;
+    }
+    if (open.isEmpty() && endsBeforeNext(nextBlock)) {
+      blocks.get(nextBlock++).read(codec, batch);
+      return true;
+    }
+    for (int size = 0; size < windowSize && nextBlock < blocks.size(); nextBlock++) {
+      Open block = spare.isEmpty() ? new Open(batch.weighted) : spare.pop();
+      blocks.get(nextBlock).read(codec, block.rows);
+      block.taken = 0;
+      open.add(block);
+      size += block.rows.size();
+    }
+    takeUpTo(firstOf(nextBlock));
+    sorter.sort(window, batch);
+    return true;
+  }
+
+  @Override
+  public RowBatch batch() {
+    return batch;
+  }
+
+  private boolean endsBeforeNext(int block) {
+    return Long.compareUnsigned(blocks.get(block).last(), firstOf(block + 1)) <= 0;
+  }
+
+  /** After the last block, the highest id. */
+  private long firstOf(int block) {
+    return block < blocks.size() ? blocks.get(block).first() : -1;
+  }
+
+  private void takeUpTo(long source) {
+    for (Open block : open) {
+      int end = block.rows.firstRowAbove(source, block.taken);
+      if (end > block.taken) {
+        window.addRows(block.rows, block.taken, end);
+        block.taken = end;
+        if (end == block.rows.rows) {
+          spare.push(block);
+        }
+      }
+    }
+    open.removeIf(block -> block.taken == block.rows.rows);
+  }
+}

@@ -1,0 +1,131 @@
+package tessera.graph.rows;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import tessera.graph.ids.Bits;
+
+/**
+ * What one thread has seen of the rows, from which the ranges of ids are chosen. Both samples halve
+ * their rate whenever they are full, so the size of the input need not be known.
+ */
+public final class RowSample {
+  private static final int CAPACITY = 1 << 14;
+
+  /** The lowest and the highest of all ids. */
+  public long least = -1;
+
+  public long most;
+  public boolean hasWeights;
+
+  /** The sources of one edge in every {@code 1 << edgeShift}. */
+  private final long[] sources = new long[CAPACITY];
+
+  private int sourceCount;
+  private int edgeShift;
+  private long edgesToSkip;
+
+  /**
+   * One vertex in every {@code 1 << vertexShift}, with the source of the first row that mentioned
+   * it. They are chosen by a hash of the id, so all threads choose the same ones, and a hub is as
+   * likely as any other.
+   */
+  private final Map<Long, Long> vertices = new HashMap<>();
+
+  private int vertexShift;
+
+  /** A vertex is in a sample if its hash has as many leading zeros as the sample's shift. */
+  public static long hash(long id) {
+    long bits = (id + 1) * Bits.GOLDEN;
+    return (bits ^ bits >>> 32) * Bits.GOLDEN;
+  }
+
+  public long[] sources() {
+    return Arrays.copyOf(sources, sourceCount);
+  }
+
+  public int edgeShift() {
+    return edgeShift;
+  }
+
+  public Map<Long, Long> vertices() {
+    return vertices;
+  }
+
+  public int vertexShift() {
+    return vertexShift;
+  }
+
+  /** Takes a sorted batch. */
+  void add(RowBatch batch) {
+    int edges = batch.edges();
+    least = Bits.minUnsigned(least, batch.sources[0]);
+    least = Bits.minUnsigned(least, Bits.minUnsigned(batch.targets, 0, edges));
+    most = Bits.maxUnsigned(most, batch.sources[batch.rows - 1]);
+    most = Bits.maxUnsigned(most, Bits.maxUnsigned(batch.targets, 0, edges));
+    hasWeights = hasWeights || RowBlocks.hasWeights(batch);
+
+    long edge = edgesToSkip;
+    for (; edge < edges; edge += stepToNextEdge()) {
+      addSource(sourceOf(batch, (int) edge));
+    }
+    edgesToSkip = edge - edges;
+    for (int i = 0; (i = nextSampled(batch.sources, i, batch.rows)) < batch.rows; i++) {
+      addVertex(batch.sources[i], batch.sources[i]);
+    }
+    for (int i = 0; (i = nextSampled(batch.targets, i, edges)) < edges; i++) {
+      if (!vertices.containsKey(batch.targets[i])) {
+        addVertex(batch.targets[i], sourceOf(batch, i));
+      }
+    }
+  }
+
+  /**
+   * The step varies a little, so that runs of equal length are not all sampled at the same places.
+   */
+  private long stepToNextEdge() {
+    long step = 1L << edgeShift;
+    return step - step / 4 + Long.remainderUnsigned(hash(sourceCount), step / 4 * 2 + 1);
+  }
+
+  private int nextSampled(long[] ids, int from, int to) {
+    long mustBeZero = ~(-1L >>> vertexShift);
+    int i = from;
+    while (i < to && (hash(ids[i]) & mustBeZero) != 0) {
+      i++;
+    }
+    return i;
+  }
+
+  private void addSource(long source) {
+    sources[sourceCount++] = source;
+    if (sourceCount == CAPACITY) {
+      sourceCount /= 2;
+      edgeShift++;
+      for (int i = 0; i < sourceCount; i++) {
+        sources[i] = sources[2 * i + 1];
+      }
+    }
+  }
+
+  private void addVertex(long id, long source) {
+    vertices.putIfAbsent(id, source);
+    while (vertices.size() > CAPACITY) {
+      vertexShift++;
+      vertices.keySet().removeIf(each -> Long.numberOfLeadingZeros(hash(each)) < vertexShift);
+    }
+  }
+
+  private static long sourceOf(RowBatch batch, int edge) {
+    int low = 0;
+    for (int high = batch.rows - 1; low < high; ) {
+      int middle = (low + high + 1) >>> 1;
+      if (batch.starts[middle] <= edge) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return batch.sources[low];
+  }
+}

@@ -1,0 +1,213 @@
+package tessera.graph.rows;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import tessera.core.input.LocalFile;
+import tessera.core.input.LocalFiles;
+import tessera.core.step.TaskThread;
+import tessera.graph.ids.Bits;
+
+/** The rows that one worker has read, as blocks in local files. Safe for any thread. */
+public final class RowStore implements AutoCloseable {
+  /** The sources that one writer was given: none if {@code first} is above {@code last}. */
+  public record Extent(long first, long last) {}
+
+  private final LocalFiles files;
+  private final RowLimits limits;
+  private final boolean weighted;
+  private final boolean addsReverses;
+  private final @Nullable LongPredicate wanted;
+  private final List<Buffers> allBuffers = new ArrayList<>();
+  private final Deque<Buffers> freeBuffers = new ArrayDeque<>();
+  private final List<StoredBlock> blocks = new ArrayList<>();
+  private final List<Long> firstSources = new ArrayList<>();
+  private long startNanos = Long.MAX_VALUE;
+  private long endNanos = Long.MIN_VALUE;
+
+  /**
+   * @param addsReverses whether each edge is also stored the other way
+   * @param wanted the sources whose rows are kept, if not all are
+   */
+  public RowStore(
+      LocalFiles files,
+      RowLimits limits,
+      boolean weighted,
+      boolean addsReverses,
+      @Nullable LongPredicate wanted) {
+    this.files = files;
+    this.limits = limits;
+    this.weighted = weighted;
+    this.addsReverses = addsReverses;
+    this.wanted = wanted;
+  }
+
+  /**
+   * A writer for one split, or for other rows that are likely to be adjacent. It is cheap.
+   *
+   * @param precedence from 0, or {@link StoredBlock#REMOVAL}. Rows of one precedence add up, and
+   *     replace their source's rows of any lower one
+   */
+  public synchronized Writer writer(int precedence, TaskThread thread) {
+    startNanos = Math.min(startNanos, thread.nowNanos());
+    if (freeBuffers.isEmpty()) {
+      allBuffers.add(new Buffers());
+      freeBuffers.push(allBuffers.getLast());
+    }
+    return new Writer(freeBuffers.pop(), precedence, thread);
+  }
+
+  public boolean weighted() {
+    return weighted;
+  }
+
+  /** The blocks of all writers that have finished. */
+  public synchronized List<StoredBlock> blocks() {
+    return List.copyOf(blocks);
+  }
+
+  /** The lowest source of each writer that was given edges of precedence 0. */
+  public synchronized long[] firstSources() {
+    return firstSources.stream().mapToLong(Long::longValue).toArray();
+  }
+
+  public synchronized List<RowSample> samples() {
+    return allBuffers.stream().map(buffers -> buffers.sample).toList();
+  }
+
+  /** The time from the first writer's start to the last one's end. */
+  public synchronized long busyNanos() {
+    return endNanos < startNanos ? 0 : endNanos - startNanos;
+  }
+
+  /** Frees the memory for sorting. No more may be written. */
+  public synchronized void seal() {
+    allBuffers.forEach(buffers -> buffers.runs.clear());
+  }
+
+  /** Deletes the files. */
+  @Override
+  public synchronized void close() {
+    allBuffers.forEach(buffers -> buffers.file.close());
+  }
+
+  /** What one writer at a time uses. Each has its own file, as writes to one file take turns. */
+  private final class Buffers {
+    final LocalFile file = files.create();
+    final RowBlocks codec = new RowBlocks();
+    final RowSample sample = new RowSample();
+    final RowBatch given = new RowBatch(weighted);
+    final RowBatch reversed = new RowBatch(weighted);
+
+    /** For the edges as they are given, and for their reverses. */
+    final List<RunWriter> runs =
+        new ArrayList<>(List.of(new RunWriter(limits, weighted), new RunWriter(limits, weighted)));
+  }
+
+  /** Its rows are in the store once it has {@linkplain #finish finished}. */
+  public final class Writer implements RowSink {
+    private final Buffers buffers;
+    private final int precedence;
+    private final TaskThread thread;
+    private final List<StoredBlock> forward = new ArrayList<>();
+    private final List<StoredBlock> backward = new ArrayList<>();
+    private final Consumer<RowBatch> toForward = block -> forward.add(store(block));
+    private final Consumer<RowBatch> toBackward = block -> backward.add(store(block));
+
+    private Writer(Buffers buffers, int precedence, TaskThread thread) {
+      this.buffers = buffers;
+      this.precedence = precedence;
+      this.thread = thread;
+    }
+
+    @Override
+    public void addEdges(long[] sources, long[] targets, double[] weights, int count) {
+      if (count > 0) {
+        buffers.given.clear();
+        buffers.given.addEdges(sources, targets, weights, 0, count);
+        addRows(buffers.given);
+      }
+    }
+
+    @Override
+    public void addVertices(long[] ids, int count) {
+      // They come apart from the edges around them. With those, sorted input would need sorting.
+      buffers.given.clear();
+      for (int i = 0; i < count; i++) {
+        if (i == 0 || ids[i] != ids[i - 1]) {
+          buffers.given.addVertex(ids[i]);
+        }
+      }
+      add(buffers.given, buffers.runs.getLast(), toBackward);
+    }
+
+    @Override
+    public void addRows(RowBatch rows) {
+      add(rows, buffers.runs.getFirst(), toForward);
+      if (addsReverses) {
+        reverse(rows, buffers.reversed);
+        add(buffers.reversed, buffers.runs.getLast(), toBackward);
+      }
+    }
+
+    /** Stores what is still buffered. The writer may not be used afterwards. */
+    public Extent finish() {
+      buffers.runs.getFirst().flush(toForward);
+      buffers.runs.getLast().flush(toBackward);
+      synchronized (RowStore.this) {
+        if (precedence == 0 && !forward.isEmpty()) {
+          firstSources.add(extentOf(forward).first);
+        }
+        forward.addAll(backward);
+        blocks.addAll(forward);
+        freeBuffers.push(buffers);
+        endNanos = Math.max(endNanos, thread.nowNanos());
+      }
+      return extentOf(forward);
+    }
+
+    private void add(RowBatch rows, RunWriter run, Consumer<RowBatch> output) {
+      thread.checkAborted();
+      for (int from = 0, to; from < rows.rows; from = to + 1) {
+        to = wanted == null ? rows.rows : from;
+        while (wanted != null && to < rows.rows && wanted.test(rows.sources[to])) {
+          to++;
+        }
+        if (to > from) {
+          run.add(rows, from, to, output);
+        }
+      }
+    }
+
+    private StoredBlock store(RowBatch block) {
+      buffers.sample.add(block);
+      return StoredBlock.write(block, precedence, buffers.codec, buffers.file);
+    }
+  }
+
+  private static Extent extentOf(List<StoredBlock> blocks) {
+    return new Extent(
+        blocks.stream().mapToLong(StoredBlock::first).reduce(-1, Bits::minUnsigned),
+        blocks.stream().mapToLong(StoredBlock::last).reduce(0, Bits::maxUnsigned));
+  }
+
+  /** Makes a row of each edge's reverse. */
+  private static void reverse(RowBatch rows, RowBatch reversed) {
+    int edges = rows.edges();
+    reversed.clear();
+    reversed.reserve(edges, edges);
+    System.arraycopy(rows.targets, 0, reversed.sources, 0, edges);
+    System.arraycopy(rows.weights, 0, reversed.weights, 0, rows.weighted ? edges : 0);
+    for (int row = 0; row < rows.rows; row++) {
+      for (int edge = rows.starts[row]; edge < rows.starts[row + 1]; edge++) {
+        reversed.targets[edge] = rows.sources[row];
+        reversed.starts[edge + 1] = edge + 1;
+      }
+    }
+    reversed.rows = edges;
+  }
+}
