@@ -6,7 +6,7 @@ import time
 
 from .record import now
 
-OLD_PART = "part-old"
+OLD_PART = "part-99999"
 SECONDS_TO_END = 180
 
 

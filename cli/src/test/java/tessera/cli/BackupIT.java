@@ -88,7 +88,7 @@ class BackupIT {
       for (String output : List.of("backup", "saved/live", "saved")) {
         for (List<Object> writer : List.of(job, List.<Object>of("table", "export", "labels"))) {
           assertThat(cluster.start(writer, "--overwrite", "--output", output).exitsWith(2).err())
-              .contains("a backup or a job's checkpoints");
+              .contains("replaces only a job's output");
         }
       }
 

@@ -22,7 +22,7 @@ final class Destination {
       description = "Writes only part I of N, counting from 0. Parts may share a directory.")
   Part part = new Part(0, 1);
 
-  @Option(names = "--overwrite", description = "Replaces what the directory holds.")
+  @Option(names = "--overwrite", description = "Replaces an earlier output, and nothing else.")
   boolean overwrite;
 
   record Part(int index, int count) {}

@@ -140,7 +140,7 @@ final class PublishedTableCommands {
         description = "A directory on this machine, hdfs:// or s3://.")
     String location;
 
-    @Option(names = "--overwrite", description = "Replaces what the directory holds.")
+    @Option(names = "--overwrite", description = "Replaces an earlier output, and nothing else.")
     boolean overwrite;
 
     @Option(

@@ -32,11 +32,14 @@ import tessera.core.spi.FileStore;
  * paused leader is a single request.
  */
 class DeposedLeaderIT {
-  private static final Map<String, String> OLD = Map.of("a", "old", "b", "same", "c", "old");
-  private static final Map<String, String> FIRST = Map.of("a", "first", "d", "first");
+  private static final Map<String, String> OLD =
+      Map.of("part-00000", "old", "part-00001", "same", "part-00002", "old");
+  private static final Map<String, String> FIRST =
+      Map.of("part-00000", "first", "part-00003", "first");
 
   /** It brings back a file of the old output, bit for bit, and drops one of the first job's. */
-  private static final Map<String, String> LATER = Map.of("a", "later", "b", "same");
+  private static final Map<String, String> LATER =
+      Map.of("part-00000", "later", "part-00001", "same");
 
   /** The claims of all jobs so far, so that none waits for another's lease. */
   private static final Set<Long> STOPPED = new HashSet<>();
@@ -60,13 +63,16 @@ class DeposedLeaderIT {
 
   @ParameterizedTest
   @EnumSource
-  void oldDirectoriesAreReplacedToo(Store store) throws IOException {
+  void aDirectoryIsRefusedIfItIsThereAndKeptIfItAppearsLater(Store store) throws IOException {
     String location = store.freshDirectory();
-    for (String name : new String[] {"a", "z"}) {
-      FILES.makeDirectory(location + "/" + name);
-      Store.write(location + "/" + name + "/inner", new byte[1]);
-    }
-    new Job(location, 1, FIRST).publish(FILES);
+    write(location + "/part-00002", "old");
+    Job job = new Job(location, 1, FIRST);
+    FILES.makeDirectory(location + "/z");
+    Store.write(location + "/z/inner", new byte[1]);
+    job.publish(FILES);
+    assertThatThrownBy(() -> new Job(location, 2, LATER)).hasMessageContaining("it holds z");
+    assertThat(Store.read(location + "/z/inner")).hasSize(1);
+    FILES.delete(location + "/z");
     assertThat(published(location)).isEqualTo(FIRST);
   }
 
@@ -82,7 +88,7 @@ class DeposedLeaderIT {
   @Test
   void anUploadThatItHadBegunCannotBeCompletedOverALaterJobsPart() throws IOException {
     String location = Store.S3.freshDirectory();
-    try (FileStore.Writer large = FILES.create(location + "/a")) {
+    try (FileStore.Writer large = FILES.create(location + "/part-00000")) {
       large.write(new byte[9 << 20]);
       new Job(location, 2, LATER).publish(FILES);
       assertThatThrownBy(large::commit).isInstanceOf(IOException.class);

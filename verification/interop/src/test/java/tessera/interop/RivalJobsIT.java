@@ -29,10 +29,10 @@ import tessera.core.spi.FileStore;
 class RivalJobsIT {
   private static final Map<String, Map<String, String>> OUTPUTS =
       Map.of(
-          "old", Map.of("a", "old", "b", "old", "c", "old"),
-          "red", Map.of("a", "red", "b", "red"),
-          "blue", Map.of("a", "blue", "b", "blue"),
-          "green", Map.of("a", "green", "d", "green"));
+          "old", Map.of("part-00000", "old", "part-00001", "old", "part-00002", "old"),
+          "red", Map.of("part-00000", "red", "part-00001", "red"),
+          "blue", Map.of("part-00000", "blue", "part-00001", "blue"),
+          "green", Map.of("part-00000", "green", "part-00003", "green"));
 
   @ParameterizedTest
   @CsvSource({"LOCAL, 200", "HDFS, 4", "S3, 4"})

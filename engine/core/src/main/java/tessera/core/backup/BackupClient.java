@@ -67,7 +67,7 @@ public final class BackupClient {
       backup = Wire.decode(Backup.class, ((Reply.BackedUp) reply).backup());
     } catch (RuntimeException e) {
       try {
-        directory.files().delete(directory.dataLocation(id));
+        directory.discard(id);
       } catch (IOException alsoFailed) {
         e.addSuppressed(alsoFailed);
       }

@@ -9,10 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import tessera.api.BadInputException;
+import tessera.core.checkpoint.CheckpointDirectory;
 import tessera.core.checkpoint.Manifest;
 import tessera.core.metadata.Term;
 import tessera.core.spi.FileStore;
@@ -29,6 +28,7 @@ import tessera.protocol.WireException;
  */
 public record BackupDirectory(FileStore files, String location) {
   private static final String MANIFEST = "_MANIFEST";
+  private static final String STARTED = "/_STARTED";
   private static final byte[] SIGNATURE = "Tessera backup\n".getBytes(US_ASCII);
   private static final int HEADER_BYTES = SIGNATURE.length + Integer.BYTES;
   private static final int MAX_MANIFEST_BYTES = 256 << 20;
@@ -51,11 +51,17 @@ public record BackupDirectory(FileStore files, String location) {
     }
     files.makeDirectory(dataLocation(id));
     // An object store shows a directory only once it has a file.
-    write(dataLocation(id) + "/_STARTED", new byte[0]);
+    write(dataLocation(id) + STARTED, new byte[0]);
     if (files.list(location).size() > 1) {
-      files.delete(dataLocation(id));
+      discard(id);
       throw occupied();
     }
+  }
+
+  /** Removes what an unfinished backup has written. */
+  void discard(long id) throws IOException {
+    files.delete(dataLocation(id) + STARTED);
+    new CheckpointDirectory(files, dataLocation(id)).remove();
   }
 
   private BadInputException occupied() {
@@ -66,13 +72,9 @@ public record BackupDirectory(FileStore files, String location) {
   /** Completes the backup. It may be repeated. */
   void commit(Stored stored) throws IOException {
     checkSizes(stored);
-    Set<String> needed =
-        dataFiles(stored).stream().map(file -> file.name().fileName()).collect(Collectors.toSet());
-    for (FileStore.Entry entry : files.list(dataLocation(stored.id))) {
-      if (!needed.contains(entry.name())) {
-        files.delete(entry.location());
-      }
-    }
+    files.delete(dataLocation(stored.id) + STARTED);
+    new CheckpointDirectory(files, dataLocation(stored.id))
+        .sweep(Long.MAX_VALUE, dataFiles(stored).stream().map(file -> file.name()).toList());
     byte[] body = Wire.encode(Stored.class, stored);
     ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + body.length + Integer.BYTES);
     bytes.put(SIGNATURE).putInt(Term.FORMAT).put(body);

@@ -67,13 +67,28 @@ public record CheckpointDirectory(FileStore files, String location) {
   public void sweep(long deletableBefore, Collection<CheckpointFileName> keep) throws IOException {
     Set<CheckpointFileName> kept = new HashSet<>(keep);
     for (FileStore.Entry entry : files.list(location)) {
-      if (CheckpointFileName.parse(entry.name())
-          .filter(
-              checkpointFile ->
-                  checkpointFile.checkpoint() < deletableBefore && !kept.contains(checkpointFile))
-          .isPresent()) {
+      if (!entry.directory()
+          && CheckpointFileName.parse(entry.name())
+              .filter(
+                  checkpointFile ->
+                      checkpointFile.checkpoint() < deletableBefore
+                          && !kept.contains(checkpointFile))
+              .isPresent()) {
         files.delete(entry.location());
       }
     }
+  }
+
+  /** Deletes all checkpoint files, and the directory too unless somebody has put more into it. */
+  public void remove() throws IOException {
+    if (files.list(location).stream().allMatch(CheckpointDirectory::isCheckpointFile)) {
+      files.delete(location);
+    } else {
+      sweep(Long.MAX_VALUE, List.of());
+    }
+  }
+
+  private static boolean isCheckpointFile(FileStore.Entry entry) {
+    return !entry.directory() && CheckpointFileName.parse(entry.name()).isPresent();
   }
 }

@@ -181,7 +181,7 @@ public final class CheckpointStore {
       if (listed.isPresent()) {
         onDisk(job).sweep(listed.get().deletableBefore(), listed.get().keep());
       } else if (job < horizon) {
-        files.delete(entry.location());
+        onDisk(job).remove();
       }
     }
   }

@@ -2,20 +2,16 @@ package tessera.core.output;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
 import tessera.api.Partitioner;
 import tessera.core.spi.FileStore;
-import tessera.protocol.CheckpointFileName;
 
 /**
  * Admits one job at a time to an output directory. Methods block.
@@ -38,10 +34,6 @@ public final class Claims {
   private static final Duration POLL = Duration.ofMillis(250);
   private static final int MAX_BACKOFF_MILLIS = 500;
   private static final int MAX_ATTEMPTS = 8;
-  private static final int MAX_SEARCHED_DIRECTORIES = 64;
-
-  /** The directories of checkpoints and of a backup's data end in a random 64-bit number. */
-  private static final Pattern SAVED_DATA_DIRECTORY = Pattern.compile(".+-[0-9a-f]{10,16}");
 
   /**
    * The claims of this cluster's own jobs, whose leases need no watching.
@@ -72,8 +64,7 @@ public final class Claims {
     }
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       List<FileStore.Entry> present = files.list(location);
-      OutputDirectory.refuseContent(location, overwrite, present);
-      refuseSavedData(present);
+      OutputFiles.requireReplaceable(files, location, overwrite, contentAmong(present));
       List<Long> earlier = claimsAmong(present);
       refuseRunning(location, earlier);
       long unique = Partitioner.mix(seed + attempt) >>> (Long.SIZE - UNIQUE_BITS);
@@ -83,8 +74,12 @@ public final class Claims {
       present = files.list(location);
       boolean contested =
           claimsAmong(present).stream().anyMatch(each -> each != claim && !earlier.contains(each));
-      boolean filled = !overwrite && claimsAmong(present).size() < present.size();
+      List<FileStore.Entry> content = contentAmong(present);
+      boolean filled = !overwrite && !content.isEmpty();
       if (!contested && !filled && output.isClaimed()) {
+        if (overwrite) {
+          output.recordReplaced(content);
+        }
         return claim;
       }
       files.delete(output.staging());
@@ -96,30 +91,6 @@ public final class Claims {
   /** Refuses to go on with a stopped job's claim while another job is writing there. */
   public void reacquire(String location) throws IOException {
     refuseRunning(location, claimsAmong(files.list(location)));
-  }
-
-  /**
-   * Refuses content that {@code --overwrite} must not remove, since it may be the only copy of
-   * acknowledged updates. Searches breadth first, and gives up on a large tree.
-   */
-  private void refuseSavedData(List<FileStore.Entry> present) throws IOException {
-    Queue<FileStore.Entry> directories = new ArrayDeque<>();
-    present.stream()
-        .filter(entry -> entry.directory() && OutputDirectory.claimOf(entry).isEmpty())
-        .forEach(directories::add);
-    for (int listed = 0; listed < MAX_SEARCHED_DIRECTORIES && !directories.isEmpty(); listed++) {
-      FileStore.Entry directory = directories.remove();
-      List<FileStore.Entry> children = files.list(directory.location());
-      if (SAVED_DATA_DIRECTORY.matcher(directory.name()).matches()
-          && children.stream()
-              .anyMatch(each -> CheckpointFileName.parse(each.name()).isPresent())) {
-        throw new BadInputException(
-            directory.location()
-                + " holds a backup or a job's checkpoints, which --overwrite would remove;"
-                + " choose another --output");
-      }
-      children.stream().filter(FileStore.Entry::directory).forEach(directories::add);
-    }
   }
 
   /** Returns once each claim is gone, has a stopped job, or has let its lease expire. */
@@ -148,6 +119,15 @@ public final class Claims {
         }
       }
     }
+  }
+
+  /** Whether the directory had other claims when this one was made. */
+  static boolean followsOthers(long claim) {
+    return claim >>> UNIQUE_BITS > 1;
+  }
+
+  static List<FileStore.Entry> contentAmong(List<FileStore.Entry> entries) {
+    return entries.stream().filter(entry -> OutputDirectory.claimOf(entry).isEmpty()).toList();
   }
 
   private static long nextGeneration(String location, List<Long> claims) {

@@ -1,19 +1,22 @@
 package tessera.core.output;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static tessera.core.output.OutputFiles.SUCCESS;
 
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import tessera.api.BadInputException;
+import tessera.core.output.OutputFiles.Marker;
 import tessera.core.spi.FileStore;
 import tessera.protocol.Failure;
 
@@ -36,16 +39,16 @@ import tessera.protocol.Failure;
  * bin, which goes before the first new file comes. A new file comes only out of the staging
  * directory. A job revokes all lower claims before it touches anything, and never a higher one.
  * Neither a bin nor a staged file is ever made twice.
+ *
+ * <p>The old files are the {@link OutputFiles} that were there when the claim was made, and those
+ * that the jobs of earlier claims have published since. Nothing else is ever removed or replaced.
  */
 public final class OutputDirectory {
-  private static final String SUCCESS = "_SUCCESS";
   private static final String STAGING = "_staging-";
   private static final Pattern ANY_STAGING = Pattern.compile(STAGING + "([0-9a-f]{1,16})");
   private static final String BIN = "_bin";
   private static final String OWNER = "_owner-";
-  private static final Pattern MARKER =
-      Pattern.compile("\\{\"job\":\"([^\"]*)\",\"claim\":\"([0-9a-f]+)\"}\n");
-  private static final int MAX_MARKER_BYTES = 1024;
+  private static final String REPLACED = "_replaces";
 
   private final FileStore files;
   private final String location;
@@ -74,6 +77,16 @@ public final class OutputDirectory {
     files.makeDirectory(staging + "/" + OWNER + job);
   }
 
+  /** Keeps the names of the output among these entries, which the job is going to replace. */
+  void recordReplaced(List<FileStore.Entry> content) throws IOException {
+    String names =
+        content.stream()
+            .filter(OutputFiles.in(files, location))
+            .map(entry -> entry.name() + "\n")
+            .collect(Collectors.joining());
+    write(REPLACED, names.getBytes(UTF_8));
+  }
+
   /** Whether the job may still stage files and prepare to publish them. */
   public boolean isClaimed() throws IOException {
     return isClaimed(files.list(staging));
@@ -95,29 +108,35 @@ public final class OutputDirectory {
   /** Stages a file that the program made, and returns its staged name. */
   public String stage(String name, byte[] content, long epoch) throws IOException {
     String staged = name + "-" + Long.toHexString(epoch);
-    try (FileStore.Writer writer = files.create(staging + "/" + staged)) {
+    write(staged, content);
+    return staged;
+  }
+
+  private void write(String name, byte[] content) throws IOException {
+    try (FileStore.Writer writer = files.create(staging + "/" + name)) {
       writer.write(content);
       writer.commit();
     }
-    return staged;
   }
 
   /** Checks that the winners are all there, and works out what publishing them will take. */
   public Publication prepare(Map<String, String> winners, boolean overwrite, long epoch)
       throws IOException {
     String job = owner(files.list(staging)).orElseThrow(this::revoked);
-    // A job's name has no character that JSON must escape.
-    String marker = "{\"job\":\"" + job + "\",\"claim\":\"" + Long.toHexString(claim) + "\"}";
     Map<String, String> all = new TreeMap<>(winners);
-    all.put(SUCCESS, stage(SUCCESS, (marker + "\n").getBytes(UTF_8), epoch));
+    all.put(SUCCESS, stage(SUCCESS, new Marker(job, claim, all.keySet()).encode(), epoch));
     // Listed after the marker was staged: whoever removes the owner entry later will see it.
     List<FileStore.Entry> staged = files.list(staging);
     if (!isClaimed(staged)) {
       throw revoked();
     }
-    requireAll(all.values(), staged);
+    Optional<String> missing = firstMissing(all.values(), staged);
+    if (missing.isPresent()) {
+      throw new Failure.Expected(
+          staging + "/" + missing.get() + " was removed while the job ran; run it again");
+    }
     List<FileStore.Entry> present = files.list(location);
-    refuseContent(location, overwrite, present);
+    oldAmong(present, all.keySet(), overwrite);
     List<String> lower =
         present.stream()
             .filter(entry -> claimOf(entry).filter(this::isHigherThan).isPresent())
@@ -161,21 +180,23 @@ public final class OutputDirectory {
     tidy();
   }
 
-  /** Nothing if {@code _SUCCESS} is this job's, and otherwise a message for the user. */
+  /**
+   * Nothing if {@code _SUCCESS} and all that it lists are this job's; else a message for the user.
+   */
   public Optional<String> whyNotPublished() throws IOException {
-    byte[] bytes = new byte[MAX_MARKER_BYTES];
-    int length;
-    try (FileStore.Reader reader = files.open(location + "/" + SUCCESS)) {
-      length = reader.read(0, bytes, 0, bytes.length);
-    } catch (NoSuchFileException _) {
+    Optional<String> text = OutputFiles.read(files, location + "/" + SUCCESS);
+    if (text.isEmpty()) {
       return Optional.of(location + " does not hold this job's output; run the job again");
     }
-    Matcher marker = MARKER.matcher(new String(bytes, 0, length, UTF_8));
-    if (marker.matches() && marker.group(2).equals(Long.toHexString(claim))) {
-      return Optional.empty();
+    Optional<Marker> marker = Marker.parse(text.get());
+    if (marker.isEmpty() || marker.get().claim() != claim) {
+      String author =
+          marker.map(other -> "another job, named " + other.job()).orElse("another program");
+      return Optional.of(
+          "%s holds the output of %s; run this job again".formatted(location, author));
     }
-    String author = marker.matches() ? "another job, named " + marker.group(1) : "another program";
-    return Optional.of("%s holds the output of %s; run this job again".formatted(location, author));
+    return firstMissing(marker.get().files(), files.list(location))
+        .map(name -> "%s/%s has been removed; run the job again".formatted(location, name));
   }
 
   /**
@@ -213,13 +234,10 @@ public final class OutputDirectory {
     if (files.describe(bin).isEmpty()) {
       return;
     }
-    refuseContent(location, publication.overwrite(), present);
     // A file with a winner's name is left for the move to replace.
     List<String> old =
-        present.stream()
-            .filter(entry -> claimOf(entry).isEmpty())
-            .filter(entry -> entry.directory() || !publication.winners().containsKey(entry.name()))
-            .map(FileStore.Entry::name)
+        oldAmong(present, publication.winners().keySet(), publication.overwrite()).stream()
+            .filter(name -> !publication.winners().containsKey(name))
             .toList();
     // The old marker goes first, and alone: it must never stand beside a mix of old and new.
     files.discard(location, List.of(SUCCESS), bin);
@@ -227,32 +245,57 @@ public final class OutputDirectory {
     files.delete(bin);
   }
 
+  /**
+   * The names of the old files. Throws if another entry is in the way: one with the name of a new
+   * file, or one that readers would take for a part of the new output.
+   */
+  private List<String> oldAmong(
+      List<FileStore.Entry> present, Set<String> newNames, boolean overwrite) throws IOException {
+    List<FileStore.Entry> content = Claims.contentAmong(present);
+    if (!overwrite) {
+      OutputFiles.requireReplaceable(files, location, false, content);
+      return List.of();
+    }
+    // An earlier release recorded none.
+    Optional<Set<String>> recorded =
+        OutputFiles.read(files, staging + "/" + REPLACED)
+            .map(names -> names.lines().collect(Collectors.toSet()));
+    boolean anyOutputIsOld = recorded.isEmpty() || Claims.followsOthers(claim);
+    Predicate<FileStore.Entry> isOutput = OutputFiles.in(files, location);
+    List<String> old = new ArrayList<>();
+    for (FileStore.Entry entry : content) {
+      boolean inTheWay = newNames.contains(entry.name()) || isOutput.test(entry);
+      boolean wasThere = recorded.orElse(Set.of()).contains(entry.name());
+      if (!entry.directory() && (wasThere || (inTheWay && anyOutputIsOld))) {
+        old.add(entry.name());
+      } else if (inTheWay) {
+        throw new BadInputException(
+            entry.location() + " appeared while the job ran; move it away, and resume the job");
+      }
+    }
+    return old;
+  }
+
   /** The file that is to become {@code _SUCCESS}. Without it, nothing can be published. */
   public String stagedSuccessFile(Publication publication) {
     return staging + "/" + publication.winners().get(SUCCESS);
   }
 
-  private void requireAll(Collection<String> names, List<FileStore.Entry> staged) {
-    Set<String> present = staged.stream().map(FileStore.Entry::name).collect(Collectors.toSet());
-    for (String name : names) {
-      if (!present.contains(name)) {
-        throw new Failure.Expected(
-            staging + "/" + name + " was removed while the job ran; run it again");
-      }
-    }
+  private static Optional<String> firstMissing(
+      Collection<String> names, List<FileStore.Entry> entries) {
+    Set<String> present = entries.stream().map(FileStore.Entry::name).collect(Collectors.toSet());
+    return names.stream().filter(name -> !present.contains(name)).findFirst();
+  }
+
+  /** Whether the location is a staging directory, or a file in one. */
+  public static boolean isStaged(String location) {
+    return location.matches(".*/" + ANY_STAGING + "(/[^/]+)?");
   }
 
   Failure.Expected revoked() {
     return new Failure.Expected(
         staging
             + " is gone: another job has taken over the output, or it was removed; run this job again");
-  }
-
-  static void refuseContent(String location, boolean overwrite, List<FileStore.Entry> present) {
-    if (!overwrite && present.stream().anyMatch(entry -> claimOf(entry).isEmpty())) {
-      throw new BadInputException(
-          location + " is not empty; choose another --output, or add --overwrite");
-    }
   }
 
   /** The claim that an entry stands for. Anything else is the user's, however like its name is. */

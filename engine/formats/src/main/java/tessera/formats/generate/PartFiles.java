@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
+import tessera.core.output.OutputFiles;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.PeerHosts;
 import tessera.formats.remote.Parallel;
@@ -95,12 +96,9 @@ record PartFiles(FileStore store, String location, int part, int parts) {
       if (content.stream().anyMatch(entry -> entry.name().equals(SUCCESS))) {
         throw new BadInputException(directory + ": the output is not empty: it has whole data");
       }
-      return content.stream().filter(entry -> entry.name().startsWith(prefix)).toList();
+      content = content.stream().filter(entry -> entry.name().startsWith(prefix)).toList();
     }
-    if (!content.isEmpty() && !overwrite) {
-      throw new BadInputException(
-          directory + ": the output is not empty; choose another, or add --overwrite");
-    }
+    OutputFiles.requireReplaceable(store, directory, overwrite || parts > 1, content);
     return content;
   }
 

@@ -5,7 +5,9 @@ import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.core.checkpoint.CheckpointDirectory;
 import tessera.core.metadata.Term;
+import tessera.core.output.OutputDirectory;
 import tessera.core.spi.Environment;
 import tessera.core.task.Scope;
 import tessera.protocol.Wire;
@@ -65,7 +67,11 @@ public final class StorageCleanup {
         () -> {
           try {
             for (String directory : directories) {
-              environment.files().delete(directory);
+              if (OutputDirectory.isStaged(directory)) {
+                environment.files().delete(directory);
+              } else {
+                new CheckpointDirectory(environment.files(), directory).remove();
+              }
             }
             scope.post(() -> term.write(new Term.Changes().delete(key)));
           } catch (IOException | RuntimeException e) {

@@ -1,0 +1,116 @@
+package tessera.core.output;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import tessera.api.BadInputException;
+import tessera.core.spi.FileStore;
+
+/**
+ * Tells a job's output from all else, since {@code --overwrite} removes nothing else. Output is the
+ * files that {@code _SUCCESS} lists, and those with the names that Tessera, Spark and Hadoop give
+ * to parts, markers and checksums. It is never a directory. Methods block.
+ */
+public final class OutputFiles {
+  static final String SUCCESS = "_SUCCESS";
+
+  private static final Pattern STANDARD_NAME =
+      Pattern.compile(
+          "_SUCCESS|_metadata|_common_metadata"
+              + "|(\\.?part|\\w+-part|\\w+-[mr])-\\d{5}[-_0-9a-f]*(\\.(c\\d+"
+              + "|txt|csv|tsv|json|parquet|orc|avro|fvecs"
+              + "|gz|gzip|zst|zstd|bz2|xz|lz4|lz4hadoop|lz4raw|lzo|br|snappy|deflate|zlib)){0,3}");
+  private static final Pattern CHECKSUM = Pattern.compile("\\.(.+)\\.crc");
+  private static final int MAX_READ_BYTES = 64 << 20;
+
+  private OutputFiles() {}
+
+  /** The content of {@code _SUCCESS}. None of these names has a character that JSON must escape. */
+  record Marker(String job, long claim, Collection<String> files) {
+    /** Earlier releases listed no files. */
+    private static final Pattern JSON =
+        Pattern.compile(
+            "\\{\"job\":\"([^\"]*)\",\"claim\":\"([0-9a-f]{1,16})\"(?:,\"files\":\\[([^]]*)])?}\n");
+
+    /** Empty if another program wrote it. */
+    static Optional<Marker> parse(String text) {
+      Matcher json = JSON.matcher(text);
+      if (!json.matches()) {
+        return Optional.empty();
+      }
+      List<String> files =
+          Optional.ofNullable(json.group(3)).stream()
+              .flatMap(list -> Arrays.stream(list.split("[\",]+")))
+              .filter(name -> !name.isEmpty())
+              .toList();
+      return Optional.of(
+          new Marker(json.group(1), Long.parseUnsignedLong(json.group(2), 16), files));
+    }
+
+    byte[] encode() {
+      String list = files.stream().map(name -> '"' + name + '"').collect(Collectors.joining(","));
+      return "{\"job\":\"%s\",\"claim\":\"%x\",\"files\":[%s]}\n"
+          .formatted(job, claim, list)
+          .getBytes(UTF_8);
+    }
+  }
+
+  /** Throws {@link BadInputException} unless a job may replace these entries of a directory. */
+  public static void requireReplaceable(
+      FileStore files, String directory, boolean overwrite, List<FileStore.Entry> content)
+      throws IOException {
+    if (content.isEmpty()) {
+      return;
+    }
+    Optional<FileStore.Entry> other =
+        content.stream().filter(in(files, directory).negate()).findFirst();
+    if (other.isPresent()) {
+      throw new BadInputException(
+          ("%s is not empty: it holds %s, and --overwrite replaces only a job's output;"
+                  + " choose another --output")
+              .formatted(directory, other.get().name()));
+    }
+    if (!overwrite) {
+      throw new BadInputException(
+          directory + " is not empty; choose another --output, or add --overwrite");
+    }
+  }
+
+  /** Which entries of the directory are a job's output. */
+  static Predicate<FileStore.Entry> in(FileStore files, String directory) throws IOException {
+    Set<String> listed =
+        read(files, directory + "/" + SUCCESS)
+            .flatMap(Marker::parse)
+            .map(marker -> Set.copyOf(marker.files))
+            .orElse(Set.of());
+    return entry -> {
+      Matcher checksum = CHECKSUM.matcher(entry.name());
+      String name = checksum.matches() ? checksum.group(1) : entry.name();
+      return !entry.directory() && (listed.contains(name) || STANDARD_NAME.matcher(name).matches());
+    };
+  }
+
+  /** A text file's content, if there is such a file. */
+  static Optional<String> read(FileStore files, String location) throws IOException {
+    Optional<FileStore.Entry> file = files.describe(location).filter(entry -> !entry.directory());
+    if (file.isEmpty()) {
+      return Optional.empty();
+    }
+    byte[] bytes = new byte[(int) Math.min(file.get().bytes(), MAX_READ_BYTES)];
+    try (FileStore.Reader reader = files.open(location)) {
+      return Optional.of(new String(bytes, 0, reader.read(0, bytes, 0, bytes.length), UTF_8));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+}
