@@ -2,9 +2,13 @@ package tessera.api.encoding;
 
 import java.io.DataOutput;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 
 /** Variable-length integers, as in Protocol Buffers: seven bits a byte, the lowest first. */
 public final class Varints {
+  /** The most bytes that one number takes. */
+  public static final int MAX_BYTES = 10;
+
   private Varints() {}
 
   /** Maps numbers near zero, of either sign, to small unsigned ones. */
@@ -23,5 +27,25 @@ public final class Varints {
       out.writeByte((int) rest | 0x80);
     }
     out.writeByte((int) rest);
+  }
+
+  public static void write(long bits, ByteBuffer out) {
+    long rest = bits;
+    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
+      out.put((byte) (rest | 0x80));
+    }
+    out.put((byte) rest);
+  }
+
+  /** Reads a number from bytes that are trusted, such as those of a checksummed block. */
+  public static long read(ByteBuffer in) {
+    long bits = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = in.get();
+      bits |= (next & 0x7fL) << shift;
+      if (next >= 0) {
+        return bits;
+      }
+    }
   }
 }
