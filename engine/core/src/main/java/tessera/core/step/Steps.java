@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import tessera.protocol.Placement;
 
 /** How the driver's task runs steps. Each call throws {@link Aborted} if the epoch ends. */
@@ -43,6 +44,11 @@ public interface Steps {
 
   /** For a table that is made of several: the same steps, with a byte before each command. */
   default Steps tagged(byte tag) {
+    return wrapping(common -> ByteBuffer.allocate(1 + common.length).put(tag).put(common).array());
+  }
+
+  /** The same steps, with each command wrapped in another. */
+  default Steps wrapping(UnaryOperator<byte[]> wrapper) {
     Steps all = this;
     return new Steps() {
       @Override
@@ -52,7 +58,7 @@ public interface Steps {
 
       @Override
       public byte[] run(byte[] common, Map<Integer, byte[]> own) {
-        return all.run(ByteBuffer.allocate(1 + common.length).put(tag).put(common).array(), own);
+        return all.run(wrapper.apply(common), own);
       }
 
       @Override

@@ -21,6 +21,7 @@ import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.PopularTarget;
 import tessera.graph.layout.SourceBlock;
 import tessera.graph.layout.TargetBlock;
+import tessera.graph.rows.PartitionRows;
 
 /** Builds a group from the inboxes of its partitions. */
 public final class GroupBuilder {
@@ -52,6 +53,17 @@ public final class GroupBuilder {
   public GroupBuilder(BuildContext context, TaskThreads threads) {
     this.context = context;
     this.threads = threads;
+  }
+
+  /** Builds from the rows of ascending partitions. */
+  public GroupDraft buildFromRows(List<PartitionRows> partitions) throws IOException {
+    Inbox[] inboxes = new Inbox[partitions.size()];
+    threads.forEach(
+        inboxes.length,
+        (thread, item) -> inboxes[item] = Inbox.of(partitions.get(item), context, thread));
+    GroupDraft draft = build(List.of(inboxes));
+    context.pool().discard();
+    return draft;
   }
 
   /** Drains the inboxes, which are in the order of their partitions. */

@@ -1,69 +1,91 @@
 package tessera.graph.build;
 
+import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import tessera.core.step.TaskThread;
-import tessera.graph.buffer.ChunkPool;
 import tessera.graph.buffer.Distributor;
 import tessera.graph.buffer.EdgeBatch;
 import tessera.graph.buffer.EdgeBuffer;
 import tessera.graph.buffer.PackedEdges;
-import tessera.graph.ids.Bits;
 import tessera.graph.ids.Boundaries;
 import tessera.graph.ids.PackedIds;
+import tessera.graph.rows.PartitionRows;
+import tessera.graph.rows.RowBatch;
+import tessera.graph.rows.RowCursor;
 
 /** The edges and listed vertices that the shuffle brings to one partition. */
 public final class Inbox {
   private final int partition;
-  private final boolean weighted;
-  private final Boundaries index;
-  private final List<EdgeBuffer> buckets;
+  private final List<EdgeBuffer> buckets = new ArrayList<>();
+  private final List<PackedIds> listed = new ArrayList<>();
 
-  /** Batches whose sources lie in several buckets. */
-  private final EdgeBuffer mixed;
-
-  private final EdgeBuffer listed;
-
-  /** Makes a bucket for the sources from each of the starts. */
-  public Inbox(int partition, long[] bucketStarts, ChunkPool pool, boolean weighted) {
+  private Inbox(int partition) {
     this.partition = partition;
-    this.weighted = weighted;
-    index = new Boundaries(bucketStarts);
-    buckets = Arrays.stream(bucketStarts).mapToObj(_ -> new EdgeBuffer(pool, weighted)).toList();
-    mixed = new EdgeBuffer(pool, weighted);
-    listed = new EdgeBuffer(pool, weighted);
   }
 
-  /** Callable from several threads at once. */
-  public void add(PackedEdges batch, boolean verticesOnly) {
-    int bucket = index.floor(batch.leastSource());
-    boolean inOneBucket = bucket == index.floor(batch.mostSource());
-    (verticesOnly ? listed : inOneBucket ? buckets.get(bucket) : mixed).add(batch);
+  /** Packs sorted rows, in buckets that each make one block. */
+  static Inbox of(PartitionRows rows, BuildContext context, TaskThread thread) throws IOException {
+    Inbox inbox = new Inbox(rows.partition());
+    boolean weighted = context.input().weighted();
+    EdgeBatch edges = new EdgeBatch();
+    PackedEdges packed = PackedEdges.blank(weighted);
+    Runnable flush =
+        () -> {
+          if (edges.count > 0) {
+            packed.pack(edges.sources, edges.targets, edges.weights, 0, edges.count);
+            inbox.buckets.getLast().add(packed);
+            edges.count = 0;
+          }
+        };
+    int sources = 0;
+    long last = 0;
+    for (RowCursor cursor = rows.open(thread); cursor.next(); ) {
+      RowBatch batch = cursor.batch();
+      long[] empty = new long[batch.rows];
+      int emptyCount = 0;
+      for (int row = 0; row < batch.rows; row++) {
+        if (batch.starts[row] == batch.starts[row + 1]) {
+          empty[emptyCount++] = batch.sources[row];
+          continue;
+        }
+        if (inbox.buckets.isEmpty()
+            || (batch.sources[row] != last
+                && (++sources >= context.sizes().blockVertices()
+                    || inbox.buckets.getLast().edges() >= context.sizes().bucketEdges()))) {
+          flush.run();
+          inbox.buckets.add(new EdgeBuffer(context.pool(), weighted));
+          sources = 0;
+        }
+        last = batch.sources[row];
+        for (int edge = batch.starts[row]; edge < batch.starts[row + 1]; edge++) {
+          edges.sources[edges.count] = last;
+          edges.targets[edges.count] = batch.targets[edge];
+          edges.weights[edges.count] =
+              weighted ? Double.doubleToRawLongBits(batch.weights[edge]) : 0;
+          if (++edges.count == EdgeBatch.CAPACITY) {
+            flush.run();
+          }
+        }
+      }
+      if (emptyCount > 0) {
+        inbox.listed.add(PackedIds.of(empty, 0, emptyCount));
+      }
+    }
+    flush.run();
+    return inbox;
   }
 
   int partition() {
     return partition;
   }
 
-  /** Once all has arrived: puts every edge in its bucket, and returns those that have any. */
   List<EdgeBuffer> buckets(TaskThread thread) {
-    distribute(mixed, index, buckets, weighted, thread);
-    return buckets.stream().filter(bucket -> bucket.edges() > 0).toList();
+    return buckets;
   }
 
-  /** The listed vertices, perhaps with repeats. */
   List<PackedIds> drainListed(TaskThread thread) {
-    List<PackedIds> ids = new ArrayList<>();
-    EdgeBatch batch = new EdgeBatch();
-    listed.drain(
-        thread,
-        packed -> {
-          packed.unpack(batch);
-          Bits.sortUnsigned(batch.sources, batch.count);
-          ids.add(PackedIds.of(batch.sources, 0, batch.count));
-        });
-    return ids;
+    return listed;
   }
 
   /** Moves edges into the buckets of their sources. */

@@ -1,25 +1,26 @@
 package tessera.graph.dictionary;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import tessera.core.kernel.KernelInput;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
-import tessera.core.step.TaskThread;
+import tessera.core.step.TaskThreads;
 import tessera.core.table.KeyRanges;
 import tessera.core.table.OwnedTables;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.ReadSummary;
 import tessera.graph.Graph;
 import tessera.graph.ids.Ranges;
-import tessera.graph.source.EdgeSource;
+import tessera.graph.load.RowSource;
+import tessera.graph.rows.RowStore;
 import tessera.graph.view.GraphTable;
 import tessera.protocol.HotKey;
 import tessera.protocol.Placement;
@@ -42,7 +43,7 @@ public final class TextGraphTable implements KernelInput {
   private final GraphTable edges;
 
   /** {@code numeric} makes the table that holds the edges once they are numbers. */
-  public TextGraphTable(Graph graph, EdgeReader source, Function<EdgeSource, GraphTable> numeric) {
+  public TextGraphTable(Graph graph, EdgeReader source, Function<RowSource, GraphTable> numeric) {
     this.graph = graph;
     input = new TextInput(graph.input(), source);
     dictionary = new DictionaryWorker(input);
@@ -76,7 +77,7 @@ public final class TextGraphTable implements KernelInput {
   }
 
   @Override
-  public Step step(Placement placement, int worker, byte[] common, byte[] own) {
+  public Step step(Placement placement, int worker, byte[] common, byte[] own) throws IOException {
     byte[] command = Arrays.copyOfRange(common, 1, common.length);
     return common[0] == DICTIONARY
         ? dictionary.step(placement, worker, command, own)
@@ -114,45 +115,65 @@ public final class TextGraphTable implements KernelInput {
   }
 
   /** The splits as numbers, each in the memory of the worker that read it. */
-  private final class NumberedEdges implements EdgeSource {
-    private Listing listing = new Listing(0, 0, 0, List.of());
+  private final class NumberedEdges implements RowSource {
+    private int edgeSplits;
+    private long fingerprint;
     private int[] holders = new int[0];
 
     void describe(DictionaryLoader.Recorded names, int[] splitHolders) {
       holders = splitHolders;
-      listing =
-          new Listing(
-              names.splitBytes(),
-              names.fingerprint(),
-              Arrays.stream(names.records(), 0, names.edgeSplits()).sum(),
-              IntStream.range(0, holders.length)
-                  .mapToObj(index -> new Split(index, index >= names.edgeSplits(), new byte[0]))
-                  .toList());
+      edgeSplits = names.edgeSplits();
+      fingerprint = names.fingerprint();
     }
 
     @Override
-    public Listing list(Placement placement, long splitBytes) {
-      return listing;
-    }
-
-    @Override
-    public Map<Integer, List<Split>> assign(List<Split> wanted, Placement placement) {
-      Map<Integer, List<Split>> byWorker = new TreeMap<>();
-      for (Split split : wanted) {
-        byWorker.computeIfAbsent(holders[split.index()], _ -> new ArrayList<>()).add(split);
+    public Scanned scan(Steps steps) {
+      Map<Integer, byte[]> own = new TreeMap<>();
+      for (int worker = 0; worker < steps.placement().workers(); worker++) {
+        int holder = worker;
+        int[] held = IntStream.range(0, holders.length).filter(i -> holders[i] == holder).toArray();
+        own.put(worker, Wire.encode(int[].class, held));
       }
-      return byWorker;
+      steps.run(Wire.encode(int[].class, new int[] {edgeSplits}), own);
+      return new Scanned(new byte[0], fingerprint, ReadSummary.EMPTY.counts());
     }
 
     @Override
-    public int[][] holders(Placement placement) {
-      return Arrays.stream(holders).mapToObj(worker -> new int[] {worker}).toArray(int[][]::new);
+    public void rescan(Steps steps, byte[] recorded, Predicate<RowStore.Extent> wanted) {
+      scan(steps);
     }
 
     @Override
-    public ReadSummary read(Split split, TaskThread thread, Sink sink) {
-      dictionary.split(split.index()).forEachBatch(sink::accept);
-      return ReadSummary.EMPTY;
+    public Step step(Placement placement, int worker, byte[] common, byte[] own, RowStore store) {
+      int withEdges = Wire.decode(int[].class, common)[0];
+      int[] splits = Wire.decode(int[].class, own);
+      return new Step() {
+        @Override
+        public void send(TaskThreads threads) throws IOException {
+          threads.forEach(
+              splits.length,
+              (thread, i) -> {
+                RowStore.Writer writer = store.writer(0, thread);
+                dictionary
+                    .split(splits[i])
+                    .forEachBatch(
+                        splits[i] < withEdges
+                            ? writer::addEdges
+                            : (ids, _, _, count) -> writer.addVertices(ids, count));
+                writer.finish();
+              });
+        }
+
+        @Override
+        public byte[] finish(TaskThreads threads) {
+          return new byte[0];
+        }
+
+        @Override
+        public byte[] combine(byte[] report, byte[] other) {
+          return report;
+        }
+      };
     }
   }
 }

@@ -1,36 +1,33 @@
 package tessera.graph.load;
 
-import java.util.List;
 import tessera.formats.edges.IdType;
 import tessera.graph.ids.Partitioning;
-import tessera.graph.source.EdgeSource;
-import tessera.protocol.Wire;
 
 /** What every worker is told about a step of loading. {@link Loader} gives their sequence. */
 sealed interface LoadCommand {
   /**
-   * Forget everything, then read and sample the splits of your {@link
-   * tessera.graph.source.SplitQueue}. Keep their edges as far as memory allows.
+   * Do a step of the {@link RowSource}.
    *
-   * @param edgesPerSample how many edges each sampled one stands for
-   * @param edges how many all workers are expected to read
+   * @param first whether it begins a first load, so that you must forget everything
    */
-  record Read(long edgesPerSample, long edges) implements LoadCommand {}
+  record Read(boolean first, byte[] command) implements LoadCommand {}
+
+  /** Summarise the rows that you have read. */
+  record Summarise() implements LoadCommand {}
 
   /** Keep what you own of what was loaded under this partitioning, and say what you lack. */
   record Survey(Partitioning partitioning) implements LoadCommand {}
 
+  /** As {@link Read}, but keep only the rows of these ascending partitions. */
+  record Reread(int[] wanted, byte[] command) implements LoadCommand {}
+
   /**
-   * Send the wanted partitions' edges to their owners: those that you kept in the step before, and
-   * those of any splits that you are now given. Then draft a group of the partitions that you own.
+   * Send the wanted partitions' rows to their owners, and draft a group of those that you own.
    *
    * @param wanted ascending
-   * @param buckets how many buckets of sources each partition is to have
-   * @param edges how many all workers are expected to send
    * @param hasWeights whether weights are wanted, and any is not 1
    */
-  record Shuffle(
-      Partitioning partitioning, int[] wanted, int buckets, long edges, boolean hasWeights)
+  record Shuffle(Partitioning partitioning, int[] wanted, boolean hasWeights)
       implements LoadCommand {}
 
   /**
@@ -43,11 +40,4 @@ sealed interface LoadCommand {
    */
   record ExchangeKeys(long[] groups, long[] newGroups, int[] newPartitions, IdType idType)
       implements LoadCommand {}
-
-  /** What one worker alone is told of a {@link Shuffle}. */
-  record Splits(List<EdgeSource.Split> splits) {
-    static List<EdgeSource.Split> decode(byte[] own) {
-      return own.length == 0 ? List.of() : Wire.decode(Splits.class, own).splits;
-    }
-  }
 }

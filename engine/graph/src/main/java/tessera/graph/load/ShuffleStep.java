@@ -4,174 +4,124 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import tessera.core.input.LocalFile;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
-import tessera.graph.buffer.Distributor;
-import tessera.graph.buffer.EdgeBatch;
-import tessera.graph.buffer.EdgeBuffer;
-import tessera.graph.buffer.PackedEdges;
-import tessera.graph.build.BuildContext;
-import tessera.graph.build.GroupBuilder;
-import tessera.graph.build.GroupDraft;
-import tessera.graph.build.Inbox;
 import tessera.graph.ids.Bits;
-import tessera.graph.ids.Boundaries;
-import tessera.graph.ids.Partitioning;
-import tessera.graph.source.EdgeSource;
+import tessera.graph.ids.Ranges;
+import tessera.graph.rows.PartitionRows;
+import tessera.graph.rows.RowBatch;
+import tessera.graph.rows.RowBlocks;
+import tessera.graph.rows.RowStore;
+import tessera.graph.rows.StoredBlock;
+import tessera.graph.rows.StoredRows;
+import tessera.protocol.Activity;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
 /**
- * Sends edges to the owners of their sources, who draft a group from them. A message is a
- * partition's number, whether it is of listed vertices, and one packed batch. The report lists the
- * new groups.
+ * Brings each wanted partition's rows to its owner's disk, and then hands them to what comes next.
  *
- * <p>A batch whose sources all belong together travels as it is, so an input that is grouped by
- * source is never sorted as a whole.
+ * <p>A block that lies wholly in one of the worker's own ranges is not touched, and for sorted
+ * input that is nearly all of them. Any other is cut at the ranges' ends, and each piece goes to
+ * its owner as a block of its own, in one message.
  */
 final class ShuffleStep implements Step {
-  /** With up to so many buckets in all, senders sort by bucket, and owners need not sort again. */
-  private static final int MOST_BUCKETS_AT_SENDER = 1024;
+  /** What is done with the rows. */
+  @FunctionalInterface
+  interface Next {
+    /** Takes this worker's wanted partitions, ascending, and returns the groups that it built. */
+    long[] accept(List<PartitionRows> partitions, TaskThreads threads) throws IOException;
+  }
 
-  private static final int UNWANTED = -1;
+  /** The partition, and the fields of a {@link StoredBlock}. */
+  private static final int HEADER_BYTES = 4 * Integer.BYTES + 2 * Long.BYTES;
 
-  /** Small enough that parts of several splits for one owner fit in its flow control window. */
-  private static final int PART_BYTES = 64 << 10;
+  /** A piece of this size fits in a message, whatever its ids and weights. */
+  private static final int PIECE_SIZE = 3500;
 
-  private final BuildContext context;
+  private final RowStore store;
+  private final Ranges ranges;
+  private final int[] wanted;
   private final Placement placement;
-  private final LoadCommand.Shuffle command;
-  private final SplitReader reader;
-  private final List<EdgeSource.Split> unread;
-  private final KeptSplits kept;
-  private final Consumer<GroupDraft> drafts;
-  private final boolean weighted;
-  private final @Nullable Inbox[] inboxes;
+  private final int worker;
+  private final Next next;
+  private final LocalFile received;
 
-  /** What senders sort by. */
-  private final Boundaries intervals;
+  /** The blocks of each wanted partition that this worker owns. */
+  private final Map<Integer, List<StoredBlock>> owned = new TreeMap<>();
 
-  private final int[] partitionOfInterval;
+  private volatile String activity = "sending edges to their owners";
 
+  /** The wanted partitions ascend. */
   ShuffleStep(
-      BuildContext context,
-      Placement placement,
-      int worker,
-      LoadCommand.Shuffle command,
-      SplitReader reader,
-      List<EdgeSource.Split> unread,
-      KeptSplits kept,
-      Consumer<GroupDraft> drafts) {
-    this.context = context;
+      RowStore store, Ranges ranges, int[] wanted, Placement placement, int worker, Next next) {
+    this.store = store;
+    this.ranges = ranges;
+    this.wanted = wanted;
     this.placement = placement;
-    this.command = command;
-    this.reader = reader;
-    this.unread = unread;
-    this.kept = kept;
-    this.drafts = drafts;
-    weighted = context.input().weighted();
-    Partitioning partitioning = command.partitioning();
-
-    inboxes = new Inbox[placement.partitions()];
-    for (int partition : command.wanted()) {
+    this.worker = worker;
+    this.next = next;
+    received = store.newFile();
+    for (int partition : wanted) {
       if (placement.ownerOf(partition) == worker) {
-        int range = context.ranges().rangeOfPartition(partition);
-        long[] starts = range < 0 ? new long[1] : partitioning.subdivide(range, command.buckets());
-        inboxes[partition] = new Inbox(partition, starts, context.pool(), weighted);
+        owned.put(partition, Collections.synchronizedList(new ArrayList<>()));
       }
     }
-
-    boolean byBucket = command.wanted().length * command.buckets() <= MOST_BUCKETS_AT_SENDER;
-    LongStream.Builder starts = LongStream.builder();
-    IntStream.Builder partitions = IntStream.builder();
-    boolean afterUnwanted = false;
-    for (int range = 0; range < context.ranges().count(); range++) {
-      int partition = context.ranges().partition(range);
-      boolean wanted = Arrays.binarySearch(command.wanted(), partition) >= 0;
-      if (wanted || !afterUnwanted) {
-        for (long start :
-            partitioning.subdivide(range, wanted && byBucket ? command.buckets() : 1)) {
-          starts.add(start);
-          partitions.add(wanted ? partition : UNWANTED);
-        }
-      }
-      afterUnwanted = !wanted;
-    }
-    intervals = new Boundaries(starts.build().toArray());
-    partitionOfInterval = partitions.build().toArray();
   }
 
   @Override
   public void send(TaskThreads threads) throws IOException {
-    send(threads, false);
-    send(threads, true);
-  }
-
-  private void send(TaskThreads threads, boolean verticesOnly) throws IOException {
-    List<EdgeBuffer> buffers = kept.of(verticesOnly);
-    List<EdgeSource.Split> splits =
-        unread.stream().filter(split -> split.verticesOnly() == verticesOnly).toList();
-    if (buffers.isEmpty() && splits.isEmpty()) {
-      return;
+    List<StoredBlock> leaving = new ArrayList<>();
+    for (StoredBlock block : store.blocks()) {
+      int range = ranges.rangeOf(block.first());
+      List<StoredBlock> own = owned.get(ranges.partition(range));
+      (own != null && range == ranges.rangeOf(block.last()) ? own : leaving).add(block);
     }
-    List<Sender> senders =
-        Stream.generate(() -> new Sender(verticesOnly)).limit(threads.count()).toList();
-    List<EdgeBuffer.Part> mixed = interleave(buffers);
+    // Adjacent blocks have one owner, and the flow control window to one worker of a large cluster
+    // is too small to keep a sender busy.
+    Collections.shuffle(leaving, new Random(worker));
+    List<Sender> senders = Stream.generate(Sender::new).limit(threads.count()).toList();
     threads.forEach(
-        mixed.size(),
-        (thread, item) -> senders.get(thread.index()).sendKept(mixed.get(item), thread));
-    threads.forEach(
-        splits.size(),
-        (thread, item) -> senders.get(thread.index()).sendSplit(splits.get(item), thread));
-    threads.forEach(senders.size(), (thread, item) -> senders.get(item).flush(thread));
-  }
-
-  /**
-   * A part of each split in turn. A sorted split has one owner, and the flow control window to one
-   * worker of a large cluster is too small to keep a sender busy.
-   */
-  private static List<EdgeBuffer.Part> interleave(List<EdgeBuffer> splits) {
-    List<List<EdgeBuffer.Part>> parts =
-        splits.stream().map(split -> split.takeInParts(PART_BYTES)).toList();
-    int longest = parts.stream().mapToInt(List::size).max().orElse(0);
-    List<EdgeBuffer.Part> mixed = new ArrayList<>();
-    for (int turn = 0; turn < longest; turn++) {
-      for (List<EdgeBuffer.Part> ofSplit : parts) {
-        if (turn < ofSplit.size()) {
-          mixed.add(ofSplit.get(turn));
-        }
-      }
-    }
-    return mixed;
+        leaving.size(),
+        (thread, item) -> senders.get(thread.index()).send(leaving.get(item), thread));
   }
 
   @Override
   public void receive(ByteBuffer message) {
-    Inbox inbox = Objects.requireNonNull(inboxes[message.getInt()], "edges for another worker");
-    boolean verticesOnly = message.get() != 0;
+    List<StoredBlock> blocks =
+        Objects.requireNonNull(owned.get(message.getInt()), "rows for another worker");
+    long first = message.getLong();
+    long last = message.getLong();
+    int rows = message.getInt();
+    int edges = message.getInt();
+    int precedence = message.getInt();
     int offset = message.arrayOffset() + message.position();
-    inbox.add(new PackedEdges(weighted, message.array(), offset), verticesOnly);
+    LocalFile.Block<byte[]> bytes = received.append(message.array(), offset, message.remaining());
+    blocks.add(new StoredBlock(bytes, first, last, rows, edges, precedence));
   }
 
   @Override
   public byte[] finish(TaskThreads threads) throws IOException {
-    List<Inbox> owned = Arrays.stream(inboxes).filter(Objects::nonNull).toList();
-    long[] built = {};
-    if (!owned.isEmpty()) {
-      GroupDraft draft = new GroupBuilder(context, threads).build(owned);
-      drafts.accept(draft);
-      built = new long[] {draft.identity()};
-    }
-    context.pool().discard();
-    return Wire.encode(long[].class, built);
+    activity = "building the graph";
+    var partitions = List.copyOf(owned.entrySet());
+    PartitionRows[] rows = new PartitionRows[partitions.size()];
+    threads.forEach(
+        rows.length,
+        (thread, i) ->
+            rows[i] =
+                new StoredRows(
+                    partitions.get(i).getKey(), partitions.get(i).getValue(), store, thread));
+    return Wire.encode(long[].class, next.accept(List.of(rows), threads));
   }
 
   @Override
@@ -181,88 +131,42 @@ final class ShuffleStep implements Step {
         Bits.concatenate(Wire.decode(long[].class, report), Wire.decode(long[].class, other)));
   }
 
+  @Override
+  public Optional<Activity> activity() {
+    return Optional.of(Activity.of(activity));
+  }
+
   /** One thread's part. */
   private final class Sender {
-    private final boolean verticesOnly;
-    private final EdgeBatch batch = new EdgeBatch();
-    private final int[] intervalOf = new int[EdgeBatch.CAPACITY];
-    private final int[] chosen = new int[EdgeBatch.CAPACITY];
-    private final PackedEdges packed = PackedEdges.blank(weighted);
-    private final Distributor distributor =
-        new Distributor(intervals, weighted, command.edges() / placement.workers());
+    private final RowBlocks codec = new RowBlocks();
+    private final RowBatch batch = new RowBatch(store.weighted());
+    private final RowBatch piece = new RowBatch(store.weighted());
 
-    Sender(boolean verticesOnly) {
-      this.verticesOnly = verticesOnly;
-    }
-
-    void sendKept(EdgeBuffer.Part part, TaskThread thread) {
-      Distributor.Output output = output(thread);
-      part.drain(
-          thread,
-          edges -> {
-            int interval = intervals.floor(edges.leastSource());
-            if (interval == intervals.floor(edges.mostSource())) {
-              output.accept(interval, edges);
-            } else {
-              edges.unpack(batch);
-              distribute(output);
-            }
-          });
-    }
-
-    void sendSplit(EdgeSource.Split split, TaskThread thread) throws IOException {
-      Distributor.Output output = output(thread);
-      reader.read(
-          split,
-          thread,
-          (sources, targets, weights, from, count) -> {
-            int interval = intervals.floor(Bits.minUnsigned(sources, from, from + count));
-            if (interval != intervals.floor(Bits.maxUnsigned(sources, from, from + count))) {
-              System.arraycopy(sources, from, batch.sources, 0, count);
-              System.arraycopy(targets, from, batch.targets, 0, count);
-              System.arraycopy(weights, from, batch.weights, 0, count);
-              batch.count = count;
-              distribute(output);
-            } else if (partitionOfInterval[interval] != UNWANTED) {
-              packed.pack(sources, targets, weights, from, count);
-              output.accept(interval, packed);
-            }
-          });
-    }
-
-    void flush(TaskThread thread) {
-      distributor.flush(output(thread));
-    }
-
-    private void distribute(Distributor.Output output) {
-      if (command.wanted().length < placement.partitions()) {
-        dropUnwanted();
-      }
-      distributor.add(batch, batch.sources, output);
-    }
-
-    private void dropUnwanted() {
-      intervals.floors(batch.sources, batch.count, intervalOf);
-      int wanted = 0;
-      for (int i = 0; i < batch.count; i++) {
-        chosen[wanted] = i;
-        wanted += ~partitionOfInterval[intervalOf[i]] >>> 31;
-      }
-      batch.select(batch, chosen, wanted);
-    }
-
-    private Distributor.Output output(TaskThread thread) {
-      return (interval, edges) -> {
-        int partition = partitionOfInterval[interval];
-        if (partition != UNWANTED) {
-          thread
-              .message(placement.ownerOf(partition), Integer.BYTES + 1 + edges.length())
-              .putInt(partition)
-              .put((byte) (verticesOnly ? 1 : 0))
-              .put(edges.array(), edges.offset(), edges.length());
-          thread.send();
+    void send(StoredBlock block, TaskThread thread) {
+      thread.checkAborted();
+      block.read(codec, batch);
+      for (int from = 0, to; from < batch.rows; from = to) {
+        int range = ranges.rangeOf(batch.sources[from]);
+        int partition = ranges.partition(range);
+        to = batch.firstRowAbove(ranges.last(range), from);
+        if (Arrays.binarySearch(wanted, partition) >= 0) {
+          batch.cut(from, to, PIECE_SIZE, piece, _ -> sendPiece(partition, block, thread));
         }
-      };
+      }
+    }
+
+    private void sendPiece(int partition, StoredBlock block, TaskThread thread) {
+      int length = codec.encode(piece, false) + RowBlocks.PADDING;
+      thread
+          .message(placement.ownerOf(partition), HEADER_BYTES + length)
+          .putInt(partition)
+          .putLong(piece.sources[0])
+          .putLong(piece.sources[piece.rows - 1])
+          .putInt(piece.rows)
+          .putInt(piece.edges())
+          .putInt(block.precedence())
+          .put(codec.encoded(), 0, length);
+      thread.send();
     }
   }
 }

@@ -1,22 +1,29 @@
 package tessera.graph.load;
 
+import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import tessera.core.input.LocalFiles;
 import tessera.core.step.Step;
+import tessera.core.step.TaskThreads;
 import tessera.formats.edges.IdType;
 import tessera.graph.GraphInput;
+import tessera.graph.buffer.ChunkPool;
 import tessera.graph.build.BuildContext;
+import tessera.graph.build.GroupBuilder;
 import tessera.graph.build.GroupDraft;
 import tessera.graph.ids.Partitioning;
 import tessera.graph.ids.Ranges;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.PopularTarget;
-import tessera.graph.source.EdgeSource;
-import tessera.graph.source.SplitQueue;
+import tessera.graph.ranges.RowSummary;
+import tessera.graph.rows.PartitionRows;
+import tessera.graph.rows.RowLimits;
+import tessera.graph.rows.RowStore;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
@@ -24,23 +31,29 @@ import tessera.protocol.Wire;
 public final class WorkerLoader {
   private final GraphInput input;
   private final BlockSizes sizes;
-  private final EdgeSource source;
+  private final RowSource source;
+  private final LocalFiles files;
   private final Runnable releaseMemory;
   private volatile @Nullable LocalGraph graph;
   private volatile IdType idType = IdType.UINT64;
 
-  /** What one step read, for the very next to shuffle. */
-  private volatile @Nullable KeptSplits kept;
+  /** What has been read and not yet built. */
+  private @Nullable RowStore store;
 
-  /** What shuffles have built. Every load begins with a step that drops those of an aborted one. */
+  /** What shuffles have built. */
   private final List<GroupDraft> drafts = new ArrayList<>();
 
   /** {@code releaseMemory} is told when much memory has become garbage. */
   public WorkerLoader(
-      GraphInput input, BlockSizes sizes, EdgeSource source, Runnable releaseMemory) {
+      GraphInput input,
+      BlockSizes sizes,
+      RowSource source,
+      LocalFiles files,
+      Runnable releaseMemory) {
     this.input = input;
     this.sizes = sizes;
     this.source = source;
+    this.files = files;
     this.releaseMemory = releaseMemory;
   }
 
@@ -53,49 +66,40 @@ public final class WorkerLoader {
     return idType;
   }
 
-  public Step step(Placement placement, int worker, byte[] common, byte[] own) {
-    KeptSplits before = kept;
-    kept = null;
-    long heapBytes = placement.machines().get(worker).heapBytes();
-    SplitReader reader = new SplitReader(input, source);
+  public Step step(Placement placement, int worker, byte[] common, byte[] own) throws IOException {
+    Placement.Machine machine = placement.machines().get(worker);
     return switch (Wire.decode(LoadCommand.class, common)) {
       case LoadCommand.Read read -> {
-        graph = null;
-        drafts.clear();
-        KeptSplits fresh = KeptSplits.none(read.edges() / placement.workers(), heapBytes);
-        kept = fresh;
-        yield new ReadStep(reader, new SplitQueue(worker, own, 1), read, fresh, heapBytes);
+        if (read.first()) {
+          graph = null;
+          dropUnfinished();
+        }
+        yield source.step(placement, worker, read.command(), own, store(machine, null));
+      }
+      case LoadCommand.Summarise _ -> {
+        RowSummary summary = RowSummary.of(store(machine, null), worker, placement.workers());
+        yield Step.reporting(Wire.encode(RowSummary.class, summary), WorkerLoader::combine);
       }
       case LoadCommand.Survey survey -> {
-        drafts.clear();
+        dropUnfinished();
         yield new InventoryStep(under(survey.partitioning(), placement), placement, worker);
       }
+      case LoadCommand.Reread reread -> {
+        WantedSources wanted = new WantedSources(graph().ranges(), reread.wanted());
+        RowStore rows = store(machine, wanted::contains);
+        yield source.step(placement, worker, reread.command(), own, rows);
+      }
       case LoadCommand.Shuffle shuffle -> {
-        KeptSplits read =
-            before != null
-                ? before
-                : KeptSplits.none(expected(shuffle, placement, worker), heapBytes);
-        Partitioning partitioning = shuffle.partitioning();
-        Ranges ranges = under(partitioning, placement).ranges();
-        BuildContext context =
-            new BuildContext(
-                input,
-                shuffle.hasWeights(),
-                sizes,
-                partitioning,
-                ranges,
-                read.pool(),
-                heapBytes,
-                releaseMemory);
+        RowStore rows = store(machine, null);
+        rows.seal();
+        Ranges ranges = under(shuffle.partitioning(), placement).ranges();
         yield new ShuffleStep(
-            context,
+            rows,
+            ranges,
+            shuffle.wanted(),
             placement,
             worker,
-            shuffle,
-            reader,
-            LoadCommand.Splits.decode(own),
-            read,
-            drafts::add);
+            (partitions, threads) -> build(partitions, shuffle, machine, threads));
       }
       case LoadCommand.ExchangeKeys exchange -> {
         idType = exchange.idType();
@@ -115,8 +119,59 @@ public final class WorkerLoader {
   /** Callable from any thread. */
   public long bytes() {
     LocalGraph held = graph;
-    KeptSplits loading = kept;
-    return (held == null ? 0 : held.bytes()) + (loading == null ? 0 : loading.pool().bytes());
+    return held == null ? 0 : held.bytes();
+  }
+
+  private long[] build(
+      List<PartitionRows> partitions,
+      LoadCommand.Shuffle command,
+      Placement.Machine machine,
+      TaskThreads threads)
+      throws IOException {
+    if (!partitions.isEmpty()) {
+      long edges = partitions.stream().mapToLong(PartitionRows::edges).sum();
+      BuildContext context =
+          new BuildContext(
+              input,
+              command.hasWeights(),
+              sizes,
+              command.partitioning(),
+              graph().ranges(),
+              new ChunkPool(edges, machine.heapBytes()),
+              machine.heapBytes(),
+              releaseMemory);
+      drafts.add(new GroupBuilder(context, threads).buildFromRows(partitions));
+    }
+    dropRows();
+    return drafts.stream().mapToLong(GroupDraft::identity).toArray();
+  }
+
+  /** The store of this load, which its first step makes. */
+  private RowStore store(Placement.Machine machine, @Nullable LongPredicate wanted) {
+    if (store == null) {
+      store =
+          new RowStore(files, RowLimits.of(machine), input.weighted(), input.undirected(), wanted);
+    }
+    return store;
+  }
+
+  /** Every load begins with this, as the one before may have been aborted. */
+  private void dropUnfinished() {
+    drafts.clear();
+    dropRows();
+  }
+
+  private void dropRows() {
+    if (store != null) {
+      store.close();
+      store = null;
+    }
+  }
+
+  private static byte[] combine(byte[] summary, byte[] other) {
+    return Wire.encode(
+        RowSummary.class,
+        Wire.decode(RowSummary.class, summary).with(Wire.decode(RowSummary.class, other)));
   }
 
   /** A worker that missed epochs may hold edges from a load that was never recorded. */
@@ -127,10 +182,5 @@ public final class WorkerLoader {
       graph = held;
     }
     return held;
-  }
-
-  private static long expected(LoadCommand.Shuffle shuffle, Placement placement, int worker) {
-    long own = Arrays.stream(shuffle.wanted()).filter(p -> placement.ownerOf(p) == worker).count();
-    return shuffle.edges() * own / Math.max(1, shuffle.wanted().length);
   }
 }

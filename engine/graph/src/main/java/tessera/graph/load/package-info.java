@@ -1,2 +1,5 @@
-/** Loading, as steps that a {@code Loader} directs and each worker's {@code WorkerLoader} takes. */
+/**
+ * The steps that take a graph from its files to each partition's layout. {@link
+ * tessera.graph.load.Loader} directs them, and lists them in order.
+ */
 package tessera.graph.load;

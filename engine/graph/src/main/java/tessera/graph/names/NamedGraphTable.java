@@ -18,8 +18,8 @@ import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.NamedVertexFiles;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
-import tessera.graph.source.EdgeSource;
-import tessera.graph.source.FileEdges;
+import tessera.graph.load.FileRows;
+import tessera.graph.load.RowSource;
 import tessera.graph.view.GraphTable;
 import tessera.protocol.HotKey;
 import tessera.protocol.Placement;
@@ -44,7 +44,7 @@ public final class NamedGraphTable implements KernelInput {
   private final EdgeReader source;
   private final NamedVertexFiles files;
   private final KernelInput unnamed;
-  private final Function<EdgeSource, GraphTable> numeric;
+  private final Function<RowSource, GraphTable> numeric;
   private final GraphTable edges;
   private final NameTable names;
 
@@ -53,14 +53,14 @@ public final class NamedGraphTable implements KernelInput {
 
   /** {@code numeric} makes a table of edges between numbers. */
   public NamedGraphTable(
-      Graph graph, FileStore store, KernelInput unnamed, Function<EdgeSource, GraphTable> numeric) {
+      Graph graph, FileStore store, KernelInput unnamed, Function<RowSource, GraphTable> numeric) {
     this.graph = graph;
     this.unnamed = unnamed;
     this.numeric = numeric;
     source = Storage.links(store);
     files = new NamedVertexFiles(store);
     // A worker only reads the splits that it is given, so it need not know where the parts are.
-    edges = numeric.apply(new FileEdges(graph.input(), source));
+    edges = numeric.apply(new FileRows(graph.input(), source));
     names = new NameTable(files, edges);
   }
 
@@ -93,9 +93,7 @@ public final class NamedGraphTable implements KernelInput {
     NamedVertexFiles.Layout parts = layout.get();
     Loaded loaded =
         numeric
-            .apply(
-                new FileEdges(
-                    parts.edges(), Optional.of(parts.vertices()), input.weighted(), source))
+            .apply(new FileRows(input, parts.edges(), Optional.of(parts.vertices()), source))
             .load(steps.tagged(NAMED_GRAPH), recorded);
     NameTable.load(
         steps.tagged(NAME_TABLE),

@@ -12,6 +12,9 @@ import tessera.graph.ids.Bits;
 public final class RowSample {
   private static final int CAPACITY = 1 << 14;
 
+  /** Few vertices with many edges would otherwise all be in the sample, and looked up for each. */
+  private static final int MAX_SHIFT_DIFFERENCE = 3;
+
   /** The lowest and the highest of all ids. */
   public long least = -1;
 
@@ -26,8 +29,8 @@ public final class RowSample {
   private long edgesToSkip;
 
   /**
-   * One vertex in every {@code 1 << vertexShift}, with the source of the first row that mentioned
-   * it. They are chosen by a hash of the id, so all threads choose the same ones, and a hub is as
+   * One vertex in every {@code 1 << vertexShift}, with the source of any one row that mentions it.
+   * They are chosen by a hash of the id, so all threads choose the same ones, and a hub is as
    * likely as any other.
    */
   private final Map<Long, Long> vertices = new HashMap<>();
@@ -74,9 +77,7 @@ public final class RowSample {
       addVertex(batch.sources[i], batch.sources[i]);
     }
     for (int i = 0; (i = nextSampled(batch.targets, i, edges)) < edges; i++) {
-      if (!vertices.containsKey(batch.targets[i])) {
-        addVertex(batch.targets[i], sourceOf(batch, i));
-      }
+      addVertex(batch.targets[i], sourceOf(batch, i));
     }
   }
 
@@ -109,8 +110,10 @@ public final class RowSample {
   }
 
   private void addVertex(long id, long source) {
-    vertices.putIfAbsent(id, source);
-    while (vertices.size() > CAPACITY) {
+    if (Long.numberOfLeadingZeros(hash(id)) >= vertexShift) {
+      vertices.merge(id, source, (one, other) -> hash(one ^ id) <= hash(other ^ id) ? one : other);
+    }
+    while (vertices.size() > CAPACITY || vertexShift < edgeShift - MAX_SHIFT_DIFFERENCE) {
       vertexShift++;
       vertices.keySet().removeIf(each -> Long.numberOfLeadingZeros(hash(each)) < vertexShift);
     }

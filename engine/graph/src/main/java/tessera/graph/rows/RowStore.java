@@ -22,6 +22,7 @@ public final class RowStore implements AutoCloseable {
   private final boolean weighted;
   private final boolean addsReverses;
   private final @Nullable LongPredicate wanted;
+  private final List<LocalFile> ownFiles = new ArrayList<>();
   private final List<Buffers> allBuffers = new ArrayList<>();
   private final Deque<Buffers> freeBuffers = new ArrayDeque<>();
   private final List<StoredBlock> blocks = new ArrayList<>();
@@ -65,6 +66,16 @@ public final class RowStore implements AutoCloseable {
     return weighted;
   }
 
+  RowLimits limits() {
+    return limits;
+  }
+
+  /** A file that is deleted with this store. */
+  public synchronized LocalFile newFile() {
+    ownFiles.add(files.create());
+    return ownFiles.getLast();
+  }
+
   /** The blocks of all writers that have finished. */
   public synchronized List<StoredBlock> blocks() {
     return List.copyOf(blocks);
@@ -92,12 +103,12 @@ public final class RowStore implements AutoCloseable {
   /** Deletes the files. */
   @Override
   public synchronized void close() {
-    allBuffers.forEach(buffers -> buffers.file.close());
+    ownFiles.forEach(LocalFile::close);
   }
 
   /** What one writer at a time uses. Each has its own file, as writes to one file take turns. */
   private final class Buffers {
-    final LocalFile file = files.create();
+    final LocalFile file = newFile();
     final RowBlocks codec = new RowBlocks();
     final RowSample sample = new RowSample();
     final RowBatch given = new RowBatch(weighted);
@@ -159,7 +170,7 @@ public final class RowStore implements AutoCloseable {
       buffers.runs.getFirst().flush(toForward);
       buffers.runs.getLast().flush(toBackward);
       synchronized (RowStore.this) {
-        if (precedence == 0 && !forward.isEmpty()) {
+        if (precedence == 0 && forward.stream().anyMatch(block -> block.edges() > 0)) {
           firstSources.add(extentOf(forward).first);
         }
         forward.addAll(backward);

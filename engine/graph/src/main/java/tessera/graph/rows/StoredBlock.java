@@ -32,7 +32,7 @@ public record StoredBlock(
   }
 
   /** As {@link RowBatch#size}. */
-  int size() {
+  public int size() {
     return rows + edges;
   }
 }

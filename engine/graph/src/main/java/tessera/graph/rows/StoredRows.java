@@ -20,16 +20,10 @@ public final class StoredRows implements PartitionRows {
   private final SortedMap<Integer, List<StoredBlock>> levels;
 
   /** If more blocks overlap than a merge can hold, they are first merged in groups into a file. */
-  public StoredRows(
-      int partition,
-      List<StoredBlock> blocks,
-      boolean weighted,
-      RowLimits limits,
-      LocalFile file,
-      TaskThread thread) {
+  public StoredRows(int partition, List<StoredBlock> blocks, RowStore store, TaskThread thread) {
     this.partition = partition;
-    this.weighted = weighted;
-    this.limits = limits;
+    weighted = store.weighted();
+    limits = store.limits();
     levels =
         blocks.stream()
             .sorted(RowMerge.ORDER)
@@ -37,7 +31,7 @@ public final class StoredRows implements PartitionRows {
                 Collectors.groupingBy(StoredBlock::precedence, TreeMap::new, Collectors.toList()));
     for (var level : levels.entrySet()) {
       while (RowMerge.overlap(level.getValue()) > limits.mergeSize()) {
-        level.setValue(mergeInGroups(level.getValue(), level.getKey(), file, thread));
+        level.setValue(mergeInGroups(level.getValue(), level.getKey(), store.newFile(), thread));
       }
     }
   }

@@ -20,9 +20,9 @@ import tessera.graph.dictionary.TextGraphTable;
 import tessera.graph.estimate.GraphEstimate;
 import tessera.graph.estimate.GraphSample;
 import tessera.graph.layout.BlockSizes;
+import tessera.graph.load.FileRows;
+import tessera.graph.load.RowSource;
 import tessera.graph.names.NamedGraphTable;
-import tessera.graph.source.EdgeSource;
-import tessera.graph.source.FileEdges;
 import tessera.graph.values.ValueTable;
 
 /** Implements {@link Graph} and {@link VertexValues}. */
@@ -35,14 +35,18 @@ public final class GraphProvider implements InputProvider {
       case Graph graph -> {
         // Workers would otherwise be idle while the driver lists the input.
         environment.files().prepare(graph.input().files().locations().getFirst());
-        Function<EdgeSource, GraphTable> numeric =
+        Function<RowSource, GraphTable> numeric =
             edges ->
                 new GraphTable(
-                    graph, edges, BlockSizes.DEFAULT, environment.scheduler()::releaseMemory);
+                    graph,
+                    edges,
+                    BlockSizes.DEFAULT,
+                    localFiles,
+                    environment.scheduler()::releaseMemory);
         KernelInput unnamed =
             graph.input().ids() == GraphInput.Ids.TEXT
                 ? new TextGraphTable(graph, source, numeric)
-                : numeric.apply(new FileEdges(graph.input(), source));
+                : numeric.apply(new FileRows(graph.input(), source));
         yield Optional.of(new NamedGraphTable(graph, environment.files(), unnamed, numeric));
       }
       case VertexValues values -> Optional.of(new ValueTable(values, source));

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import tessera.core.input.LocalFiles;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.step.Step;
@@ -17,24 +18,25 @@ import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.Vertices;
 import tessera.graph.load.Loader;
+import tessera.graph.load.RowSource;
 import tessera.graph.load.WorkerLoader;
-import tessera.graph.source.EdgeSource;
 import tessera.protocol.HotKey;
 import tessera.protocol.Placement;
 
 /** A job's graph on one node. The instance that directs the load holds no edges. */
 public final class GraphTable implements KernelInput, KeyRanges {
   private final Graph graph;
-  private final EdgeSource source;
+  private final RowSource source;
   private final BlockSizes sizes;
   private final WorkerLoader loader;
 
   /** {@code releaseMemory} is told when much memory has become garbage. */
-  public GraphTable(Graph graph, EdgeSource source, BlockSizes sizes, Runnable releaseMemory) {
+  public GraphTable(
+      Graph graph, RowSource source, BlockSizes sizes, LocalFiles files, Runnable releaseMemory) {
     this.graph = graph;
     this.source = source;
     this.sizes = sizes;
-    loader = new WorkerLoader(graph.input(), sizes, source, releaseMemory);
+    loader = new WorkerLoader(graph.input(), sizes, source, files, releaseMemory);
   }
 
   /** The ranges of ids that a load gave the partitions. */
@@ -70,7 +72,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
 
   @Override
   public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
-    Loader director = new Loader(graph.input(), sizes, source, steps);
+    Loader director = new Loader(graph.input(), source, steps);
     if (recorded.isEmpty()) {
       return director.load();
     }
@@ -79,7 +81,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
   }
 
   @Override
-  public Step step(Placement placement, int worker, byte[] common, byte[] own) {
+  public Step step(Placement placement, int worker, byte[] common, byte[] own) throws IOException {
     return loader.step(placement, worker, common, own);
   }
 

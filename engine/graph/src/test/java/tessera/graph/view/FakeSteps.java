@@ -25,7 +25,7 @@ public final class FakeSteps implements Steps {
 
   /** Makes a worker's part in a step. */
   public interface Participant {
-    Step step(Placement placement, int worker, byte[] common, byte[] own);
+    Step step(Placement placement, int worker, byte[] common, byte[] own) throws IOException;
   }
 
   private record Message(int worker, ByteBuffer bytes) {}
@@ -37,9 +37,6 @@ public final class FakeSteps implements Steps {
 
   /** Whether workers answer thieves. They run in turn, so the first steals all that it may. */
   public boolean stealing;
-
-  /** By worker; those beyond its end have the median speed. */
-  double[] speeds = {};
 
   private final List<Participant> participants;
   private final int[] owners;
@@ -71,19 +68,16 @@ public final class FakeSteps implements Steps {
   }
 
   @Override
-  public double[] speeds() {
-    return IntStream.range(0, participants.size())
-        .mapToDouble(worker -> worker < speeds.length ? speeds[worker] : 1)
-        .toArray();
-  }
-
-  @Override
   public byte[] run(byte[] common, Map<Integer, byte[]> own) {
     return run(
-        worker ->
-            participants
-                .get(worker)
-                .step(placement(), worker, common, own.getOrDefault(worker, new byte[0])));
+        worker -> {
+          try {
+            byte[] told = own.getOrDefault(worker, new byte[0]);
+            return participants.get(worker).step(placement(), worker, common, told);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
   byte[] run(IntFunction<Step> make) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -12,26 +13,32 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
+import tessera.core.input.LocalFiles;
 import tessera.core.step.Aborted;
 import tessera.core.step.InputTable.Loaded;
+import tessera.formats.Storage;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.GraphInput.Use;
 import tessera.graph.ids.Bits;
 import tessera.graph.layout.BlockSizes;
-import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.PartitionGroup;
 import tessera.graph.layout.TargetBlock;
-import tessera.graph.source.FileEdges;
+import tessera.graph.load.FileRows;
 import tessera.graph.view.ListedEdges.Edge;
 
 class GraphTableTest {
   private static final long[] EDGE_IDS = {0, 1, -1, -2, Long.MIN_VALUE, Long.MAX_VALUE};
+
+  @AutoClose
+  private final LocalFiles files =
+      new LocalFiles(Storage.localDisk(Path.of(System.getProperty("java.io.tmpdir"))));
 
   private final ListedEdges source = new ListedEdges();
   private GraphInput input =
@@ -67,7 +74,7 @@ class GraphTableTest {
     for (int epoch = 0; epoch < 14; epoch++) {
       FakeSteps steps = disturb(all, owners);
       steps.stealing = seed % 2 == 1;
-      steps.speeds = new Random(seed).doubles(seed % 5, 0.1, 2).toArray();
+      steps.heapBytes = seed % 3 == 0 ? 1 << 20 : steps.heapBytes;
       steps.itemsLeft =
           epoch < 13 && random.nextBoolean()
               ? random.nextInt(1 + random.nextInt(400))
@@ -82,23 +89,6 @@ class GraphTableTest {
         // The next epoch must cope with whatever this one left.
       }
     }
-  }
-
-  @Test
-  void workerThatReadSlowlyOwnsFewerEdges() throws IOException {
-    for (int i = 0; i < 200_000; i++) {
-      source.add(i / 10, random.nextInt(20_000));
-    }
-    Probe probe = new Probe(source, input);
-    List<GraphTable> workers = workers(8);
-    FakeSteps steps = new FakeSteps(workers, evenly(64, 8), random);
-    steps.speeds = new double[] {1, 0.5};
-
-    table().load(steps, Optional.empty());
-
-    probe.check(steps);
-    assertThat(workers.get(1).local().partitions().stream().mapToLong(EdgePartition::edges).sum())
-        .isBetween(11_000L, 17_000L);
   }
 
   @Test
@@ -202,20 +192,19 @@ class GraphTableTest {
   }
 
   @Test
-  void edgesThatDoNotFitPackedAreLoadedInPassesAndSurviveADeath() throws IOException {
+  void shuffledEdgesLargerThanTheHeapAreReadOnceAndSurviveADeath() throws IOException {
     for (int i = 0; i < 400_000; i++) {
       source.add(Bits.fold(0, random.nextInt(5000)), Bits.fold(0, random.nextInt(5000)));
     }
     List<GraphTable> workers = workers(2);
     FakeSteps steps = new FakeSteps(workers, evenly(8, 2), random);
-    steps.heapBytes = 4 << 20;
+    steps.heapBytes = 1 << 20;
     Loaded loaded = table().load(steps, Optional.empty());
-    assertThat(workers).allSatisfy(each -> assertThat(each.local().groups()).hasSize(3));
-    assertThat(source.edgesRead).isGreaterThan(3 * 400_000);
+    assertThat(source.edgesRead).isEqualTo(400_000);
     new Probe(source, input).check(steps);
 
     steps = new FakeSteps(workers.subList(0, 1), evenly(8, 1), random);
-    steps.heapBytes = 4 << 20;
+    steps.heapBytes = 1 << 20;
     table().load(steps, Optional.of(loaded));
     new Probe(source, input).check(steps);
   }
@@ -276,7 +265,7 @@ class GraphTableTest {
     table().load(steps, Optional.empty());
     assertThat(source.edgesRead).isEqualTo(60_000);
     // The first worker read all the edges, and sent two thirds of them to their owners.
-    assertThat(steps.remoteBytes - withoutStealing).isGreaterThan(80_000);
+    assertThat(steps.remoteBytes - withoutStealing).isGreaterThan(60_000);
     probe.check(steps);
   }
 
@@ -289,17 +278,6 @@ class GraphTableTest {
     assertThatThrownBy(() -> table().load(fresh, Optional.of(loaded)))
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining("changed");
-  }
-
-  @Test
-  void edgesThatCannotFitAreRefusedBeforeAnyIsRead() {
-    source.edges.addAll(Collections.nCopies(4_000_000, new Edge(1, 2, 1)));
-    FakeSteps steps = new FakeSteps(workers(2), evenly(4, 2), random);
-    steps.heapBytes = 2 << 20;
-    assertThatThrownBy(() -> table().load(steps, Optional.empty()))
-        .isInstanceOf(BadInputException.class)
-        .hasMessageContaining("need at least 8 MiB of memory and the workers have 4 MiB");
-    assertThat(source.edgesRead).isZero();
   }
 
   @Test
@@ -360,7 +338,7 @@ class GraphTableTest {
 
   private GraphTable table() {
     return new GraphTable(
-        new Graph(0, "links", input), new FileEdges(input, source), sizes, () -> {});
+        new Graph(0, "links", input), new FileRows(input, source), sizes, files, () -> {});
   }
 
   private List<GraphTable> workers(int count) {

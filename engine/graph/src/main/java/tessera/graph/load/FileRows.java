@@ -1,0 +1,124 @@
+package tessera.graph.load;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import tessera.api.FileInput;
+import tessera.core.input.Scan;
+import tessera.core.input.ScanStep;
+import tessera.core.input.Split;
+import tessera.core.step.Step;
+import tessera.core.step.Steps;
+import tessera.core.step.TaskThread;
+import tessera.formats.edges.EdgeReader;
+import tessera.formats.edges.EdgeReader.Columns;
+import tessera.formats.edges.ReadSummary;
+import tessera.graph.GraphInput;
+import tessera.graph.rows.RowSink;
+import tessera.graph.rows.RowStore;
+import tessera.protocol.Placement;
+import tessera.protocol.Wire;
+
+/**
+ * The rows in files whose ids are numbers: one scan, in which each split has a writer of its own.
+ */
+public final class FileRows implements RowSource {
+  private static final int EDGES = 0;
+
+  /** What was in a split. */
+  private record Found(RowStore.Extent extent, ReadSummary summary) {}
+
+  /** Enough to tell which splits a lost partition came from, and that they are unchanged. */
+  private record Recorded(Scan.Fingerprint fingerprint, List<RowStore.Extent> extents) {}
+
+  private final GraphInput input;
+  private final FileInput edges;
+  private final Optional<FileInput> vertices;
+  private final EdgeReader reader;
+
+  public FileRows(GraphInput input, EdgeReader reader) {
+    this(input, input.files(), input.vertexFiles(), reader);
+  }
+
+  /** For other files than those that the input names. */
+  public FileRows(
+      GraphInput input, FileInput edges, Optional<FileInput> vertices, EdgeReader reader) {
+    this.input = input;
+    this.edges = edges;
+    this.vertices = vertices;
+    this.reader = reader;
+  }
+
+  @Override
+  public Scanned scan(Steps steps) throws IOException {
+    Scan scan = Scan.list(this::split, steps.placement());
+    List<Found> found =
+        scan.read(steps, new byte[0]).splits().stream()
+            .map(split -> Wire.decode(Found.class, split.report()))
+            .toList();
+    ReadSummary summary =
+        found.stream().map(Found::summary).reduce(ReadSummary.EMPTY, ReadSummary::with);
+    summary.check(input.files());
+    summary.notes(input.files(), input.weighted()).stream()
+        .skip(summary.badRecords().report().size())
+        .forEach(steps::note);
+    Recorded recorded =
+        new Recorded(scan.fingerprint(), found.stream().map(Found::extent).toList());
+    return new Scanned(
+        Wire.encode(Recorded.class, recorded), recorded.fingerprint.files(), summary.counts());
+  }
+
+  @Override
+  public void rescan(Steps steps, byte[] recorded, Predicate<RowStore.Extent> wanted)
+      throws IOException {
+    Recorded first = Wire.decode(Recorded.class, recorded);
+    int[] splits =
+        IntStream.range(0, first.extents.size())
+            .filter(split -> wanted.test(first.extents.get(split)))
+            .toArray();
+    Scan.listAgain(this::split, first.fingerprint, input.location())
+        .read(steps, new byte[0], splits);
+  }
+
+  @Override
+  public Step step(Placement placement, int worker, byte[] common, byte[] own, RowStore store) {
+    return new ScanStep(worker, own) {
+      @Override
+      protected Outcome read(Task task, TaskThread thread) throws IOException {
+        RowStore.Writer writer = store.writer(0, thread);
+        ReadSummary summary = FileRows.this.read(task, writer);
+        byte[] report = Wire.encode(Found.class, new Found(writer.finish(), summary));
+        return new Outcome(summary.checksum(), summary.badRecords(), report);
+      }
+    };
+  }
+
+  private List<List<Split>> split(long splitBytes) throws IOException {
+    return List.of(
+        reader.split(edges, splitBytes),
+        vertices.isPresent() ? reader.split(vertices.get(), splitBytes) : List.of());
+  }
+
+  private ReadSummary read(ScanStep.Task task, RowSink rows) throws IOException {
+    if (task.input() != EDGES) {
+      return reader.read(
+          task.split(), Columns.IDS, (ids, _, _, count) -> rows.addVertices(ids, count));
+    }
+    return reader.read(
+        task.split(),
+        input.weighted() ? Columns.WEIGHTED_LINKS : Columns.LINKS,
+        new EdgeReader.Sink() {
+          @Override
+          public void accept(long[] sources, long[] targets, double[] weights, int count) {
+            rows.addEdges(sources, targets, weights, count);
+          }
+
+          @Override
+          public void acceptVertices(long[] ids, int count) {
+            rows.addVertices(ids, count);
+          }
+        });
+  }
+}

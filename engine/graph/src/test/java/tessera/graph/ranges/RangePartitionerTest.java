@@ -1,0 +1,111 @@
+package tessera.graph.ranges;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.graph.ids.Ranges;
+import tessera.graph.ranges.RowSummary.Held;
+import tessera.protocol.Placement;
+
+/** The input is sorted, and every id costs the same. */
+class RangePartitionerTest {
+  private static final int SPLITS_EACH = 48;
+  private static final int IDS_PER_SPLIT = 10;
+  private static final long MINUTE = 60_000_000_000L;
+
+  /** What each worker owns, in even shares, and what part of all rows changes its worker. */
+  private record Outcome(double[] shares, double moved) {}
+
+  private final Random random = new Random(1);
+
+  @ParameterizedTest
+  @CsvSource({"4, 8", "100, 16", "600, 4"})
+  void workersKeepTheAdjacentSplitsThatTheyRead(int workers, int partitionsEach) {
+    int[] readers = new int[workers * SPLITS_EACH];
+    Arrays.setAll(readers, split -> split / SPLITS_EACH);
+    for (int worker = 1; worker < workers; worker += 2) {
+      readers[worker * SPLITS_EACH] -= random.nextInt(2);
+    }
+    Outcome outcome = cut(workers, partitionsEach, split -> readers[split], _ -> 0, 1.2);
+    assertThat(outcome.moved).isLessThan(0.02);
+    assertThat(Arrays.stream(outcome.shares).max().orElseThrow()).isLessThan(1.03);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 0.1", "4, 0.35", "1, 1"})
+  void scatteredFilesEndBalanced(int splitsPerFile, double mostMoved) {
+    List<Integer> files =
+        Arrays.asList(
+            IntStream.range(0, 100 * SPLITS_EACH / splitsPerFile).boxed().toArray(Integer[]::new));
+    Collections.shuffle(files, random);
+    Outcome outcome = cut(100, 16, split -> files.get(split / splitsPerFile) % 100, _ -> 0, 1.2);
+    assertThat(outcome.moved).isLessThan(mostMoved);
+    assertThat(Arrays.stream(outcome.shares).max().orElseThrow()).isLessThan(1.05);
+  }
+
+  @Test
+  void oneFileThatCannotBeSplitIsSharedEvenly() {
+    Outcome outcome = cut(20, 8, _ -> 7, worker -> worker == 7 ? MINUTE : 0, 1.2);
+    assertThat(Arrays.stream(outcome.shares)).allMatch(share -> Math.abs(share - 1) < 0.02);
+  }
+
+  @Test
+  void workerThatClaimedLessKeepsLessOnlyIfItWasReadingThroughout() {
+    IntUnaryOperator readers = split -> split < 24 ? 0 : 1 + (split - 24) / 56;
+    Outcome slow = cut(4, 8, readers, _ -> MINUTE, 1.2);
+    assertThat(slow.shares[0]).isBetween(0.48, 0.52);
+    assertThat(slow.moved).isZero();
+
+    Outcome late = cut(4, 8, readers, worker -> worker == 0 ? MINUTE / 2 : MINUTE, 1.2);
+    assertThat(late.shares[0]).isBetween(0.97, 1.03);
+
+    Outcome shortOfMemory = cut(4, 8, readers, _ -> MINUTE, 1.05);
+    assertThat(Arrays.stream(shortOfMemory.shares).max().orElseThrow()).isLessThan(1.07);
+  }
+
+  private static Outcome cut(
+      int workers,
+      int partitionsEach,
+      IntUnaryOperator readerOfSplit,
+      IntToLongFunction busyNanos,
+      double maxShare) {
+    int ids = workers * SPLITS_EACH * IDS_PER_SPLIT;
+    List<LongStream.Builder> read =
+        IntStream.range(0, workers).mapToObj(_ -> LongStream.builder()).toList();
+    for (int id = 0; id < ids; id++) {
+      read.get(readerOfSplit.applyAsInt(id / IDS_PER_SPLIT)).add(id);
+    }
+    Held[] held = new Held[workers];
+    for (int worker = 0; worker < workers; worker++) {
+      long[] own = read.get(worker).build().toArray();
+      long[] firsts = Arrays.stream(own).filter(id -> id % IDS_PER_SPLIT == 0).toArray();
+      held[worker] = new Held(worker, own.length, busyNanos.applyAsLong(worker), 1000, own, firsts);
+    }
+    Placement placement =
+        new Placement(
+            IntStream.range(0, workers * partitionsEach).map(p -> p / partitionsEach).toArray(),
+            Collections.nCopies(workers, new Placement.Machine("host", 1, 1L << 30)));
+    RowSummary summary = new RowSummary(List.of(held), 0, ids - 1, false, 0, new long[0]);
+    Ranges ranges =
+        new RangePartitioner(summary, placement).cut(0, maxShare).partitioning().ranges();
+
+    double[] shares = new double[workers];
+    int moved = 0;
+    for (int id = 0; id < ids; id++) {
+      int owner = placement.ownerOf(ranges.partitionOf(id));
+      shares[owner] += (double) workers / ids;
+      moved += owner == readerOfSplit.applyAsInt(id / IDS_PER_SPLIT) ? 0 : 1;
+    }
+    return new Outcome(shares, (double) moved / ids);
+  }
+}
