@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * A table of input vectors that never changes. Made by {@link Tables#points}. Its points are finite
  * float32 vectors of one length, numbered from 0 across the input's files in name order. Each
- * partition holds an equal run of them.
+ * partition holds an equal run of them. Which run depends on where the files are stored.
  *
  * @param files {@code .fvecs}, {@code .npy} or Parquet files, or generated vectors. Their columns,
  *     in Parquet, are the id and the vector, or the vector alone

@@ -3,13 +3,15 @@ package tessera.formats;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.Collections;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tessera.core.input.LocalFiles;
 import tessera.core.step.InputTable;
 import tessera.core.step.InputTable.Loaded;
 import tessera.core.step.Step;
@@ -23,6 +25,7 @@ class InlineWorkers<T extends InputTable> implements Steps, TaskThreads, TaskThr
   final List<T> tables;
   private final Supplier<T> newTable;
   private Placement placement;
+  long heapBytes = 1L << 30;
 
   InlineWorkers(Supplier<T> newTable, int workers) {
     this.newTable = newTable;
@@ -30,9 +33,17 @@ class InlineWorkers<T extends InputTable> implements Steps, TaskThreads, TaskThr
   }
 
   Loaded load(Optional<Loaded> recorded, int... owners) throws IOException {
-    Placement.Machine machine = new Placement.Machine("host", 1, 1L << 30);
-    placement = new Placement(owners, Collections.nCopies(tables.size(), machine));
+    placement =
+        new Placement(
+            owners,
+            IntStream.range(0, tables.size())
+                .mapToObj(i -> new Placement.Machine("host" + i, 1, heapBytes))
+                .toList());
     return newTable.get().load(this, recorded);
+  }
+
+  static LocalFiles localFiles() {
+    return new LocalFiles(Storage.localDisk(Path.of(System.getProperty("java.io.tmpdir"))));
   }
 
   long bytesOf(int worker) {

@@ -1,7 +1,9 @@
 package tessera.formats;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import tessera.api.Points;
 import tessera.formats.vectors.PointTable;
@@ -9,22 +11,26 @@ import tessera.formats.vectors.PointTable;
 /** Some workers' tables of points. */
 final class PointWorkers extends InlineWorkers<PointTable> {
   PointWorkers(String location, int workers) {
-    super(() -> new PointTable(new Points(0, "vectors", location), Storage.files()), workers);
+    super(
+        () -> new PointTable(new Points(0, "vectors", location), Storage.files(), localFiles()),
+        workers);
   }
 
   /** Every point, at the place of its number. */
   List<List<Float>> points() {
-    List<List<Float>> all = new ArrayList<>();
+    Map<Long, Supplier<List<Float>>> all = new TreeMap<>();
     for (int partition = 0; partition < placement().partitions(); partition++) {
       Points.View view = tables.get(placement().ownerOf(partition)).view(partition, this);
+      // The values are looked at only afterwards, as a visitor may keep the array.
       view.forEach(
           (number, values, offset) ->
-              all.add(
-                  (int) number,
-                  IntStream.range(0, view.dimensions())
-                      .mapToObj(i -> values[offset + i])
-                      .toList()));
+              all.put(
+                  number,
+                  () ->
+                      IntStream.range(0, view.dimensions())
+                          .mapToObj(i -> values[offset + i])
+                          .toList()));
     }
-    return all;
+    return all.values().stream().map(Supplier::get).toList();
   }
 }

@@ -17,7 +17,11 @@ import tessera.api.BadInputException;
 import tessera.api.Codec;
 import tessera.api.FileInput;
 import tessera.api.Records;
+import tessera.core.kernel.view.IllegalCall;
+import tessera.core.kernel.view.KernelRun;
 import tessera.core.step.InputTable.Loaded;
+import tessera.core.table.OwnedTables;
+import tessera.core.table.access.ThreadContext;
 import tessera.formats.parsed.RecordTable;
 
 /** Loading a cached table of records again after a loss, on real files. */
@@ -36,7 +40,9 @@ class RecordInputTest {
         Records.columns(
             FileInput.of(input.toString()), List.of("n"), _ -> parsed.incrementAndGet());
     Records<Integer> records = new Records<>(0, "numbers", source, Optional.of(Codec.INT));
-    workers = new InlineWorkers<>(() -> new RecordTable<>(records, Storage.files()), 2);
+    workers =
+        new InlineWorkers<>(
+            () -> new RecordTable<>(records, Storage.files(), InlineWorkers.localFiles()), 2);
     loaded = workers.load(Optional.empty(), 0, 1);
   }
 
@@ -46,6 +52,35 @@ class RecordInputTest {
     workers.load(Optional.of(loaded), 0, 0);
     assertThat(parsed).hasValue(5 + 2);
     assertThat(List.of(workers.bytesOf(0), workers.bytesOf(1))).containsExactly(20L, 0L);
+  }
+
+  @Test
+  void aBroadcastOpensAFileOnceHoweverManyPartitionsThereAre() throws IOException {
+    Path file = Files.writeString(input.resolve("large"), "123456789\n".repeat(100_000));
+    ObservedStore store = new ObservedStore();
+    Records<String> records =
+        new Records<>(
+            0, "lines", Records.lines(FileInput.of(file.toString()), _ -> ""), Optional.empty());
+    var many =
+        new InlineWorkers<>(() -> new RecordTable<>(records, store, InlineWorkers.localFiles()), 1);
+    many.load(Optional.empty(), new int[1000]);
+    OwnedTables none =
+        new OwnedTables(
+            List.of(),
+            many.placement(),
+            0,
+            _ -> {
+              throw new AssertionError();
+            });
+    KernelRun run =
+        new KernelRun(
+            0, many, none, new ThreadContext(none, many.placement(), 0, 0), new IllegalCall());
+    store.calls.clear();
+
+    many.tables.getFirst().scanAll(run, _ -> parsed.incrementAndGet());
+
+    assertThat(parsed).hasValue(5 + 100_000);
+    assertThat(store.calls).containsOnlyOnce("open").hasSizeLessThan(30);
   }
 
   @Test

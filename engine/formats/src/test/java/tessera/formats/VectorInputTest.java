@@ -12,13 +12,19 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.api.BadInputException;
+import tessera.api.Points;
+import tessera.core.input.LocalFile;
+import tessera.core.spi.FileStore;
 import tessera.core.step.InputTable.Loaded;
 import tessera.formats.generate.VectorFiles;
 import tessera.formats.generate.VectorRecipe;
+import tessera.formats.vectors.PointTable;
 
 /** The table of points, on real files. */
 class VectorInputTest {
@@ -123,10 +129,48 @@ class VectorInputTest {
   }
 
   @Test
-  void whatCannotFitIsRefusedBeforeItIsRead() {
-    assertThatThrownBy(() -> read("generated:vectors?count=900M"))
-        .isInstanceOf(BadInputException.class)
-        .hasMessageContaining("do not fit in memory");
+  void whatCannotFitOnTheDiskIsRefusedBeforeItIsRead() {
+    assertThatThrownBy(() -> read("generated:vectors?count=900M&dimensions=100000"))
+        .isInstanceOf(LocalFile.DiskException.class)
+        .hasMessageContaining("its disk is too full");
+  }
+
+  @Test
+  void pointsThatExceedTheHeapComeBackFromTheDiskInArraysOfTheirOwn() throws IOException {
+    PointWorkers workers = new PointWorkers("generated:vectors?count=3000", 2);
+    workers.load(Optional.empty(), 0, 1, 0);
+    List<List<Float>> expected = workers.points();
+
+    workers = new PointWorkers("generated:vectors?count=3000", 2);
+    workers.heapBytes = 400_000;
+    workers.load(Optional.empty(), 0, 1, 0);
+
+    assertThat(workers.points()).isEqualTo(expected);
+  }
+
+  @Test
+  void eachRunOfPointsGoesToTheWorkerThatStoresIt() throws IOException {
+    for (int file = 0; file < 3; file++) {
+      write("" + file, fvecs(new float[] {file}, new float[] {file}));
+    }
+    FileStore store =
+        new ObservedStore() {
+          @Override
+          public Map<String, List<Block>> blocks(String location) {
+            return Map.of(
+                input + "/0", List.of(new Block(0, 16, List.of("host1", "host2"))),
+                input + "/1", List.of(new Block(0, 16, List.of("host1"))),
+                input + "/2", List.of(new Block(0, 16, List.of("host0"))));
+          }
+        };
+    Points points = new Points(0, "vectors", input.toString());
+    var workers =
+        new InlineWorkers<>(() -> new PointTable(points, store, InlineWorkers.localFiles()), 3);
+
+    workers.load(Optional.empty(), 0, 1, 2);
+
+    assertThat(IntStream.range(0, 3).mapToObj(i -> workers.tables.get(i).view(i, workers).first()))
+        .containsExactly(4L, 2L, 0L);
   }
 
   @Test

@@ -31,6 +31,12 @@ public final class SimulatedLocalDisk implements LocalDisk {
     }
   }
 
+  /** A full disk is found by writing to it. */
+  @Override
+  public long freeBytes() {
+    return Long.MAX_VALUE;
+  }
+
   @Override
   public File create() {
     Content content = new Content(false);

@@ -62,6 +62,7 @@ public final class LocalFile implements AutoCloseable {
       System.arraycopy(array, from, copy, 0, length);
       return new Block<>(length, copy, 0, 0);
     }
+    owner.willWrite(source.byteSize());
     ByteBuffer buffer = takeBuffer();
     try {
       long position = reserveDisk(source.byteSize());
@@ -78,6 +79,14 @@ public final class LocalFile implements AutoCloseable {
     } finally {
       TRANSFER_BUFFERS.add(buffer);
     }
+  }
+
+  /** Appends a whole array that the caller gives up, which saves a copy if it stays on the heap. */
+  public <A> Block<A> adopt(A array) {
+    int length = Array.getLength(array);
+    return reserveHeap(bytesOf(array, 0, length).byteSize())
+        ? new Block<>(length, array, 0, 0)
+        : append(array, 0, length);
   }
 
   /** The bytes of all blocks. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import tessera.core.spi.LocalDisk;
 
@@ -15,6 +16,13 @@ import tessera.core.spi.LocalDisk;
  * the next epoch loads them as it would for a new executor.
  */
 public final class LocalFiles implements AutoCloseable {
+  /** Left free on the disk, for checkpoints and logs. */
+  private static final long RESERVED_BYTES = 256 << 20;
+
+  /** The free space is looked at each time that so much more has been written. */
+  private static final long CHECK_BYTES = 16 << 20;
+
+  private final AtomicLong writtenBytes = new AtomicLong();
   private final LocalDisk disk;
   private final Set<LocalFile> open = new LinkedHashSet<>();
   private volatile LocalFile.@Nullable DiskException failure;
@@ -33,6 +41,29 @@ public final class LocalFiles implements AutoCloseable {
     LocalFile file = new LocalFile(this, disk, heapBytes);
     open.add(file);
     return file;
+  }
+
+  /** The bytes of the blocks that open files keep on the heap. */
+  public long heapBytes() {
+    return openFiles().stream().mapToLong(LocalFile::heapBytes).sum();
+  }
+
+  /** Throws, as a write to a full disk would, unless so many more bytes can be written. */
+  public void requireRoom(long bytes) {
+    long free = disk.freeBytes();
+    if (bytes > 0 && bytes > free - RESERVED_BYTES) {
+      throw failed(
+          "write",
+          new IOException(
+              "its disk is too full: %d MiB are free, of which %d are kept for checkpoints, and the input needs at least %d more; free some space or add workers"
+                  .formatted(free >> 20, RESERVED_BYTES >> 20, Math.ceilDiv(bytes, 1 << 20))));
+    }
+  }
+
+  void willWrite(long bytes) {
+    if (writtenBytes.getAndAdd(bytes) % CHECK_BYTES + bytes >= CHECK_BYTES) {
+      requireRoom(bytes);
+    }
   }
 
   /** Whether a block could not be written, or was not read back as it was written. */

@@ -194,7 +194,8 @@ public final class Scan {
   private Result run(Steps steps, byte[] command, int[] wanted, int[] readers, int[][] holders) {
     List<ScanStep.Task> tasks =
         Arrays.stream(wanted)
-            .mapToObj(i -> new ScanStep.Task(i, inputOf(i), splits.get(i), checksums[i]))
+            .mapToObj(
+                i -> new ScanStep.Task(i, inputOf(i), splits.get(i).withoutHosts(), checksums[i]))
             .toList();
     Map<Integer, byte[]> shares = SplitQueue.shares(tasks, readers, holders, steps.placement());
     ScanStep.Report report = Wire.decode(ScanStep.Report.class, steps.run(command, shares));

@@ -27,6 +27,10 @@ public record Split(
     }
   }
 
+  Split withoutHosts() {
+    return new Split(location, start, end, bytes, version, List.of(), settings);
+  }
+
   /** With the default settings. */
   public Split(
       String location, long start, long end, long bytes, String version, List<String> hosts) {

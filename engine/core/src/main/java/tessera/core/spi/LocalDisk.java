@@ -5,10 +5,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /** Temporary files on this machine's own disk. Nothing is synced. Safe for concurrent use. */
-@FunctionalInterface
 public interface LocalDisk {
   /** An empty file with no name, so that it is gone once it is closed or the process ends. */
   File create() throws IOException;
+
+  long freeBytes();
 
   /** An open file. Interrupting a thread that uses it neither closes it nor fails the call. */
   interface File extends Closeable {

@@ -40,6 +40,11 @@ public record UnlinkedFiles(Path directory) implements LocalDisk {
         AsynchronousFileChannel.open(path, Set.of(READ, WRITE, DELETE_ON_CLOSE), CALLING_THREAD));
   }
 
+  @Override
+  public long freeBytes() {
+    return directory.toFile().getUsableSpace();
+  }
+
   private record OpenFile(AsynchronousFileChannel channel) implements File {
     @Override
     public void write(long position, ByteBuffer from) throws IOException {

@@ -2,26 +2,29 @@ package tessera.formats.parsed;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import tessera.api.Codec;
 import tessera.api.encoding.ByteSink;
 import tessera.api.encoding.ByteSource;
+import tessera.core.input.LocalFile;
 
-/** Records in memory, encoded end to end in blocks. Filled on one thread, and then only read. */
+/**
+ * Records encoded end to end in blocks of a local file. Filled on one thread, and then only read.
+ */
 final class EncodedRecords<T> {
   private static final int BLOCK_BYTES = 64 << 10;
 
-  private record Block(byte[] bytes, int records) {}
+  private record Block(LocalFile.Block<byte[]> bytes, int records) {}
 
   private final Codec<T> codec;
+  private final LocalFile file;
   private final List<Block> blocks = new ArrayList<>();
   private final ByteSink open = new ByteSink(0);
   private int openRecords;
-  private long bytes;
 
-  EncodedRecords(Codec<T> codec) {
+  EncodedRecords(Codec<T> codec, LocalFile file) {
+    this.file = file;
     this.codec = codec;
   }
 
@@ -43,20 +46,20 @@ final class EncodedRecords<T> {
   }
 
   private void closeBlock() {
-    blocks.add(new Block(Arrays.copyOf(open.array(), open.length()), openRecords));
-    bytes += open.length();
+    blocks.add(new Block(file.append(open.array(), 0, open.length()), openRecords));
     open.truncate(0);
     openRecords = 0;
   }
 
   long bytes() {
-    return bytes;
+    return blocks.stream().mapToLong(block -> block.bytes.length()).sum();
   }
 
   void forEach(Runnable beforeBlock, Consumer<? super T> visitor) {
+    byte[] buffer = new byte[blocks.size() > 1 ? 2 * BLOCK_BYTES : 0];
     for (Block block : blocks) {
       beforeBlock.run();
-      ByteSource in = new ByteSource(block.bytes, 0, block.bytes.length);
+      ByteSource in = new ByteSource(block.bytes.read(buffer), 0, block.bytes.length());
       try {
         for (int i = 0; i < block.records; i++) {
           visitor.accept(codec.read(in));

@@ -10,6 +10,7 @@ import tessera.api.Codec;
 import tessera.api.Input;
 import tessera.api.Records;
 import tessera.core.input.LocalFiles;
+import tessera.core.input.Scan;
 import tessera.core.input.Split;
 import tessera.core.kernel.InputEstimate;
 import tessera.core.kernel.InputProvider;
@@ -27,7 +28,7 @@ public final class RecordsProvider implements InputProvider {
   public Optional<KernelInput> open(
       Input<?> handle, Environment environment, LocalFiles localFiles) {
     return handle instanceof Records<?> records
-        ? Optional.of(new RecordTable<>(records, environment.files()))
+        ? Optional.of(new RecordTable<>(records, environment.files(), localFiles))
         : Optional.empty();
   }
 
@@ -40,7 +41,7 @@ public final class RecordsProvider implements InputProvider {
 
   private static <T> InputEstimate sample(Records<T> records, RecordFiles files)
       throws IOException {
-    List<Split> splits = files.split(records.source().files(), RecordTable.LARGEST_SPLIT_BYTES);
+    List<Split> splits = files.split(records.source().files(), Scan.MAX_SPLIT_BYTES);
     long count = files.estimateRecords(splits);
     Map<String, Long> counts = RecordTable.sizesOf(splits);
     counts.put("records", count);

@@ -60,12 +60,11 @@ final class ParquetPoints implements RecordSink {
   }
 
   private Optional<String> take(RecordBatch batch, int record) {
-    long number = fileFirst + batch.position(record) - 1;
     if (input.idType().isPresent()) {
       if (batch.column(0).missing[record]) {
         return Optional.of("expected an id, found null");
       }
-      partition.setId(number, batch, record);
+      partition.addId(batch, record);
     }
     RecordBatch.Column vectors = batch.column(file.columns().size() - 1);
     int start = vectors.starts[record];
@@ -75,11 +74,11 @@ final class ParquetPoints implements RecordSink {
           "expected %d dimensions, the mean over the first row group, found %s"
               .formatted(input.dimensions(), vectors.missing[record] ? "null" : length));
     }
-    float[] block = partition.blockOf(number);
-    int offset = partition.offsetOf(number);
+    int offset = partition.addPoint();
+    float[] block = partition.openBlock();
     for (int i = 0; i < length; i++) {
       block[offset + i] = (float) vectors.elements()[start + i];
     }
-    return partition.checkFinite(number);
+    return partition.checkFinite();
   }
 }

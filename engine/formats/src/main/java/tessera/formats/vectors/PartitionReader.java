@@ -7,7 +7,7 @@ import java.nio.FloatBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.Optional;
 import java.util.zip.CRC32C;
-import tessera.api.BadInputException;
+import tessera.core.input.Scan;
 import tessera.core.spi.FileStore;
 import tessera.core.step.TaskThread;
 import tessera.formats.records.RecordFiles;
@@ -77,8 +77,8 @@ final class PartitionReader {
         for (int start = 0; start < wanted && flaw.isEmpty(); start += recordBytes, at++) {
           flaw = checkLength(file.encoding(), bytes, start, length - start);
           if (flaw.isEmpty()) {
-            copy(file.encoding(), bytes, floats, start, fileFirst + at);
-            flaw = partition.checkFinite(fileFirst + at);
+            copy(file.encoding(), bytes, floats, start);
+            flaw = partition.checkFinite();
           }
           if (flaw.isPresent()) {
             String place =
@@ -92,11 +92,11 @@ final class PartitionReader {
         }
       }
     } catch (NoSuchFileException _) {
-      throw changed(file.location());
+      throw Scan.changed(file.location());
     }
     // Checked last, so that a change during the read is seen too, and is not taken for a flaw.
     if (store.describe(file.location()).filter(now -> isSame(now, file.entry())).isEmpty()) {
-      throw changed(file.location());
+      throw Scan.changed(file.location());
     }
     return flaw;
   }
@@ -124,11 +124,10 @@ final class PartitionReader {
   }
 
   /** The floats are a view of the bytes. */
-  private void copy(
-      PointFile.Encoding encoding, ByteBuffer bytes, FloatBuffer floats, int start, long number) {
+  private void copy(PointFile.Encoding encoding, ByteBuffer bytes, FloatBuffer floats, int start) {
     int dimensions = input.dimensions();
-    float[] block = partition.blockOf(number);
-    int offset = partition.offsetOf(number);
+    int offset = partition.addPoint();
+    float[] block = partition.openBlock();
     switch (encoding) {
       case FVECS -> floats.get(start / Float.BYTES + 1, block, offset, dimensions);
       case NPY_FLOAT32 -> floats.get(start / Float.BYTES, block, offset, dimensions);
@@ -144,10 +143,5 @@ final class PartitionReader {
       }
       case PARQUET -> throw new IllegalArgumentException("Parquet rows have no fixed size");
     }
-  }
-
-  static BadInputException changed(String location) {
-    return new BadInputException(
-        location + ": the input changed while the job was running; run the job again");
   }
 }

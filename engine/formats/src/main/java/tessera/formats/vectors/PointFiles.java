@@ -5,12 +5,17 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
 import tessera.api.Points;
@@ -35,17 +40,21 @@ import tessera.formats.vectors.PointFile.Encoding;
 public record PointFiles(int dimensions, Optional<ValueType> idType, List<PointFile> files) {
   private static final int MAX_DIMENSIONS = 1 << 20;
 
-  /** An array and a reference to it, for an id of about 30 bytes. */
-  private static final int TEXT_ID_BYTES = 56;
+  /** A host that stores this much of what the best one does is as good a place for a run. */
+  private static final double NEARLY_ALL = 0.8;
 
-  public static PointFiles list(FileStore store, Points points) throws IOException {
+  /** An id of about 30 bytes, and where it ends. */
+  private static final int TEXT_ID_BYTES = 40;
+
+  static PointFiles describe(FileStore store, Points points, List<Split> blocks)
+      throws IOException {
     if (points.files().maxBadRecords() > 0) {
       throw new BadInputException(
           "--max-bad-records is not for vectors, since skipping one would renumber the rest");
     }
     List<PointFile> all = new ArrayList<>();
     Optional<PointFiles> first = Optional.empty();
-    for (FileStore.Entry entry : entries(store, points)) {
+    for (FileStore.Entry entry : filesOf(blocks)) {
       PointFiles one = describe(store, points, entry, first.map(PointFiles::dimensions));
       if (one.count() > 0) {
         first.ifPresent(earlier -> earlier.requireAlike(one));
@@ -58,18 +67,22 @@ public record PointFiles(int dimensions, Optional<ValueType> idType, List<PointF
         .orElseThrow(() -> new BadInputException(points.location() + ": holds no vectors"));
   }
 
-  private static List<FileStore.Entry> entries(FileStore store, Points points) throws IOException {
-    if (points.location().startsWith("generated:")) {
-      return store.describe(points.location()).stream().toList();
-    }
+  /** The input's files in name order, each cut where the store's blocks end. */
+  static List<Split> blocks(FileStore store, Points points) throws IOException {
+    return points.location().startsWith("generated:")
+        ? store.describe(points.location()).stream().map(PointFile::wholeOf).toList()
+        : new RecordFiles(store).split(points.files(), Long.MAX_VALUE);
+  }
+
+  private static Collection<FileStore.Entry> filesOf(List<Split> blocks) {
     Map<String, FileStore.Entry> byLocation = new LinkedHashMap<>();
-    // A file's last split ends where the file does.
-    for (Split split : new RecordFiles(store).split(points.files(), Long.MAX_VALUE)) {
+    // A file's last block ends where the file does.
+    for (Split block : blocks) {
       byLocation.put(
-          split.location(),
-          new FileStore.Entry(split.location(), false, split.end(), split.version()));
+          block.location(),
+          new FileStore.Entry(block.location(), false, block.end(), block.version()));
     }
-    return List.copyOf(byLocation.values());
+    return byLocation.values();
   }
 
   private static PointFiles describe(
@@ -197,9 +210,53 @@ public record PointFiles(int dimensions, Optional<ValueType> idType, List<PointF
         + idType.map(type -> type == ValueType.TEXT ? TEXT_ID_BYTES : Long.BYTES).orElse(0);
   }
 
-  /** The number of a partition's first vector; for one past the last partition, the count. */
-  long firstOf(int partition, int partitions) {
+  /** The sizes that a load reports. */
+  Map<String, Long> counts() {
+    Map<String, Long> counts = new LinkedHashMap<>();
+    counts.put("vectors", count());
+    counts.put("dimensions", (long) dimensions);
+    return counts;
+  }
+
+  /**
+   * Cuts the vectors into equal runs, as splits whose bounds are the numbers of vectors. A run's
+   * hosts are those that store the most of it.
+   */
+  List<Split> runs(String location, int runs, List<Split> blocks) {
+    NavigableMap<Long, List<String>> hostsFrom = hostsByFirstVector(blocks);
     long count = count();
-    return count / partitions * partition + Math.min(partition, count % partitions);
+    List<Split> splits = new ArrayList<>();
+    for (long run = 0, start = 0; run < runs; run++, start = splits.getLast().end()) {
+      long end = start + count / runs + (run < count % runs ? 1 : 0);
+      Map<String, Long> stored = new TreeMap<>();
+      for (long at = start, next; at < end; at = next) {
+        next = Math.min(end, Objects.requireNonNullElse(hostsFrom.higherKey(at), end));
+        for (String host : Objects.requireNonNull(hostsFrom.floorEntry(at)).getValue()) {
+          stored.merge(host, next - at, Long::sum);
+        }
+      }
+      long most = stored.values().stream().max(Long::compare).orElse(0L);
+      stored.values().removeIf(vectors -> vectors < NEARLY_ALL * most);
+      splits.add(
+          new Split(
+              location, start, end, (end - start) * bytesEach(), "", List.copyOf(stored.keySet())));
+    }
+    return splits;
+  }
+
+  /** Takes a file's vectors to be spread evenly over its bytes. */
+  private NavigableMap<Long, List<String>> hostsByFirstVector(List<Split> blocks) {
+    Map<String, List<Split>> byFile =
+        blocks.stream().collect(Collectors.groupingBy(Split::location));
+    NavigableMap<Long, List<String>> hosts = new TreeMap<>(Map.of(0L, List.of()));
+    long first = 0;
+    for (PointFile file : files) {
+      for (Split block : byFile.getOrDefault(file.location(), List.of())) {
+        double part = (double) block.start() / file.entry().bytes();
+        hosts.put(first + (long) (part * file.count()), block.hosts());
+      }
+      first += file.count();
+    }
+    return hosts;
   }
 }

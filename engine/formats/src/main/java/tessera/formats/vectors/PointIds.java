@@ -1,39 +1,76 @@
 package tessera.formats.vectors;
 
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import tessera.api.Output;
+import tessera.api.encoding.ByteSink;
+import tessera.core.input.LocalFile;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.ValueType;
 
-/** The user's ids for one partition's points, in the type that they came in. */
+/** The user's ids for one partition's points, in the type that they came in. Filled in order. */
 final class PointIds {
-  private final ValueType type;
-  private final long[] numbers;
-  private final byte[][] texts;
+  private static final int IDS_A_BLOCK = 4096;
 
-  PointIds(ValueType type, int size) {
+  private final ValueType type;
+  private final LocalFile file;
+
+  /** The ids, or if those are text, where each ends in the matching block of text. */
+  private final List<LocalFile.Block<long[]>> numbers = new ArrayList<>();
+
+  private final List<LocalFile.Block<byte[]>> texts = new ArrayList<>();
+  private final long[] openNumbers = new long[IDS_A_BLOCK];
+  private final ByteSink openText = new ByteSink(0);
+  private int openIds;
+
+  PointIds(ValueType type, LocalFile file) {
     this.type = type;
-    numbers = new long[type == ValueType.TEXT ? 0 : size];
-    texts = new byte[type == ValueType.TEXT ? size : 0][];
+    this.file = file;
   }
 
-  /** Takes an id from the batch's first column. */
-  void set(int place, RecordBatch batch, int record) {
+  /** Takes the next id from the batch's first column. */
+  void add(RecordBatch batch, int record) {
     RecordBatch.Column ids = batch.column(0);
     if (type == ValueType.TEXT) {
-      texts[place] = Arrays.copyOfRange(batch.bytes(), ids.starts[record], ids.ends[record]);
-    } else {
-      numbers[place] = ids.integers[record];
+      openText.write(batch.bytes(), ids.starts[record], ids.ends[record] - ids.starts[record]);
+    }
+    openNumbers[openIds++] = type == ValueType.TEXT ? openText.length() : ids.integers[record];
+    if (openIds == IDS_A_BLOCK) {
+      closeBlock();
     }
   }
 
-  Output.Lines write(Output.Lines lines, int place) {
-    return switch (type) {
-      case TEXT -> lines.add(texts[place], 0, texts[place].length);
-      case INT32 -> lines.addInt32((int) numbers[place]);
-      case UINT32 -> lines.addUnsignedInt32((int) numbers[place]);
-      case UINT64 -> lines.addUnsigned(numbers[place]);
-      default -> lines.add(numbers[place]);
-    };
+  /** Also called after the last id. */
+  void closeBlock() {
+    numbers.add(file.append(openNumbers, 0, openIds));
+    texts.add(file.append(openText.array(), 0, openText.length()));
+    openText.truncate(0);
+    openIds = 0;
+  }
+
+  /** One kernel's reader. It keeps the block that it read last. */
+  final class Cursor {
+    private int block = -1;
+    private long[] ids = {};
+    private byte[] text = {};
+
+    Output.Lines write(Output.Lines lines, int place) {
+      if (block != place / IDS_A_BLOCK) {
+        ids = numbers.get(place / IDS_A_BLOCK).read(new long[0]);
+        text = texts.get(place / IDS_A_BLOCK).read(new byte[0]);
+        block = place / IDS_A_BLOCK;
+      }
+      int at = place % IDS_A_BLOCK;
+      return switch (type) {
+        case TEXT -> {
+          int start = at == 0 ? 0 : (int) ids[at - 1];
+          yield lines.add(text, start, (int) ids[at] - start);
+        }
+        case INT32 -> lines.addInt32((int) ids[at]);
+        case UINT32 -> lines.addUnsignedInt32((int) ids[at]);
+        case UINT64 -> lines.addUnsigned(ids[at]);
+        default -> lines.add(ids[at]);
+      };
+    }
   }
 }

@@ -1,42 +1,50 @@
 package tessera.formats.vectors;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import tessera.api.Output;
 import tessera.api.Points;
+import tessera.core.input.LocalFile;
+import tessera.core.input.Split;
 import tessera.core.step.TaskThread;
 import tessera.formats.records.RecordBatch;
 
-/** One partition's points, packed end to end in a few large arrays. */
+/** One partition's points, packed end to end in blocks of a local file. Filled in order. */
 final class PointPartition {
   /**
-   * Just under 32 MiB with its header: the collector gives such an array whole regions, of whatever
-   * size, and never copies it.
+   * For blocks on the heap. Just under 32 MiB with its header: the collector gives such an array
+   * whole regions, of whatever size, and never copies it.
    */
-  private static final int BLOCK_FLOATS = (8 << 20) - 16;
+  private static final int LARGE_BLOCK_FLOATS = (8 << 20) - 16;
+
+  /** For blocks that may be read from the disk: each should fit in the processor's cache. */
+  private static final int SMALL_BLOCK_FLOATS = 32 << 10;
 
   private static final int POINTS_BETWEEN_CHECKS = 256;
+  private static final float[] NO_POINTS = {};
 
   private final int dimensions;
   private final long first;
   private final int size;
-  private final int pointsPerBlock;
-  private final float[][] blocks;
-  private final Optional<PointIds> ids;
   private final long bytes;
+  private final int pointsPerBlock;
+  private final LocalFile file;
+  private final List<LocalFile.Block<float[]>> blocks = new ArrayList<>();
+  private final Optional<PointIds> ids;
+  private float[] open = NO_POINTS;
+  private int openFloats;
 
-  PointPartition(PointFiles input, long first, int size) {
+  PointPartition(PointFiles input, Split run, LocalFile file, boolean fitsOnHeap) {
+    this.file = file;
     dimensions = input.dimensions();
-    bytes = size * input.bytesEach();
-    ids = input.idType().map(type -> new PointIds(type, size));
-    this.first = first;
-    this.size = size;
-    pointsPerBlock = BLOCK_FLOATS / dimensions;
-    blocks = new float[Math.ceilDiv(size, pointsPerBlock)][];
-    for (int block = 0; block < blocks.length; block++) {
-      int points = Math.min(pointsPerBlock, size - block * pointsPerBlock);
-      blocks[block] = new float[points * dimensions];
-    }
+    ids = input.idType().map(type -> new PointIds(type, file));
+    bytes = run.bytes();
+    first = run.start();
+    size = Math.toIntExact(run.end() - first);
+    pointsPerBlock =
+        Math.max(1, (fitsOnHeap ? LARGE_BLOCK_FLOATS : SMALL_BLOCK_FLOATS) / dimensions);
   }
 
   long first() {
@@ -48,29 +56,49 @@ final class PointPartition {
     return first + size;
   }
 
-  float[] blockOf(long number) {
-    return blocks[(int) (number - first) / pointsPerBlock];
+  /** Makes room for the next point in the {@link #openBlock}, and returns its offset there. */
+  int addPoint() {
+    if (openFloats == open.length) {
+      closeBlock();
+      open =
+          new float[Math.min(pointsPerBlock, size - blocks.size() * pointsPerBlock) * dimensions];
+    }
+    openFloats += dimensions;
+    return openFloats - dimensions;
   }
 
-  int offsetOf(long number) {
-    return (int) (number - first) % pointsPerBlock * dimensions;
+  float[] openBlock() {
+    return open;
   }
 
-  void setId(long number, RecordBatch batch, int record) {
-    ids.orElseThrow().set((int) (number - first), batch, record);
+  void addId(RecordBatch batch, int record) {
+    ids.orElseThrow().add(batch, record);
   }
 
-  /** Describes the point's first element that is not finite, if there is one. */
-  Optional<String> checkFinite(long number) {
-    float[] block = blockOf(number);
-    int offset = offsetOf(number);
+  /** Describes the last point's first element that is not finite, if there is one. */
+  Optional<String> checkFinite() {
+    int offset = openFloats - dimensions;
     for (int i = 0; i < dimensions; i++) {
-      if (!Float.isFinite(block[offset + i])) {
+      if (!Float.isFinite(open[offset + i])) {
         return Optional.of(
-            "expected a finite number in element %d, found %s".formatted(i, block[offset + i]));
+            "expected a finite number in element %d, found %s".formatted(i, open[offset + i]));
       }
     }
     return Optional.empty();
+  }
+
+  /** Called after the last point. */
+  void finish() {
+    closeBlock();
+    ids.ifPresent(PointIds::closeBlock);
+  }
+
+  private void closeBlock() {
+    if (openFloats > 0) {
+      blocks.add(file.adopt(open));
+    }
+    open = NO_POINTS;
+    openFloats = 0;
   }
 
   long bytes() {
@@ -78,6 +106,7 @@ final class PointPartition {
   }
 
   Points.View view(TaskThread thread) {
+    Optional<PointIds.Cursor> cursor = ids.map(all -> all.new Cursor());
     return new Points.View() {
       @Override
       public int dimensions() {
@@ -97,13 +126,15 @@ final class PointPartition {
       @Override
       public Output.Lines writeId(Output.Lines lines, long number) {
         int place = (int) Objects.checkIndex(number - first, size);
-        return ids.isPresent() ? ids.get().write(lines, place) : lines.add(number);
+        return cursor.isPresent() ? cursor.get().write(lines, place) : lines.add(number);
       }
 
       @Override
       public void forEach(Points.Visitor visitor) {
         long number = first;
-        for (float[] block : blocks) {
+        for (LocalFile.Block<float[]> stored : blocks) {
+          // No buffer is reused, since the visitor may keep the array.
+          float[] block = stored.read(NO_POINTS);
           for (int offset = 0; offset < block.length; offset += dimensions) {
             if (number % POINTS_BETWEEN_CHECKS == 0) {
               thread.checkAborted();

@@ -1,7 +1,6 @@
 package tessera.formats.vectors;
 
 import java.io.IOException;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import tessera.api.Input;
@@ -19,24 +18,22 @@ public final class PointsProvider implements InputProvider {
   public Optional<KernelInput> open(
       Input<?> handle, Environment environment, LocalFiles localFiles) {
     return handle instanceof Points points
-        ? Optional.of(new PointTable(points, environment.files()))
+        ? Optional.of(new PointTable(points, environment.files(), localFiles))
         : Optional.empty();
   }
 
   @Override
   public Optional<InputEstimate> estimate(Input<?> handle, FileStore files) throws IOException {
     return handle instanceof Points points
-        ? Optional.of(new Estimate(PointFiles.list(files, points)))
+        ? Optional.of(
+            new Estimate(PointFiles.describe(files, points, PointFiles.blocks(files, points))))
         : Optional.empty();
   }
 
   private record Estimate(PointFiles files) implements InputEstimate {
     @Override
     public Map<String, Long> counts() {
-      Map<String, Long> counts = new LinkedHashMap<>();
-      counts.put("vectors", files.count());
-      counts.put("dimensions", (long) files.dimensions());
-      return counts;
+      return files.counts();
     }
 
     @Override

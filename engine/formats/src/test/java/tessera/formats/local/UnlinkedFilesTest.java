@@ -70,9 +70,24 @@ class UnlinkedFilesTest {
   }
 
   @Test
+  void writingStopsBeforeTheDiskIsFull() throws IOException {
+    LocalDisk disk = new OneFile(new UnlinkedFiles(directory).create(), 100 << 20);
+    try (LocalFiles files = new LocalFiles(disk)) {
+      LocalFile file = files.create();
+      byte[] block = new byte[1 << 20];
+
+      assertThrows(
+          LocalFile.DiskException.class,
+          () -> IntStream.range(0, 50).forEach(_ -> file.append(block, 0, block.length)));
+    }
+  }
+
+  private record OneFile(LocalDisk.File create, long freeBytes) implements LocalDisk {}
+
+  @Test
   void aDamagedBlockIsRefusedAndRemembered() throws IOException {
     LocalDisk.File onDisk = new UnlinkedFiles(directory).create();
-    try (LocalFiles files = new LocalFiles(() -> onDisk)) {
+    try (LocalFiles files = new LocalFiles(new OneFile(onDisk, Long.MAX_VALUE))) {
       LocalFile.Block<byte[]> block = files.create().append(new byte[100], 0, 100);
       onDisk.write(50, ByteBuffer.wrap(new byte[] {1}));
 

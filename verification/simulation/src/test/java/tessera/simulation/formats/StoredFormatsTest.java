@@ -50,8 +50,9 @@ class StoredFormatsTest {
           "core.coordinator.catalog.TableVersion$Contents",
           "core.driver.program.History$Entries",
           "graph.load.LoadLayout",
-          "formats.vectors.PointTable$Layout",
-          "formats.parsed.RecordTable$Layout",
+          "formats.vectors.PointTable$OldLayout",
+          "formats.parsed.RecordTable$OldLayout",
+          "core.input.OwnedSplits$Layout",
           "core.worker.HighWaterMark$Stored");
 
   /** The frontier cannot be computed again, so its tables must outlast an upgrade. */
