@@ -2,7 +2,9 @@ package tessera.api;
 
 /**
  * One record of a file, as a parser of {@link Records} sees it. Columns are numbered from 0 in the
- * order that the job declared them. The object is reused for the next record.
+ * order that the job declared them. In Parquet, a name such as {@code page.title} is a field of a
+ * struct, and a field of a list of structs, such as {@code outlinks.url}, is read as a list. The
+ * object is reused for the next record.
  *
  * <p>A getter throws {@link BadRecordException} if the value is null or is not of the type asked
  * for.
@@ -30,6 +32,15 @@ public interface Fields {
   long getLong(int column);
 
   double getDouble(int column);
+
+  /** A Parquet boolean, or one of true, false, t, f, 1 and 0, in any case. */
+  boolean getBoolean(int column);
+
+  /** The elements of a Parquet list, as the columns of a record. Valid until the next record. */
+  Fields getList(int column);
+
+  /** How many columns there are, or how many elements in a {@linkplain #getList list}. */
+  int size();
 
   /** A Parquet list of numbers, in a new array. A null element is NaN. */
   double[] getDoubles(int column);

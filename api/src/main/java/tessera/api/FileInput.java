@@ -8,21 +8,55 @@ import java.util.List;
  * @param locations files, directories or globs, which are read as one input
  * @param columns the columns to read, by name or by position from 0; if empty, the usual ones
  * @param csv whether text is CSV even in files that are not named {@code *.csv}
+ * @param backslashEscapes whether a backslash escapes a quote in CSV, as Spark writes by default
  * @param maxBadRecords how many malformed records may be skipped before the job fails
  */
 public record FileInput(
-    List<String> locations, List<String> columns, Header header, boolean csv, long maxBadRecords) {
+    List<String> locations,
+    List<String> columns,
+    Header header,
+    boolean csv,
+    boolean backslashEscapes,
+    long maxBadRecords) {
   /** Whether a text or CSV file starts with a line of column names. */
   public enum Header {
     ABSENT,
+    /** A text file that starts with comments is refused, unless its ids are numbers. */
     PRESENT,
+    /** The first line that is not a comment. */
+    AFTER_COMMENTS,
+    /** The last of the comments before the first record, as in SNAP's files. */
+    LAST_COMMENT,
     /** Present if the first line is made of words such as {@code id} or {@code page_url}. */
-    DETECTED
+    DETECTED;
+
+    private static Header from(Options options) {
+      Header unplaced = options.flag("--header") ? PRESENT : ABSENT;
+      String line = options.optionalText("--header-line").orElse("");
+      return switch (line) {
+        case "" -> unplaced;
+        case "after-comments" -> AFTER_COMMENTS;
+        case "last-comment" -> LAST_COMMENT;
+        default ->
+            throw new BadInputException(
+                "--header-line: expected after-comments or last-comment, found \"" + line + "\"");
+      };
+    }
   }
 
   public FileInput {
     locations = List.copyOf(locations);
     columns = List.copyOf(columns);
+  }
+
+  /** With CSV as RFC 4180 defines it. */
+  public FileInput(
+      List<String> locations,
+      List<String> columns,
+      Header header,
+      boolean csv,
+      long maxBadRecords) {
+    this(locations, columns, header, csv, false, maxBadRecords);
   }
 
   /** One file, directory or glob, with the usual columns and no header. */
@@ -32,7 +66,7 @@ public record FileInput(
 
   /**
    * Reads {@code --input}, which may be repeated, {@code --columns}, {@code --header}, {@code
-   * --csv} and {@code --max-bad-records}.
+   * --header-line}, {@code --csv}, {@code --csv-escape} and {@code --max-bad-records}.
    */
   public static FileInput from(Options options) {
     List<String> columns =
@@ -45,23 +79,34 @@ public record FileInput(
           "--columns: expected names or positions with commas between them, found \"%s\""
               .formatted(String.join(",", columns)));
     }
+    String escape = options.optionalText("--csv-escape").orElse("quote");
+    if (!escape.equals("quote") && !escape.equals("backslash")) {
+      throw new BadInputException(
+          "--csv-escape: expected quote or backslash, found \"" + escape + "\"");
+    }
     return new FileInput(
         options.locations("--input"),
         columns,
-        options.flag("--header") ? Header.PRESENT : Header.ABSENT,
+        Header.from(options),
         options.flag("--csv"),
+        escape.equals("backslash"),
         options.integer("--max-bad-records", 0, Long.MAX_VALUE, 0));
   }
 
   /** Other files, to be read in the same way. */
   public FileInput withLocations(List<String> others) {
-    return new FileInput(others, columns, header, csv, maxBadRecords);
+    return new FileInput(others, columns, header, csv, backslashEscapes, maxBadRecords);
+  }
+
+  /** The same files, with other columns. */
+  public FileInput withColumns(List<String> others) {
+    return new FileInput(locations, others, header, csv, backslashEscapes, maxBadRecords);
   }
 
   /** How to read a second input that goes with this one, such as a graph's list of vertices. */
   public FileInput auxiliary(String location) {
-    Header its = header == Header.ABSENT ? Header.ABSENT : Header.DETECTED;
-    return new FileInput(List.of(location), List.of(), its, false, maxBadRecords);
+    Header its = header == Header.PRESENT ? Header.DETECTED : header;
+    return new FileInput(List.of(location), List.of(), its, false, backslashEscapes, maxBadRecords);
   }
 
   /** The locations, for messages. */

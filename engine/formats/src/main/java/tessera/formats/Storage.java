@@ -11,6 +11,7 @@ import tessera.core.spi.LocalDisk;
 import tessera.core.spi.OutputServices;
 import tessera.formats.compression.Compression;
 import tessera.formats.edges.EdgeFiles;
+import tessera.formats.edges.EdgeOptions;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.local.TemporaryFiles;
 import tessera.formats.local.UnlinkedFiles;
@@ -34,7 +35,12 @@ public final class Storage {
 
   /** Edges from the files of any store, and from {@code generated:} graphs. */
   public static EdgeReader links(FileStore files) {
-    return new EdgeFiles(files);
+    return links(files, EdgeOptions.NONE);
+  }
+
+  /** The same, as a graph's options have them read. */
+  public static EdgeReader links(FileStore files, EdgeOptions options) {
+    return new EdgeFiles(files, options);
   }
 
   /** Formats and temporary files for results. A library is loaded when its first file begins. */

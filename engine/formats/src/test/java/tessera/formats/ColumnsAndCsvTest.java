@@ -29,6 +29,8 @@ class ColumnsAndCsvTest {
         "a     | --header                    | u v cost~1 2 5~3 4    | 1 2 5.0;3 4 1.0",
         "a     | --header                    | # note~~u v~1 2       | 1 2 1.0",
         "a     | --header --columns To,From  | # x~# From\tTo~1\t2   | 2 1 1.0",
+        "a     | --header-line after-comments | # v u~dst src~1 2    | 2 1 1.0",
+        "a.csv | --csv-escape backslash --columns 0,2 | 1,\"a\\\",~\\\\\",2~3,b\\,4 | 1 2 1.0;3 4 1.0",
         "a     | --columns 2,0               | 1 x 3 y~4 z 6         | 3 1 1.0;6 4 1.0",
         "a     | --header --columns u,v      | u\tt\tv~1\t\t2~3\ta b\t4 | 1 2 1.0;3 4 1.0",
         "a.tsv | --columns 0,2,3             | 1\ta b\t2\t0.5        | 1 2 0.5",
@@ -63,6 +65,9 @@ class ColumnsAndCsvTest {
         "a.csv | --header --columns a,0 | a,b~1,2            | twice",
         "a.csv | --header               | a,b~1,2~1,2,3      | a.csv:3: expected 2 fields",
         "a.csv |                        | 1,2~\"3,4~5,6      | a.csv:2: expected RFC 4180",
+        "a.csv | --header               | `a,b\r1,2\r3,4`     | end in CR alone",
+        "a     |                        | `# c\r1 2\r3 4`     | end in CR alone",
+        "a     | --header-line last-comment | u v~1 2        | expected a comment",
         "a     | --header               | 1 2~3 4            | leave out --header",
         "a     |                        | 1 2~3              | --max-bad-records N",
         "a     | --max-bad-records 1    | 1~2~3 4            | than the 1 that --max-bad-records",
@@ -91,6 +96,39 @@ class ColumnsAndCsvTest {
         .hasMessageContaining("add --header");
     assertThat(texts("a.csv", "--columns 0,1", "src,dst~#a,\"\"", 100).lines())
         .containsExactly("src|dst|1.0", "#a||1.0");
+  }
+
+  @Test
+  void withTextIdsAnOptionMustSayWhichSideOfTheCommentsTheHeaderIsOn() throws IOException {
+    String inComment = "# from to~a b~c d";
+    String afterComment = "# made today~source-url target-url~a b~c d";
+    for (String text : List.of(inComment, afterComment)) {
+      assertThatThrownBy(() -> texts("a", "--header", text, 100))
+          .hasMessageContaining("--header-line");
+    }
+    assertThat(texts("a", "--header --header-line last-comment", inComment, 3).lines())
+        .containsExactly("a|b|1.0", "c|d|1.0");
+    assertThat(texts("a", "--header-line after-comments --columns 0,1", afterComment, 3).lines())
+        .containsExactly("a|b|1.0", "c|d|1.0");
+  }
+
+  @Test
+  void sparksCsvIsReadByTheOptionThatItsErrorNames() throws IOException {
+    String text = "a,\"say \\\"b\\\"\"~\"c\\\\,\",d\\e";
+    assertThatThrownBy(() -> texts("a.csv", "", text, 100))
+        .hasMessageContaining("--csv-escape backslash")
+        .hasMessageNotContaining("--max-bad-records");
+    assertThat(texts("a.csv", "--csv-escape backslash", text, 5).lines())
+        .containsExactly("a|say \"b\"|1.0", "c\\,|d\\e|1.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a,,1 2~3 4 5,1", "a,,1 2 5,1", "a,--header,u v w~1 2 5,1", "a,,1 2~3 4,0"})
+  void aWeightThatIsIgnoredIsMentioned(String name, String options, String text, int notes)
+      throws IOException {
+    FileInput input = input(name, options);
+    assertThat(Read.numbers(file(text), input, 100, Columns.LINKS).summary().notes(input, false))
+        .hasSize(notes);
   }
 
   /** Megabytes, so that splits must look back for their first record rather than start over. */

@@ -99,9 +99,31 @@ class ListingTest {
     write("day=2/a.tsv", "3 0\n");
     write("day=10/a.tsv", "4 0\n");
     write("_temporary/a.tsv", "5 0\n");
+    write("_SUCCESS", "");
     write("odd[1]", "6 0\n");
     assertThat(Read.links(directory + "/" + glob, 100).stream().map(line -> line.charAt(0) + ""))
         .containsExactlyInAnyOrder(sources.split(" ", -1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"_staging-1f, out", "_temporary, out", "_temporary, out/part-*", "_temporary, ."})
+  void outputThatIsNotCommittedIsRefused(String staging, String input) throws IOException {
+    write("out/part-0", "1 2\n");
+    write("out/part-1", "3 4\n");
+    write("out/" + staging + "/part-2", "5 6\n");
+    assertThatThrownBy(() -> Read.links(directory + "/" + input, 100))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("no _SUCCESS");
+    write("out/_SUCCESS", "");
+    assertThat(Read.links(directory + "/" + input, 100)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b.gz", "b.parquet", "b.zst", "b.bz2", "b.lz4", "b.snappy"})
+  void aCompressedOrParquetFileOfNoBytesIsDamaged(String name) throws IOException {
+    write("a", "1 2\n");
+    write(name, "");
+    assertThatThrownBy(() -> Read.links(directory, 100)).hasMessageContaining(name + ": damaged");
   }
 
   @ParameterizedTest

@@ -1,26 +1,38 @@
 package tessera.graph;
 
 import java.math.BigInteger;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import tessera.api.BadInputException;
+import tessera.api.BadRecordException;
+import tessera.api.ByteSlice;
+import tessera.api.Fields;
 import tessera.api.FileInput;
 import tessera.api.Options;
+import tessera.formats.edges.EdgeOptions;
 
 /**
  * Where edges come from and how they will be used.
  *
  * @param files the edges: files, directories, globs or generated graphs
  * @param vertices a file of further vertices, one id a line
+ * @param vertexColumn the column of that file that holds the ids, if it is not the usual one
  * @param undirected whether each line is also an edge the other way
  * @param weighted whether weights are kept; otherwise every edge weighs 1
+ * @param edgeOptions for the engine: what {@code --rows}, {@link #filter} and {@link #groupBy} ask
+ *     for
  */
 public record GraphInput(
     FileInput files,
     Optional<String> vertices,
+    Optional<String> vertexColumn,
     boolean undirected,
     boolean weighted,
     Use use,
-    Ids ids) {
+    Ids ids,
+    EdgeOptions edgeOptions) {
   /** What the ids in the files are. */
   public enum Ids {
     /** 64-bit integers, which kernels see as they are. */
@@ -28,9 +40,12 @@ public record GraphInput(
     /** Any strings of up to 16 KiB, such as URLs. Kernels see numbers; see {@link VertexIds}. */
     TEXT;
 
-    /** Reads {@code --ids}. */
+    /** Reads {@code --ids}. With {@code --by}, ids are text unless it says otherwise. */
     public static Ids from(Options options) {
-      String name = options.optionalText("--ids").orElse("numbers");
+      String name =
+          options
+              .optionalText("--ids")
+              .orElse(options.optionalText("--by").isPresent() ? "text" : "numbers");
       return switch (name) {
         case "numbers" -> NUMBERS;
         case "text" -> TEXT;
@@ -58,6 +73,17 @@ public record GraphInput(
     }
   }
 
+  /** With every record an edge. */
+  public GraphInput(
+      FileInput files,
+      Optional<String> vertices,
+      boolean undirected,
+      boolean weighted,
+      Use use,
+      Ids ids) {
+    this(files, vertices, Optional.empty(), undirected, weighted, use, ids, EdgeOptions.NONE);
+  }
+
   /** Edges with numeric ids at one location, in the usual columns. */
   public GraphInput(
       String location, Optional<String> vertices, boolean undirected, boolean weighted, Use use) {
@@ -65,17 +91,56 @@ public record GraphInput(
   }
 
   /**
-   * Reads the options of {@link FileInput#from}, {@code --ids}, {@code --vertices} and {@code
-   * --undirected}.
+   * Reads the options of {@link FileInput#from}, {@code --ids}, {@code --rows}, {@code --skip-if},
+   * {@code --by}, {@code --vertices}, {@code --vertices-column} and {@code --undirected}.
    */
   public static GraphInput from(Options options, Use use) {
-    return new GraphInput(
-        FileInput.from(options),
-        options.optionalLocation("--vertices"),
-        options.flag("--undirected"),
-        false,
-        use,
-        Ids.from(options));
+    GraphInput input =
+        new GraphInput(
+            FileInput.from(options),
+            options.optionalLocation("--vertices"),
+            options.optionalText("--vertices-column"),
+            options.flag("--undirected"),
+            false,
+            use,
+            Ids.from(options),
+            new EdgeOptions(options.flag("--rows"), false, List.of(), Optional.empty()));
+    Optional<String> skipIf = options.optionalText("--skip-if");
+    if (skipIf.isPresent()) {
+      input = input.filter(List.of(skipIf.get()), link -> link.isNull(2) || !link.getBoolean(2));
+    }
+    Optional<String> by = options.optionalText("--by");
+    if (by.isPresent() && !by.get().equals("host")) {
+      throw new BadInputException("--by: expected host, found \"" + by.get() + "\"");
+    }
+    return by.isPresent() ? input.groupBy(Hosts::of) : input;
+  }
+
+  /**
+   * Only the edges that pass a test. An edge that fails leaves its source a vertex, but not its
+   * target. A saved graph has no columns to test, so there this applies only to its changes.
+   *
+   * @param columns what the test sees after the source and the target, which are columns 0 and 1.
+   *     If the targets are a list, it sees one element at a time, with any fields of the same
+   *     struct
+   * @param keeps is called on several threads, and perhaps again after a fault, so its result must
+   *     depend on the edge alone. It may throw {@link BadRecordException}
+   */
+  public GraphInput filter(List<String> columns, Predicate<Fields> keeps) {
+    return with(
+        weighted, edgeOptions.withFilter(new EdgeOptions.Filter(List.copyOf(columns), keeps)));
+  }
+
+  /**
+   * The graph of groups of vertices, such as hosts. It has the edges between different groups,
+   * repeats included, and every group as a vertex. Ids must be text.
+   *
+   * @param group gives the id of an id's group. It may return the slice that it was given, pointed
+   *     at another range, but must not change its bytes. It is called as a {@link #filter}'s test
+   *     is
+   */
+  public GraphInput groupBy(UnaryOperator<ByteSlice> group) {
+    return with(weighted, edgeOptions.withGrouping(group));
   }
 
   /** Where the edges are, for messages. */
@@ -85,7 +150,9 @@ public record GraphInput(
 
   /** How to read {@link #vertices}. */
   public Optional<FileInput> vertexFiles() {
-    return vertices.map(files::auxiliary);
+    return vertices
+        .map(files::auxiliary)
+        .map(list -> list.withColumns(vertexColumn.stream().toList()));
   }
 
   /** Reads an option that names a vertex, for {@link VertexIds#parse}, and checks its form. */
@@ -103,11 +170,29 @@ public record GraphInput(
 
   /** The same edges with their weights. */
   public GraphInput withWeights() {
-    return new GraphInput(files, vertices, undirected, true, use, ids);
+    return with(true, edgeOptions);
+  }
+
+  /**
+   * The same edges with weights that matter only in proportion to the others of their source. Each
+   * source's are scaled by a power of two, so that a value can be divided by their sum whatever
+   * their magnitude. A null weight is a bad record.
+   */
+  public GraphInput withRelativeWeights() {
+    return with(true, edgeOptions.withRelativeWeights());
+  }
+
+  /** Whether the edges have {@linkplain #withRelativeWeights relative weights}. */
+  public boolean relativeWeights() {
+    return edgeOptions.relativeWeights();
   }
 
   /** The same edges, each also the other way. */
   public GraphInput bothWays() {
-    return new GraphInput(files, vertices, true, weighted, use, ids);
+    return new GraphInput(files, vertices, vertexColumn, true, weighted, use, ids, edgeOptions);
+  }
+
+  private GraphInput with(boolean weights, EdgeOptions options) {
+    return new GraphInput(files, vertices, vertexColumn, undirected, weights, use, ids, options);
   }
 }

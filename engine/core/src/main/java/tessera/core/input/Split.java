@@ -21,9 +21,18 @@ public record Split(
     Settings settings) {
   /** How to read it. The fields are those of {@link FileInput}. */
   public record Settings(
-      List<String> columns, FileInput.Header header, boolean csv, long maxBadRecords) {
+      List<String> columns,
+      FileInput.Header header,
+      boolean csv,
+      boolean backslashEscapes,
+      long maxBadRecords) {
     public static Settings of(FileInput input) {
-      return new Settings(input.columns(), input.header(), input.csv(), input.maxBadRecords());
+      return new Settings(
+          input.columns(),
+          input.header(),
+          input.csv(),
+          input.backslashEscapes(),
+          input.maxBadRecords());
     }
   }
 

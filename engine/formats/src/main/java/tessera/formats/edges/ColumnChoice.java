@@ -20,7 +20,8 @@ import tessera.formats.records.ValueType;
  *
  * @param requested the user's {@code --columns}, or none
  */
-record ColumnChoice(Schema schema, Columns kind, List<String> requested, boolean textIds) {
+record ColumnChoice(
+    Schema schema, Columns kind, List<String> requested, boolean textIds, EdgeOptions options) {
   /** The names of source and target that need no {@code --columns}. */
   static final List<List<String>> USUAL_NAMES =
       List.of(List.of("src", "dst"), List.of("source", "target"), List.of("from", "to"));
@@ -49,28 +50,80 @@ record ColumnChoice(Schema schema, Columns kind, List<String> requested, boolean
     };
   }
 
+  /** The columns of the ids and any weight, and then the others that filters read. */
   Selection select() {
-    List<Integer> columns = choose();
+    if (isTextRows()) {
+      return new Selection(List.of(0, 1), 2, 1, Integer.MAX_VALUE, "\"source target...\"");
+    }
+    List<Integer> chosen = choose();
     int ids = kind.areEdges() ? 2 : 1;
+    List<Integer> columns = Stream.concat(chosen.stream(), filtered().stream()).distinct().toList();
     for (int i = 0; i < columns.size(); i++) {
-      checkType(columns.get(i), i < ids);
+      checkType(columns.get(i), i < ids, i < chosen.size());
+      checkList(
+          columns.get(i), i > 0 && kind.areEdges() ? schema.field(columns.get(1)).list() : "");
     }
     int fewest = Collections.max(columns) + 1;
-    int most = requested.isEmpty() ? columns.size() : Integer.MAX_VALUE;
-    String layout = requested.isEmpty() ? layout(kind) : "at least " + fewest + " fields";
+    int most = requested.isEmpty() ? fewest : Integer.MAX_VALUE;
+    String layout =
+        requested.isEmpty() && filtered().isEmpty()
+            ? layout(kind)
+            : (requested.isEmpty() ? "" : "at least ") + fewest + " fields";
     if (schema.hasNames()) {
       fewest = schema.fields().size();
       most = fewest;
       layout = most + " fields, as the header has";
-    } else if (requested.isEmpty() && schema.format() == Schema.Format.CSV) {
+    } else if (layout.startsWith("\"") && schema.format() == Schema.Format.CSV) {
       layout = layout.replace(" [", "[,").replace(' ', ',');
     }
     // A weight at the end of a line may be left out. CSV with a header leaves it empty instead.
     boolean fixedWidth = schema.hasNames() && schema.format() == Schema.Format.CSV;
-    if (columns.size() == 3 && columns.getLast() == fewest - 1 && !fixedWidth) {
+    if (chosen.size() == 3 && chosen.getLast() == fewest - 1 && !fixedWidth) {
       fewest--;
     }
     return new Selection(columns, textIds ? ids : 0, fewest, most, layout);
+  }
+
+  /** Whether the selection's column after the ids is a weight or value. */
+  boolean hasNumber() {
+    return !isTextRows() && choose().size() > (kind.areEdges() ? 2 : 1);
+  }
+
+  /** Whether a named column that looks like a weight is left unread. */
+  boolean skipsWeight() {
+    boolean third =
+        schema.format() != Schema.Format.PARQUET
+            && schema.fields().size() == 3
+            && !filtered().contains(2);
+    if (kind != Columns.LINKS || isTextRows() || hasNumber()) {
+      return false;
+    }
+    String list = schema.field(choose().get(1)).list();
+    return (third && requested.isEmpty())
+        || schema.find(list.isEmpty() ? "weight" : list + ".weight").isPresent();
+  }
+
+  /** The position of a column that a filter reads. */
+  int filtered(String column) {
+    return schema.resolve("--skip-if", column);
+  }
+
+  private List<Integer> filtered() {
+    return kind.areEdges()
+        ? options.filterColumns().stream().map(this::filtered).toList()
+        : List.of();
+  }
+
+  private boolean isTextRows() {
+    boolean rows = options.rows() && kind.areEdges() && schema.format() != Schema.Format.PARQUET;
+    if (rows
+        && (schema.format() == Schema.Format.CSV
+            || !requested.isEmpty()
+            || !options.filterColumns().isEmpty())) {
+      throw refusal(
+          "--rows reads text whose lines are a page and its targets, with spaces or tabs between them; it cannot be CSV, or have columns for --columns or --skip-if");
+    }
+    return rows;
   }
 
   private List<Integer> choose() {
@@ -78,7 +131,8 @@ record ColumnChoice(Schema schema, Columns kind, List<String> requested, boolean
       return schema.resolve(requested);
     }
     if (!schema.hasNames()) {
-      return kind.areEdges() ? List.of(0, 1, 2) : kind == Columns.IDS ? List.of(0) : List.of(0, 1);
+      boolean weight = kind.areEdges() && !filtered().contains(2);
+      return weight ? List.of(0, 1, 2) : kind == Columns.IDS ? List.of(0) : List.of(0, 1);
     }
     if (!kind.areEdges()) {
       List<String> names = kind == Columns.IDS ? List.of("id") : List.of("id", "value");
@@ -145,7 +199,7 @@ record ColumnChoice(Schema schema, Columns kind, List<String> requested, boolean
       return named;
     }
     boolean parquet = schema.format() == Schema.Format.PARQUET;
-    if (!parquet && schema.fields().size() == 3 && !ids.contains(2)) {
+    if (!parquet && schema.fields().size() == 3 && !ids.contains(2) && !filtered().contains(2)) {
       return OptionalInt.of(2);
     }
     for (int column = 0; column < schema.fields().size(); column++) {
@@ -155,9 +209,13 @@ record ColumnChoice(Schema schema, Columns kind, List<String> requested, boolean
           !parquet
               || type.isNumber()
               || type == ValueType.NESTED
+              || type.isList()
               || WEIGHT_LIKE.matcher(name).matches();
       // pandas adds its row numbers under such a name.
-      if (possible && !ids.contains(column) && !name.startsWith("__index_level_")) {
+      if (possible
+          && !ids.contains(column)
+          && !filtered().contains(column)
+          && !name.startsWith("__index_level_")) {
         String ends = ids.stream().map(schema::nameOf).collect(Collectors.joining(","));
         throw refusal(
             ("no column is called weight, but \"%s\" may be the weight; add --columns %s,%s to use"
@@ -168,14 +226,28 @@ record ColumnChoice(Schema schema, Columns kind, List<String> requested, boolean
     return OptionalInt.empty();
   }
 
-  private void checkType(int column, boolean isId) {
-    ValueType type = schema.typeOf(column);
+  /** A row's one list is that of its targets. */
+  private void checkList(int column, String targets) {
+    String list = schema.field(column).list();
+    if (!list.isEmpty() && !list.equals(targets)) {
+      throw refusal(
+          "\"%s\" is a list, but only the targets may be, with other fields of their structs; found %s"
+              .formatted(schema.nameOf(column), schema));
+    }
+  }
+
+  private void checkType(int column, boolean isId, boolean isIdOrNumber) {
+    ValueType type = schema.field(column).element();
     boolean text = type == ValueType.TEXT;
+    boolean other = type.isNumber() || text || (!isIdOrNumber && type == ValueType.BOOLEAN);
     if (schema.format() != Schema.Format.PARQUET
-        || (isId ? type.isInteger() || (text && textIds) : type.isNumber() || text)) {
+        || (isId ? type.isInteger() || (text && textIds) : other)) {
       return;
     }
-    String expected = !isId ? "numbers" : textIds ? "strings or integers" : "integers";
+    String expected =
+        !isIdOrNumber
+            ? "booleans"
+            : !isId ? "numbers" : textIds ? "strings or integers" : "integers";
     throw refusal(
         "expected %s in the column \"%s\", found %s; %s"
             .formatted(

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
@@ -15,9 +16,11 @@ import tessera.formats.records.RecordFiles;
 /** Edges from the records of files, and from generated graphs. */
 public final class EdgeFiles implements EdgeReader {
   private final RecordFiles records;
+  private final EdgeOptions options;
   private final EdgeReader generated = new GeneratedEdges();
 
-  public EdgeFiles(FileStore files) {
+  public EdgeFiles(FileStore files, EdgeOptions options) {
+    this.options = options;
     records = new RecordFiles(files);
   }
 
@@ -40,16 +43,29 @@ public final class EdgeFiles implements EdgeReader {
 
   @Override
   public ReadSummary read(Split split, Columns columns, Sink sink) throws IOException {
-    return Recipes.isRecipe(split.location())
+    if (options.grouping().isPresent()) {
+      throw new BadInputException(
+          split.location() + ": --by host needs URLs, and these ids are numbers");
+    }
+    return isGenerated(split)
         ? generated.read(split, columns, sink)
-        : read(split, new EdgeRecords.NumericIds(split, columns, sink));
+        : read(split, new EdgeRecords.NumericIds(split, columns, options, sink));
   }
 
   @Override
   public ReadSummary readText(Split split, Columns columns, TextSink sink) throws IOException {
-    return Recipes.isRecipe(split.location())
-        ? generated.readText(split, columns, sink)
-        : read(split, new EdgeRecords.TextIds(split, columns, sink));
+    return isGenerated(split)
+        ? generated.readText(split, columns, options.group(sink))
+        : read(split, new EdgeRecords.TextIds(split, columns, options, sink));
+  }
+
+  private boolean isGenerated(Split split) {
+    boolean recipe = Recipes.isRecipe(split.location());
+    if (recipe && !options.filters().isEmpty()) {
+      throw new BadInputException(
+          split.location() + ": a generated graph has no columns by which to leave links out");
+    }
+    return recipe;
   }
 
   private ReadSummary read(Split split, EdgeRecords edges) throws IOException {

@@ -5,10 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import tessera.api.BadRecordException;
 import tessera.api.FileInput;
 import tessera.core.input.Split;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.records.BadRecordLog;
+import tessera.formats.records.BatchFields;
 import tessera.formats.records.LineParser;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.RecordFiles;
@@ -23,16 +26,41 @@ abstract sealed class EdgeRecords implements RecordSink {
   final Columns kind;
   final SeenIds seen = new SeenIds();
   final LineFields fields;
-  private final int idColumns;
+  private final EdgeOptions options;
   private Schema.Format format = Schema.Format.TEXT;
   private Selection selection = new Selection(List.of(), 0, 0, 0, "");
+  private List<String> names = List.of();
+  private boolean hasNumber;
 
-  private EdgeRecords(Split split, Columns kind) {
+  /** For each filter, the batch's columns that it sees. */
+  private final List<int[]> filterColumns = new ArrayList<>();
+
+  /** The column that is being read, whose value an error shows. */
+  private int column;
+
+  /** Whether the current row's source was bad, so that the whole row is one bad record. */
+  private boolean badSource;
+
+  /** Whether the current row's source has been handed over, with an edge or alone. */
+  private boolean listed;
+
+  private EdgeRecords(Split split, Columns kind, EdgeOptions options) {
     this.split = split;
     this.kind = kind;
-    idColumns = kind.areEdges() ? 2 : 1;
+    this.options = options;
     fields = new LineFields(kind, seen);
   }
+
+  /** Throws {@link BadRecordException} if the id is bad, as {@link #addEdge} does. */
+  abstract void setSource(RecordBatch batch, int record);
+
+  /** Adds the source with the record's target, if it has one. Returns false if that is left out. */
+  abstract boolean addEdge(RecordBatch batch, int record, double number);
+
+  /** Adds the source as a vertex that has no edge here. */
+  abstract void addVertex();
+
+  abstract void flush(RecordBatch batch);
 
   ReadSummary summary(RecordFiles.Result read) {
     return seen.summary(split.location(), read);
@@ -40,11 +68,99 @@ abstract sealed class EdgeRecords implements RecordSink {
 
   @Override
   public final Selection select(Schema schema) {
+    ColumnChoice choice =
+        new ColumnChoice(
+            schema, kind, split.settings().columns(), this instanceof TextIds, options);
     format = schema.format();
-    selection =
-        new ColumnChoice(schema, kind, split.settings().columns(), this instanceof TextIds)
-            .select();
+    selection = choice.select();
+    names =
+        options.filters().isEmpty()
+            ? List.of()
+            : selection.columns().stream().map(schema::nameOf).toList();
+    hasNumber = choice.hasNumber();
+    seen.addWeight(choice.skipsWeight());
+    for (EdgeOptions.Filter filter :
+        kind.areEdges() ? options.filters() : List.<EdgeOptions.Filter>of()) {
+      IntStream own =
+          filter.columns().stream()
+              .mapToInt(name -> selection.columns().indexOf(choice.filtered(name)));
+      filterColumns.add(IntStream.concat(IntStream.of(0, 1), own).toArray());
+    }
     return selection;
+  }
+
+  @Override
+  public final TextLayout textLayout() {
+    return options.rows() && kind.areEdges() ? TextLayout.ROWS : TextLayout.WORDS;
+  }
+
+  @Override
+  public final boolean explodesLists() {
+    return true;
+  }
+
+  @Override
+  public final void accept(RecordBatch batch) {
+    List<BatchFields> views =
+        filterColumns.stream()
+            .map(columns -> new BatchFields(split.location(), names, batch, columns))
+            .toList();
+    for (int record = 0; record < batch.count(); record++) {
+      boolean continues = batch.continuesRow(record);
+      if (continues && badSource) {
+        continue;
+      }
+      listed &= continues;
+      try {
+        badSource = true;
+        // A batch holds its own copy of the source of a row that began in the last.
+        if (!continues || record == 0) {
+          requireId(batch, record, 0);
+          setSource(batch, record);
+        }
+        badSource = false;
+        listed |= !batch.isEmptyRow(record) && isKept(views, record) && readEdge(batch, record);
+      } catch (BadRecordException e) {
+        batch.reject(record, column, String.valueOf(e.getMessage()));
+        // A bad link in a row costs only itself.
+        listed |= badSource || !batch.isExploded();
+      }
+      if (!listed) {
+        addVertex();
+        listed = true;
+      }
+    }
+    flush(batch);
+  }
+
+  private boolean isKept(List<BatchFields> views, int record) {
+    for (int i = 0; i < views.size(); i++) {
+      BatchFields view = views.get(i);
+      view.moveTo(record);
+      try {
+        if (!options.filters().get(i).keeps().test(view)) {
+          return false;
+        }
+      } finally {
+        column = view.lastColumn();
+      }
+    }
+    return true;
+  }
+
+  private boolean readEdge(RecordBatch batch, int record) {
+    double number = hasNumber ? readNumber(batch, record) : 1;
+    if (kind.areEdges()) {
+      requireId(batch, record, 1);
+    }
+    return addEdge(batch, record, number);
+  }
+
+  private void requireId(RecordBatch batch, int record, int index) {
+    column = index;
+    if (batch.column(index).missing[record]) {
+      throw new BadRecordException("an id");
+    }
   }
 
   @Override
@@ -56,6 +172,7 @@ abstract sealed class EdgeRecords implements RecordSink {
     }
     if (kind.areEdges() && split.settings().columns().isEmpty() && values.length > 2) {
       advice.add("if there are other columns, choose source, target and weight with --columns");
+      advice.add("if each line is a page and all its targets, add --rows");
     }
     return advice;
   }
@@ -63,40 +180,33 @@ abstract sealed class EdgeRecords implements RecordSink {
   /** Whether the file is text whose lines hold only the usual columns, in the usual order. */
   final boolean hasUsualLayout() {
     return format == Schema.Format.TEXT
+        && filterColumns.isEmpty()
         && selection.mostFields() == selection.columns().size()
         && selection.columns().equals(List.of(0, 1, 2).subList(0, selection.columns().size()));
   }
 
-  /** Puts a record's weight or value at {@code index}, or rejects the record and returns false. */
-  final boolean readNumber(RecordBatch batch, int record, double[] numbers, int index) {
-    if (selection.columns().size() == idColumns) {
-      numbers[index] = 1;
-      return true;
-    }
-    RecordBatch.Column column = batch.column(idColumns);
-    double number = 1;
-    fields.reset();
-    if (column.missing[record]) {
-      if (kind == Columns.VALUES) {
-        batch.reject(record, idColumns, "a value");
-        return false;
+  /** A record's weight or value. */
+  private double readNumber(RecordBatch batch, int record) {
+    column = kind.areEdges() ? 2 : 1;
+    RecordBatch.Column values = batch.column(column);
+    if (values.missing[record]) {
+      if (kind == Columns.VALUES || (options.relativeWeights() && batch.isNull(record, column))) {
+        throw new BadRecordException(kind.areEdges() ? "a weight" : "a value");
       }
-    } else if (column.type == ValueType.TEXT) {
-      number = fields.numberIn(batch.bytes(), column.starts[record], column.ends[record]);
-    } else if (column.type == ValueType.REAL) {
-      number = column.reals[record];
-    } else {
-      long whole = column.integers[record];
-      number = column.type == ValueType.UINT64 && whole < 0 ? whole + 0x1p64 : whole;
+      return 1;
     }
+    seen.addWeight(kind == Columns.LINKS);
+    fields.reset();
+    double number =
+        values.type == ValueType.TEXT
+            ? fields.numberIn(batch.bytes(), values.starts[record], values.ends[record])
+            : values.number(record);
     boolean parsed = fields.fault() == LineFields.Fault.NONE;
     if (!parsed || (kind.areEdges() && !fields.isValidWeight(number))) {
-      batch.reject(record, idColumns, kind.areEdges() ? fields.validWeight() : "a number");
-      return false;
+      throw new BadRecordException(kind.areEdges() ? fields.validWeight() : "a number");
     }
     // Adding zero turns a weight of -0.0 into 0.0. A value is kept as it is.
-    numbers[index] = kind.areEdges() ? number + 0.0 : number;
-    return true;
+    return kind.areEdges() ? number + 0.0 : number;
   }
 
   /** For ids that are numbers. */
@@ -105,10 +215,20 @@ abstract sealed class EdgeRecords implements RecordSink {
     private final long[] sources = new long[RecordBatch.CAPACITY];
     private final long[] targets = new long[RecordBatch.CAPACITY];
     private final double[] weights = new double[RecordBatch.CAPACITY];
+    private final long[] vertices = new long[RecordBatch.CAPACITY];
+    private int edgeCount;
+    private int vertexCount;
+    private long source;
+    private ValueType sourceType = ValueType.TEXT;
 
-    NumericIds(Split split, Columns kind, EdgeReader.Sink sink) {
-      super(split, kind);
+    NumericIds(Split split, Columns kind, EdgeOptions options, EdgeReader.Sink sink) {
+      super(split, kind, options);
       this.sink = sink;
+    }
+
+    @Override
+    public boolean hasNumericIds() {
+      return true;
     }
 
     @Override
@@ -119,40 +239,51 @@ abstract sealed class EdgeRecords implements RecordSink {
     }
 
     @Override
-    public void accept(RecordBatch batch) {
-      int count = 0;
-      for (int record = 0; record < batch.count(); record++) {
-        if (readId(batch, record, 0, sources, count)
-            && (!kind.areEdges() || readId(batch, record, 1, targets, count))
-            && readNumber(batch, record, weights, count)) {
-          note(batch.column(0).type, sources[count]);
-          if (kind.areEdges()) {
-            note(batch.column(1).type, targets[count]);
-          }
-          count++;
-        }
-      }
-      if (count > 0) {
-        sink.accept(sources, targets, weights, count);
-      }
+    void setSource(RecordBatch batch, int record) {
+      source = readId(batch, record, 0);
+      sourceType = batch.column(0).type;
     }
 
-    private boolean readId(RecordBatch batch, int record, int index, long[] ids, int at) {
-      RecordBatch.Column column = batch.column(index);
-      if (column.missing[record]) {
-        batch.reject(record, index, "an id");
-        return false;
+    @Override
+    boolean addEdge(RecordBatch batch, int record, double number) {
+      if (kind.areEdges()) {
+        targets[edgeCount] = readId(batch, record, 1);
+        note(batch.column(1).type, targets[edgeCount]);
       }
-      if (column.type != ValueType.TEXT) {
-        ids[at] = column.integers[record];
-        return true;
-      }
-      ids[at] = fields.idIn(batch.bytes(), column.starts[record], column.ends[record]);
-      if (fields.fault() != LineFields.Fault.NONE) {
-        batch.reject(record, index, "ids from 0 to 18446744073709551615");
-        return false;
-      }
+      note(sourceType, source);
+      sources[edgeCount] = source;
+      weights[edgeCount++] = number;
       return true;
+    }
+
+    @Override
+    void addVertex() {
+      note(sourceType, source);
+      vertices[vertexCount++] = source;
+    }
+
+    @Override
+    void flush(RecordBatch batch) {
+      if (edgeCount > 0) {
+        sink.accept(sources, targets, weights, edgeCount);
+      }
+      if (vertexCount > 0) {
+        sink.acceptVertices(vertices, vertexCount);
+      }
+      edgeCount = 0;
+      vertexCount = 0;
+    }
+
+    private long readId(RecordBatch batch, int record, int index) {
+      RecordBatch.Column ids = batch.column(index);
+      if (ids.type != ValueType.TEXT) {
+        return ids.integers[record];
+      }
+      long id = fields.idIn(batch.bytes(), ids.starts[record], ids.ends[record]);
+      if (fields.fault() != LineFields.Fault.NONE) {
+        throw new BadRecordException("ids from 0 to 18446744073709551615");
+      }
+      return id;
     }
 
     private void note(ValueType type, long id) {
@@ -168,45 +299,46 @@ abstract sealed class EdgeRecords implements RecordSink {
 
   /** For ids that are any bytes. */
   static final class TextIds extends EdgeRecords {
-    private final EdgeReader.TextSink sink;
-    private final TextEdges edges = new TextEdges();
+    private final TextEdgeBuilder edges;
 
-    TextIds(Split split, Columns kind, EdgeReader.TextSink sink) {
-      super(split, kind);
-      this.sink = sink;
+    TextIds(Split split, Columns kind, EdgeOptions options, EdgeReader.TextSink sink) {
+      super(split, kind, options);
+      edges =
+          new TextEdgeBuilder(kind == Columns.VALUES ? Optional.empty() : options.grouping(), sink);
     }
 
     @Override
-    public void accept(RecordBatch batch) {
-      int count = 0;
-      for (int record = 0; record < batch.count(); record++) {
-        if (batch.isFirstLine(record) && looksLikeHeader(batch, record)) {
-          batch.reject(record, 0, "an edge (to read this line as one, add --columns 0,1)");
-        } else if (readId(batch, record, 0, edges.sourceStarts(), edges.sourceEnds(), count)
-            && (!kind.areEdges()
-                || readId(batch, record, 1, edges.targetStarts(), edges.targetEnds(), count))
-            && readNumber(batch, record, edges.weights(), count)) {
-          count++;
-        }
+    void setSource(RecordBatch batch, int record) {
+      if (batch.isFirstLine(record) && looksLikeHeader(batch, record)) {
+        throw new BadRecordException("an edge (to read this line as one, add --columns 0,1)");
       }
-      edges.handTo(sink, batch.bytes(), count);
+      edges.setSource(batch.bytes(), batch.column(0).starts[record], batch.column(0).ends[record]);
     }
 
-    private static boolean readId(
-        RecordBatch batch, int record, int index, int[] starts, int[] ends, int at) {
-      RecordBatch.Column column = batch.column(index);
-      starts[at] = column.starts[record];
-      ends[at] = column.ends[record];
-      if (column.missing[record] || ends[at] - starts[at] > TextEdges.LONGEST_ID_BYTES) {
-        batch.reject(record, index, column.missing[record] ? "an id" : "ids of at most 16 KiB");
-        return false;
+    @Override
+    boolean addEdge(RecordBatch batch, int record, double number) {
+      if (!kind.areEdges()) {
+        edges.addValue(number);
+        return true;
       }
-      return true;
+      RecordBatch.Column ids = batch.column(1);
+      return edges.addEdge(batch.bytes(), ids.starts[record], ids.ends[record], number);
+    }
+
+    @Override
+    void addVertex() {
+      edges.addVertex();
+    }
+
+    @Override
+    void flush(RecordBatch batch) {
+      edges.flush(batch.bytes());
     }
 
     /** Without this, a forgotten {@code --header} would silently add two vertices. */
     private boolean looksLikeHeader(RecordBatch batch, int record) {
       return kind.areEdges()
+          && !batch.isExploded()
           && split.settings().columns().isEmpty()
           && split.settings().header() == FileInput.Header.ABSENT
           && ColumnChoice.USUAL_NAMES.contains(

@@ -19,6 +19,7 @@ import tessera.core.input.BadRecords;
  * @param textBits the bitwise or of the ids in text and CSV, with negative ones complemented
  * @param negativeIn a file that has a negative id
  * @param largeIn a file that has an id of 2^63 or more
+ * @param unusedWeightsIn a file that has weights, although none were asked for
  */
 public record ReadSummary(
     BadRecords badRecords,
@@ -26,9 +27,13 @@ public record ReadSummary(
     int columnTypes,
     long textBits,
     Optional<String> negativeIn,
-    Optional<String> largeIn) {
+    Optional<String> largeIn,
+    Optional<String> unusedWeightsIn) {
   public static final ReadSummary EMPTY =
-      new ReadSummary(BadRecords.NONE, 0, 0, 0, Optional.empty(), Optional.empty());
+      new ReadSummary(
+          BadRecords.NONE, 0, 0, 0, Optional.empty(), Optional.empty(), Optional.empty());
+
+  private static final String USE_WEIGHTS = "; pagerank uses weights with --weighted";
 
   public ReadSummary with(ReadSummary other) {
     return new ReadSummary(
@@ -37,7 +42,8 @@ public record ReadSummary(
         columnTypes | other.columnTypes,
         textBits | other.textBits,
         first(negativeIn, other.negativeIn),
-        first(largeIn, other.largeIn));
+        first(largeIn, other.largeIn),
+        first(unusedWeightsIn, other.unusedWeightsIn));
   }
 
   /** Throws if the whole input has too many bad records, or ids that no one type can hold. */
@@ -79,7 +85,15 @@ public record ReadSummary(
   public List<String> notes(FileInput input, boolean weighted) {
     List<String> notes = new ArrayList<>(badRecords.report());
     if (!weighted && input.columns().size() == 3) {
-      notes.add("This job uses no weights, so it ignores the column " + input.columns().getLast());
+      notes.add(
+          "This job uses no weights, so it ignores the column "
+              + input.columns().getLast()
+              + USE_WEIGHTS);
+    } else if (unusedWeightsIn.isPresent()) {
+      notes.add(
+          "This job uses no weights, so it ignores the third column, or the one called weight, in "
+              + unusedWeightsIn.get()
+              + USE_WEIGHTS);
     }
     return notes;
   }

@@ -3,12 +3,20 @@ package tessera.formats.edges;
 import java.util.Optional;
 import tessera.formats.records.RecordFiles;
 
-/** Notes the types and signs of the numeric ids in one split, for its {@link ReadSummary}. */
+/**
+ * Notes the types and signs of the numeric ids in one split, and any weight that goes unused, for
+ * its {@link ReadSummary}.
+ */
 final class SeenIds {
   private int columnTypes;
   private long textBits;
   private boolean negative;
   private boolean large;
+  private boolean unusedWeights;
+
+  void addWeight(boolean unused) {
+    unusedWeights |= unused;
+  }
 
   /** Takes a typed id. */
   void add(IdType type, long id) {
@@ -36,6 +44,7 @@ final class SeenIds {
         columnTypes,
         textBits,
         negative ? Optional.of(location) : Optional.empty(),
-        large || textBits < 0 ? Optional.of(location) : Optional.empty());
+        large || textBits < 0 ? Optional.of(location) : Optional.empty(),
+        unusedWeights ? Optional.of(location) : Optional.empty());
   }
 }

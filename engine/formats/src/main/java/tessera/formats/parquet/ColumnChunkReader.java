@@ -4,8 +4,6 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
-import java.util.Optional;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReaderImpl;
@@ -16,11 +14,9 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotat
 import org.apache.parquet.schema.LogicalTypeAnnotation.EnumLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.Float16LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
-import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.StringLogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
-import org.apache.parquet.schema.Type;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.ValueType;
 
@@ -31,13 +27,14 @@ final class ColumnChunkReader {
   private final ValueType type;
   private final int presentLevel;
 
-  /** In a list, the least definition level of an element, which may be null. */
+  /** In a list, the least definition level of an element, which may be null; otherwise 0. */
   private final int elementLevel;
 
   /** For decimals, how many digits follow the point; otherwise -1. */
   private final int scale;
 
-  ColumnChunkReader(ColumnDescriptor column, PageReadStore rowGroup) {
+  ColumnChunkReader(ColumnDescriptor column, int elementLevel, PageReadStore rowGroup) {
+    this.elementLevel = elementLevel;
     // A file need not give its writer's version. Without it, the library reads as safely as it can.
     reader =
         new ColumnReaderImpl(
@@ -47,9 +44,7 @@ final class ColumnChunkReader {
             /* writerVersion= */ null);
     PrimitiveType field = column.getPrimitiveType();
     physicalType = field.getPrimitiveTypeName();
-    type = scalarTypeOf(field);
-    elementLevel =
-        column.getMaxDefinitionLevel() - (field.isRepetition(Type.Repetition.OPTIONAL) ? 1 : 0);
+    type = typeOf(field);
     presentLevel = column.getMaxDefinitionLevel();
     scale =
         field.getLogicalTypeAnnotation() instanceof DecimalLogicalTypeAnnotation decimal
@@ -57,45 +52,7 @@ final class ColumnChunkReader {
             : -1;
   }
 
-  static ValueType typeOf(Type field) {
-    if (field instanceof PrimitiveType column && !isRepeated(field)) {
-      return scalarTypeOf(column);
-    }
-    return elementOf(field).filter(element -> scalarTypeOf(element).isNumber()).isPresent()
-        ? ValueType.NUMBER_LIST
-        : ValueType.NESTED;
-  }
-
-  /** The element of a list of scalars, in the standard layout of three levels or an older one. */
-  private static Optional<PrimitiveType> elementOf(Type field) {
-    if (field instanceof PrimitiveType repeated) {
-      return Optional.of(repeated);
-    }
-    if (isRepeated(field)
-        || !(field.getLogicalTypeAnnotation() instanceof ListLogicalTypeAnnotation)) {
-      return Optional.empty();
-    }
-    return onlyChild(field)
-        .filter(ColumnChunkReader::isRepeated)
-        .flatMap(
-            list ->
-                list.isPrimitive()
-                    ? Optional.of(list)
-                    : onlyChild(list).filter(e -> !isRepeated(e)))
-        .filter(Type::isPrimitive)
-        .map(Type::asPrimitiveType);
-  }
-
-  private static Optional<Type> onlyChild(Type group) {
-    List<Type> children = group.asGroupType().getFields();
-    return children.size() == 1 ? Optional.of(children.getFirst()) : Optional.empty();
-  }
-
-  private static boolean isRepeated(Type field) {
-    return field.isRepetition(Type.Repetition.REPEATED);
-  }
-
-  private static ValueType scalarTypeOf(PrimitiveType column) {
+  static ValueType typeOf(PrimitiveType column) {
     LogicalTypeAnnotation meaning = column.getLogicalTypeAnnotation();
     if (meaning instanceof DecimalLogicalTypeAnnotation
         || meaning instanceof Float16LogicalTypeAnnotation) {
@@ -110,46 +67,63 @@ final class ColumnChunkReader {
     return switch (column.getPrimitiveTypeName()) {
       case INT32 -> !integer ? ValueType.OTHER : unsigned ? ValueType.UINT32 : ValueType.INT32;
       case INT64 -> !integer ? ValueType.OTHER : unsigned ? ValueType.UINT64 : ValueType.INT64;
+      case BOOLEAN -> ValueType.BOOLEAN;
       case DOUBLE, FLOAT -> ValueType.REAL;
       case BINARY, FIXED_LEN_BYTE_ARRAY -> text ? ValueType.TEXT : ValueType.OTHER;
       default -> ValueType.OTHER;
     };
   }
 
-  /** Reads the next rows into one of the batch's columns. */
-  void read(RecordBatch batch, int index, int rows) {
-    RecordBatch.Column into = batch.column(index);
-    if (into.type == ValueType.NUMBER_LIST) {
-      readLists(into, rows);
-      return;
-    }
-    for (int row = 0; row < rows; row++) {
-      into.missing[row] = reader.getCurrentDefinitionLevel() < presentLevel;
-      if (!into.missing[row]) {
-        switch (into.type) {
-          case TEXT -> readText(batch, into, row);
-          case REAL -> into.reals[row] = real();
-          default -> into.integers[row] = integer();
-        }
-      }
-      reader.consume();
-    }
+  boolean isInList() {
+    return elementLevel > 0;
   }
 
-  private void readLists(RecordBatch.Column into, int rows) {
-    int count = 0;
-    for (int row = 0; row < rows; row++) {
-      // One level below an element's is an empty list, and any lower is a null.
-      into.missing[row] = reader.getCurrentDefinitionLevel() < elementLevel - 1;
-      into.starts[row] = count;
-      do {
-        int level = reader.getCurrentDefinitionLevel();
-        if (level >= elementLevel) {
-          into.setElement(count++, level < presentLevel ? Double.NaN : number());
-        }
-        reader.consume();
-      } while (reader.getCurrentRepetitionLevel() > 0);
-      into.ends[row] = count;
+  /** Whether the next value belongs to the row of the last. */
+  boolean continuesRow() {
+    return reader.getCurrentRepetitionLevel() > 0;
+  }
+
+  /** Whether the next value only stands for a list that is null or empty. */
+  boolean atEmptyList() {
+    return reader.getCurrentDefinitionLevel() < elementLevel;
+  }
+
+  /** Reads the next row's value or list. */
+  void readRow(RecordBatch batch, RecordBatch.Column into, int record) {
+    if (!into.type.isList()) {
+      read(batch, into, record);
+      return;
+    }
+    RecordBatch.Column elements = into.elementsOfType(type);
+    // One level below an element's is an empty list, and any lower is a null.
+    into.missing[record] = reader.getCurrentDefinitionLevel() < elementLevel - 1;
+    int count = record == 0 ? 0 : into.ends[record - 1];
+    into.starts[record] = count;
+    do {
+      boolean empty = atEmptyList();
+      elements.reserve(count);
+      read(batch, elements, count);
+      count += empty ? 0 : 1;
+    } while (continuesRow());
+    into.ends[record] = count;
+  }
+
+  /** Reads the next value. */
+  void read(RecordBatch batch, RecordBatch.Column into, int index) {
+    peek(batch, into, index);
+    reader.consume();
+  }
+
+  /** Reads the next value, which stays the next. */
+  void peek(RecordBatch batch, RecordBatch.Column into, int index) {
+    into.missing[index] = reader.getCurrentDefinitionLevel() < presentLevel;
+    if (!into.missing[index]) {
+      switch (into.type) {
+        case TEXT -> readText(batch, into, index);
+        case REAL -> into.reals[index] = real();
+        case BOOLEAN -> into.integers[index] = reader.getBoolean() ? 1 : 0;
+        default -> into.integers[index] = integer();
+      }
     }
   }
 
@@ -161,16 +135,8 @@ final class ColumnChunkReader {
           reader.skip();
         }
         reader.consume();
-      } while (reader.getCurrentRepetitionLevel() > 0);
+      } while (continuesRow());
     }
-  }
-
-  private double number() {
-    if (type == ValueType.REAL) {
-      return real();
-    }
-    long value = integer();
-    return value < 0 && type == ValueType.UINT64 ? 0x1p64 + (double) value : (double) value;
   }
 
   private void readText(RecordBatch batch, RecordBatch.Column into, int row) {

@@ -1,11 +1,13 @@
 package tessera.formats.parquet;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.parquet.ParquetReadOptions;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.hadoop.ParquetFileReader;
@@ -24,9 +26,7 @@ import tessera.formats.records.Schema;
 import tessera.formats.records.Selection;
 import tessera.formats.records.ValueType;
 
-/**
- * Reads the top-level columns of Parquet. A row group belongs to the split that holds its middle.
- */
+/** Reads Parquet. A row group belongs to the split that holds its middle. */
 public final class ParquetRecords implements RecordFormat {
   @Override
   public void read(OpenSplit input, RecordSink sink, BadRecordLog log) throws IOException {
@@ -34,13 +34,19 @@ public final class ParquetRecords implements RecordFormat {
     try (ParquetFileReader reader =
         open(input, options().withRange(input.split().start(), input.split().end()))) {
       MessageType all = reader.getFileMetaData().getSchema();
-      Schema schema = schemaOf(location, all);
-      Selection selection = sink.select(schema);
-      MessageType wanted =
-          new MessageType(all.getName(), selection.columns().stream().map(all::getType).toList());
+      ParquetColumns columns = new ParquetColumns(location, all);
+      Selection selection = sink.select(columns.schema());
+      List<ParquetColumns.Column> wanted = selection.columns().stream().map(columns::get).toList();
+      List<ColumnDescriptor> leaves =
+          wanted.stream()
+              .map(column -> all.getColumnDescription(column.path().toArray(String[]::new)))
+              .toList();
       refuseMissingCodecs(location, reader.getRowGroups(), wanted);
-      RecordBatch batch = new RecordBatch(batchTypes(schema, selection), log, sink);
-      reader.setRequestedSchema(wanted);
+      RecordBatch batch = new RecordBatch(batchTypes(wanted, selection, sink), log, sink);
+      if (sink.explodesLists() && wanted.stream().anyMatch(column -> column.elementLevel() > 0)) {
+        batch.explode();
+      }
+      reader.setRequestedSchema(leaves);
       RecordSink.RowRange range = sink.rows();
       for (BlockMetaData block : reader.getRowGroups()) {
         long first = Math.max(0, block.getRowIndexOffset());
@@ -51,7 +57,11 @@ public final class ParquetRecords implements RecordFormat {
           continue;
         }
         try (PageReadStore group = decode(input, reader::readNextRowGroup)) {
-          readRowGroup(input, group, wanted, range, batch);
+          RowGroup rows = decode(input, () -> new RowGroup(group, leaves, wanted, range));
+          // Flushed apart from the decoding, so that what the sink throws is not taken for damage.
+          while (decode(input, () -> rows.fill(batch))) {
+            batch.flush();
+          }
         }
       }
     } catch (BadRecordLog.LimitExceeded e) {
@@ -59,21 +69,12 @@ public final class ParquetRecords implements RecordFormat {
     }
   }
 
-  private static Schema schemaOf(String location, MessageType all) {
-    List<Schema.Field> fields =
-        all.getFields().stream()
-            .map(field -> new Schema.Field(field.getName(), ColumnChunkReader.typeOf(field)))
-            .toList();
-    if (fields.isEmpty()) {
-      throw new BadInputException(location + ": damaged Parquet file: it has no columns");
-    }
-    return new Schema(location, Schema.Format.PARQUET, fields);
-  }
-
   @Override
   public Optional<Footer> footer(OpenSplit input) throws IOException {
     try (ParquetFileReader reader = open(input, options())) {
-      Schema schema = schemaOf(input.split().location(), reader.getFileMetaData().getSchema());
+      Schema schema =
+          new ParquetColumns(input.split().location(), reader.getFileMetaData().getSchema())
+              .schema();
       Optional<BlockMetaData> first =
           reader.getRowGroups().stream().filter(group -> group.getRowCount() > 0).findFirst();
       List<Double> valuesPerRow =
@@ -92,60 +93,91 @@ public final class ParquetRecords implements RecordFormat {
         / group.getRowCount();
   }
 
-  private static void readRowGroup(
-      OpenSplit input,
-      PageReadStore group,
-      MessageType wanted,
-      RecordSink.RowRange range,
-      RecordBatch batch)
-      throws IOException {
-    List<ColumnChunkReader> columns =
-        decode(
-            input,
-            () ->
-                wanted.getColumns().stream()
-                    .map(each -> new ColumnChunkReader(each, group))
-                    .toList());
-    long firstRow = group.getRowIndexOffset().orElse(0L);
-    long skipped = Math.max(0, range.first() - firstRow);
-    long end = Math.min(group.getRowCount(), range.end() - firstRow);
-    decode(
-        input,
-        () -> {
-          columns.forEach(column -> column.skip(skipped));
-          return columns;
-        });
-    for (long done = skipped; done < end; done += RecordBatch.CAPACITY) {
-      int rows = (int) Math.min(RecordBatch.CAPACITY, end - done);
-      decode(
-          input,
-          () -> {
-            for (int i = 0; i < columns.size(); i++) {
-              columns.get(i).read(batch, i, rows);
-            }
-            return batch;
-          });
-      batch.flushRows(firstRow + done + 1, rows);
+  /** The wanted rows and columns of one row group. */
+  private static final class RowGroup {
+    private final ColumnChunkReader[] columns;
+
+    /** The number in the file, from 1, of the last row that was begun, and of the last wanted. */
+    private long row;
+
+    private final long lastRow;
+
+    RowGroup(
+        PageReadStore group,
+        List<ColumnDescriptor> leaves,
+        List<ParquetColumns.Column> wanted,
+        RecordSink.RowRange range) {
+      long first = group.getRowIndexOffset().orElse(0L);
+      row = Math.max(first, range.first());
+      lastRow = Math.min(first + group.getRowCount(), range.end());
+      columns = new ColumnChunkReader[leaves.size()];
+      for (int i = 0; i < columns.length; i++) {
+        columns[i] = new ColumnChunkReader(leaves.get(i), wanted.get(i).elementLevel(), group);
+        columns[i].skip(row - first);
+      }
+    }
+
+    /** Returns false if no record was left. */
+    boolean fill(RecordBatch batch) {
+      if (batch.isExploded()) {
+        fillWithElements(batch);
+        return batch.count() > 0;
+      }
+      int rows = (int) Math.min(RecordBatch.CAPACITY, lastRow - row);
+      for (int i = 0; i < columns.length; i++) {
+        for (int record = 0; record < rows; record++) {
+          columns[i].readRow(batch, batch.column(i), record);
+        }
+      }
+      while (batch.count() < rows) {
+        batch.addRow(++row);
+      }
+      return rows > 0;
+    }
+
+    /** A column outside the list stays at its row's value until the row ends. */
+    private void fillWithElements(RecordBatch batch) {
+      ColumnChunkReader list =
+          Stream.of(columns).filter(ColumnChunkReader::isInList).findFirst().orElseThrow();
+      for (int record = 0;
+          record < RecordBatch.CAPACITY && (row < lastRow || list.continuesRow());
+          record++) {
+        boolean continues = list.continuesRow();
+        batch.markElement(continues, list.atEmptyList());
+        for (int i = 0; i < columns.length; i++) {
+          if (columns[i].isInList()) {
+            columns[i].read(batch, batch.column(i), record);
+          } else if (continues && record > 0) {
+            batch.column(i).repeat(record);
+          } else {
+            columns[i].peek(batch, batch.column(i), record);
+          }
+        }
+        for (int i = 0; i < columns.length && !list.continuesRow(); i++) {
+          columns[i].skip(columns[i].isInList() ? 0 : 1);
+        }
+        batch.addRow(continues ? row : ++row);
+      }
     }
   }
 
-  private static List<ValueType> batchTypes(Schema schema, Selection selection) {
-    return IntStream.range(0, selection.columns().size())
-        .mapToObj(
-            i ->
-                i < selection.textColumns()
-                    ? ValueType.TEXT
-                    : schema.typeOf(selection.columns().get(i)))
-        .toList();
+  private static List<ValueType> batchTypes(
+      List<ParquetColumns.Column> wanted, Selection selection, RecordSink sink) {
+    List<ValueType> types = new ArrayList<>();
+    for (ParquetColumns.Column column : wanted) {
+      ValueType stored = sink.explodesLists() ? column.field().element() : column.field().type();
+      types.add(types.size() < selection.textColumns() ? ValueType.TEXT : stored);
+    }
+    return types;
   }
 
   private static void refuseMissingCodecs(
-      String location, List<BlockMetaData> rowGroups, MessageType wanted) {
+      String location, List<BlockMetaData> rowGroups, List<ParquetColumns.Column> wanted) {
     for (BlockMetaData rowGroup : rowGroups) {
       for (ColumnChunkMetaData chunk : rowGroup.getColumns()) {
         CompressionCodecName codec = chunk.getCodec();
         if ((codec == CompressionCodecName.BROTLI || codec == CompressionCodecName.LZO)
-            && wanted.containsPath(chunk.getPath().toArray())) {
+            && wanted.stream().anyMatch(column -> column.path().equals(chunk.getPath().toList()))) {
           throw new BadInputException(
               ("%s: Tessera cannot read Parquet that is compressed with %s; write it with snappy,"
                       + " zstd, gzip or lz4")

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import tessera.api.BadInputException;
 import tessera.api.BadRecordException;
 import tessera.api.Records;
+import tessera.formats.records.BatchFields;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.RecordSink;
 import tessera.formats.records.Schema;
@@ -41,8 +42,8 @@ final class ParsingSink<T> implements RecordSink {
       ValueType type = schema.typeOf(column);
       if (type == ValueType.NESTED || type == ValueType.OTHER) {
         throw new BadInputException(
-            "%s: Tessera reads text, numbers and lists of numbers, and column %s is none of them"
-                .formatted(schema.location(), schema.nameOf(column)));
+            "%s: Tessera reads text, numbers, booleans and lists of those, and column %s is none of them; the file has %s"
+                .formatted(schema.location(), schema.nameOf(column), schema));
       }
     }
     file = schema.location();
@@ -97,7 +98,8 @@ final class ParsingSink<T> implements RecordSink {
   @Override
   public void accept(RecordBatch batch) {
     beforeBatch.run();
-    BatchFields fields = new BatchFields(file, names, batch);
+    BatchFields fields =
+        new BatchFields(file, names, batch, IntStream.range(0, names.size()).toArray());
     for (int record = 0; record < batch.count(); record++) {
       fields.moveTo(record);
       T parsed;

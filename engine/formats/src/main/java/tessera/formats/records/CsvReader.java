@@ -1,11 +1,15 @@
 package tessera.formats.records;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import tessera.core.input.Split;
 
 /**
- * Reads CSV as RFC 4180 defines it, with LF or CRLF line ends. Empty lines are skipped.
+ * Reads CSV as RFC 4180 defines it, with LF or CRLF line ends. Empty lines are skipped. In Spark's
+ * dialect a backslash within quotes also escapes a quote or another backslash.
  *
  * <p>A quoted field may hold line breaks, so not every line starts a record. Two rules let a split
  * find its first record exactly, whatever is in the file, without reading it from the start:
@@ -32,12 +36,17 @@ final class CsvReader {
   private static final String WELL_FORMED =
       "RFC 4180 CSV (quotes around whole fields, doubled inside them, and closed within 1 MiB)";
 
+  static final String SPARK_DIALECT =
+      "RFC 4180 CSV (if a backslash escapes quotes, as Spark writes them, add --csv-escape backslash)";
+
   private final TextWindow window;
+  private final boolean backslashEscapes;
 
   /** The last record's fields, with their quotes. */
   private final FieldRanges fields = new FieldRanges();
 
-  CsvReader(TextWindow window) {
+  CsvReader(TextWindow window, Split split) {
+    backslashEscapes = split.settings().backslashEscapes();
     this.window = window;
   }
 
@@ -50,7 +59,8 @@ final class CsvReader {
       }
       TextWindow window = new TextWindow(input.bytesFrom(from), from, position);
       window.skipLine(position);
-      long found = new CsvReader(window).lastCertainStart(from + MULTILINE_BYTES, position);
+      long found =
+          new CsvReader(window, input.split()).lastCertainStart(from + MULTILINE_BYTES, position);
       if (found >= 0) {
         return found;
       }
@@ -85,8 +95,9 @@ final class CsvReader {
         .toList();
   }
 
-  private static String unquote(String field) {
-    return field.substring(1, field.length() - 1).replace("\"\"", "\"");
+  private String unquote(String field) {
+    byte[] text = field.getBytes(UTF_8);
+    return new String(text, 0, unescape(text, 1, text.length - 1, text, 0), UTF_8);
   }
 
   void skipRecord() throws IOException {
@@ -110,7 +121,7 @@ final class CsvReader {
     while (window.position() < end && !window.atEnd()) {
       if (!window.hasWholeLine()) {
         batch.flush();
-        window.rejectLongLine(log);
+        window.rejectLongLine(log, TextWindow.LONGEST_LINE);
         continue;
       }
       int scanned = scan();
@@ -125,6 +136,9 @@ final class CsvReader {
         // The sink may reject earlier records, which must be logged first.
         batch.flush();
         String expected = scanned == MALFORMED ? WELL_FORMED : selection.layout();
+        if (!backslashEscapes && hasBackslashAndQuote(next)) {
+          expected = SPARK_DIALECT;
+        }
         log.addText(window.position(), expected, window.buffer(), window.cursor(), next);
       } else {
         add(batch, columns, next);
@@ -132,6 +146,11 @@ final class CsvReader {
       window.moveTo(next);
     }
     batch.flush();
+  }
+
+  private boolean hasBackslashAndQuote(int end) {
+    return new String(window.buffer(), window.cursor(), end - window.cursor(), UTF_8)
+        .contains("\\\"");
   }
 
   /** Copies the scanned record into the batch, as the window may move before that is full. */
@@ -153,7 +172,8 @@ final class CsvReader {
       column.missing[record] = from == to;
       column.starts[record] = from + quotes + shift;
       column.ends[record] = to - quotes + shift;
-      if (quotes == 1 && ByteSearch.indexOf(text, from + 1, (byte) '"') < to - 1) {
+      if (quotes == 1
+          && (backslashEscapes || ByteSearch.indexOf(text, from + 1, (byte) '"') < to - 1)) {
         column.starts[record] = batch.allocate(to - from);
         column.ends[record] =
             unescape(text, from + 1, to - 1, batch.bytes(), column.starts[record]);
@@ -162,12 +182,26 @@ final class CsvReader {
     batch.addLine(window.position(), copy, copy + length);
   }
 
-  private static int unescape(byte[] text, int from, int to, byte[] into, int offset) {
+  private int unescape(byte[] text, int from, int to, byte[] into, int offset) {
     int end = offset;
-    for (int i = from; i < to; i += text[i] == '"' ? 2 : 1) {
+    for (int i = from; i < to; i++) {
+      i += text[i] == '"' || isBackslashEscape(text, i) ? 1 : 0;
       into[end++] = text[i];
     }
     return end;
+  }
+
+  private boolean isBackslashEscape(byte[] text, int at) {
+    return backslashEscapes && text[at] == '\\' && (text[at + 1] == '"' || text[at + 1] == '\\');
+  }
+
+  /** The next quote that no backslash escapes, or an index from {@code limit} on. */
+  private int nextQuote(byte[] text, int from, int limit) {
+    int at = backslashEscapes ? from : ByteSearch.indexOf(text, from, limit, (byte) '"');
+    while (at < limit && text[at] != '"') {
+      at += isBackslashEscape(text, at) ? 2 : 1;
+    }
+    return at;
   }
 
   /** Where the record at the cursor ends, or MALFORMED. Its first line must be in the window. */
@@ -192,7 +226,7 @@ final class CsvReader {
       if (text[start] == '"') {
         end = start;
         do {
-          end = ByteSearch.indexOf(text, end + 1, limit, (byte) '"') + 1;
+          end = nextQuote(text, end + 1, limit) + 1;
           if (end > limit) {
             return INCOMPLETE;
           }

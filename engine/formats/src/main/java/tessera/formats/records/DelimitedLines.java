@@ -53,8 +53,8 @@ final class DelimitedLines implements LineParser {
     for (int i = 0; i < columns.length; i++) {
       RecordBatch.Column column = batch.column(i);
       boolean present = columns[i] < fields.count;
-      column.starts[record] = present ? fields.starts[columns[i]] : start;
-      column.ends[record] = present ? fields.ends[columns[i]] : start;
+      column.starts[record] = present ? fields.starts[columns[i]] : next;
+      column.ends[record] = present ? fields.ends[columns[i]] : next;
       column.missing[record] = column.starts[record] == column.ends[record];
     }
     batch.addLine(base + start, start, next);

@@ -16,22 +16,33 @@ import tessera.core.input.Split;
 record HeaderLine(List<String> names, boolean tabSeparated) {
   static final HeaderLine NONE = new HeaderLine(List.of(), false);
 
-  /**
-   * Reads the header at the window's cursor, and leaves the cursor at the first record. Comments
-   * may come before it. If they are followed by data, the last comment is the header, as in SNAP's
-   * files.
-   */
-  static HeaderLine read(TextWindow window, boolean csv, Split split) throws IOException {
+  /** Reads any header at the window's cursor, and leaves the cursor at the first record. */
+  static HeaderLine read(TextWindow window, boolean csv, Split split, RecordSink sink)
+      throws IOException {
+    if (sink.textLayout() != RecordSink.TextLayout.LINES && window.lineHasCarriageReturn()) {
+      throw new BadInputException(
+          split.location() + ": its lines end in CR alone; convert them to LF or CRLF");
+    }
+    if (split.settings().header() == FileInput.Header.ABSENT) {
+      return NONE;
+    }
     HeaderLine lastComment = NONE;
     while (!window.atEnd()) {
-      if (!window.hasWholeLine()) {
+      boolean wholeLine = window.hasWholeLine();
+      byte first = window.buffer()[window.cursor()];
+      if (!csv
+          && first != '#'
+          && first != '\n'
+          && first != '\r'
+          && split.settings().header() == FileInput.Header.LAST_COMMENT) {
+        return lastComment.orRefuse(split);
+      } else if (!wholeLine) {
         throw notNames(split);
       }
-      byte first = window.buffer()[window.cursor()];
       if (!csv && first == '#') {
         lastComment = ofText(window.buffer(), window.cursor() + 1);
       } else if (first != '\n' && first != '\r') {
-        return readFirstLine(window, csv, split, lastComment);
+        return readFirstLine(window, csv, split, lastComment, sink.hasNumericIds());
       }
       window.skipLine(Long.MAX_VALUE);
     }
@@ -39,22 +50,31 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
   }
 
   private static HeaderLine readFirstLine(
-      TextWindow window, boolean csv, Split split, HeaderLine lastComment) throws IOException {
+      TextWindow window, boolean csv, Split split, HeaderLine lastComment, boolean numericIds)
+      throws IOException {
     HeaderLine line =
         csv
-            ? new HeaderLine(new CsvReader(window).peekNames(), false)
+            ? new HeaderLine(new CsvReader(window, split).peekNames(), false)
             : ofText(window.buffer(), window.cursor());
     if (!line.isWords() && split.settings().header() == FileInput.Header.DETECTED) {
       return NONE;
     }
-    if (!line.isWords() && !lastComment.names.isEmpty()) {
-      return lastComment;
+    boolean placed = split.settings().header() == FileInput.Header.AFTER_COMMENTS;
+    if (!placed && !lastComment.names.isEmpty()) {
+      if (!numericIds) {
+        throw new BadInputException(
+            split.location()
+                + ": the file starts with comments, so its header could be either of two lines; add"
+                + " --header-line after-comments or --header-line last-comment");
+      } else if (!line.isWords()) {
+        return lastComment;
+      }
     }
     if (line.isData()) {
       throw notNames(split);
     }
     if (csv) {
-      new CsvReader(window).skipRecord();
+      new CsvReader(window, split).skipRecord();
     } else {
       window.skipLine(Long.MAX_VALUE);
     }
@@ -70,6 +90,14 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
     }
     fields.splitAtBlanks(text, start);
     return new HeaderLine(fields.toStrings(text), false);
+  }
+
+  private HeaderLine orRefuse(Split split) {
+    if (names.isEmpty()) {
+      throw new BadInputException(
+          split.location() + ": expected a comment with column names, as --header-line says");
+    }
+    return this;
   }
 
   private boolean isWords() {

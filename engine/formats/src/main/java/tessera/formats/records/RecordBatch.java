@@ -2,7 +2,9 @@ package tessera.formats.records;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Some records, by column. A format fills the same batch again and again, with no allocation. */
 public final class RecordBatch {
@@ -16,39 +18,71 @@ public final class RecordBatch {
     public final ValueType type;
 
     /** True for a null, an absent field, or an empty CSV field without quotes. */
-    public final boolean[] missing = new boolean[CAPACITY];
+    public boolean[] missing = {};
 
     /** For text, its range in {@link RecordBatch#bytes}; for a list, in {@link #elements}. */
-    public final int[] starts;
+    public int[] starts = {};
 
-    public final int[] ends;
+    public int[] ends = {};
 
     /** An unsigned 64-bit integer is given as its bits. */
-    public final long[] integers;
+    public long[] integers = {};
 
-    public final double[] reals;
+    public double[] reals = {};
 
-    private double[] elements = {};
+    private @Nullable Column elements;
 
-    public Column(ValueType type) {
+    private Column(ValueType type) {
       this.type = type;
-      starts = new int[type == ValueType.TEXT || type == ValueType.NUMBER_LIST ? CAPACITY : 0];
-      ends = new int[starts.length];
-      integers = new long[type.isInteger() ? CAPACITY : 0];
-      reals = new double[type == ValueType.REAL ? CAPACITY : 0];
+      reserve(CAPACITY - 1);
     }
 
-    /** The elements of all the lists, end to end. A null element is NaN. */
-    public double[] elements() {
+    /** The elements of all the lists, end to end. */
+    public Column elements() {
+      return Objects.requireNonNull(elements);
+    }
+
+    /** Of a column of numbers. A null is NaN. */
+    public double number(int index) {
+      if (missing[index]) {
+        return Double.NaN;
+      } else if (type == ValueType.REAL) {
+        return reals[index];
+      }
+      long whole = integers[index];
+      return type == ValueType.UINT64 && whole < 0 ? 0x1p64 + (double) whole : (double) whole;
+    }
+
+    /** For formats: the column that is to hold the elements of these lists. */
+    public Column elementsOfType(ValueType element) {
+      elements = elements == null ? new Column(element) : elements;
       return elements;
     }
 
-    /** For formats: sets an element that is at most one past the last. */
-    public void setElement(int index, double value) {
-      if (index == elements.length) {
-        elements = Arrays.copyOf(elements, Math.max(CAPACITY, 2 * index));
+    /** For formats: gives a record the value of the one before it. */
+    public void repeat(int record) {
+      missing[record] = missing[record - 1];
+      if (type == ValueType.TEXT) {
+        starts[record] = starts[record - 1];
+        ends[record] = ends[record - 1];
+      } else if (type == ValueType.REAL) {
+        reals[record] = reals[record - 1];
+      } else {
+        integers[record] = integers[record - 1];
       }
-      elements[index] = value;
+    }
+
+    /** For formats: makes room for a value. */
+    public void reserve(int index) {
+      if (index >= missing.length) {
+        int capacity = Math.max(index + 1, 2 * missing.length);
+        missing = Arrays.copyOf(missing, capacity);
+        starts = Arrays.copyOf(starts, type == ValueType.TEXT || type.isList() ? capacity : 0);
+        ends = Arrays.copyOf(ends, starts.length);
+        integers =
+            Arrays.copyOf(integers, type.isInteger() || type == ValueType.BOOLEAN ? capacity : 0);
+        reals = Arrays.copyOf(reals, type == ValueType.REAL ? capacity : 0);
+      }
     }
   }
 
@@ -56,14 +90,16 @@ public final class RecordBatch {
   private final BadRecordLog log;
   private final RecordSink sink;
 
-  // For text and CSV, each record's place in the whole text, and its range in the bytes.
   private final long[] positions = new long[CAPACITY];
+
+  // For text and CSV, each record's range in the bytes.
   private final int[] recordStarts = new int[CAPACITY];
   private final int[] recordEnds = new int[CAPACITY];
 
-  /** For Parquet, the number of the first row from 1; otherwise 0. */
-  private long firstRow;
-
+  private final boolean[] continuesRow = new boolean[CAPACITY];
+  private final boolean[] emptyRow = new boolean[CAPACITY];
+  private boolean exploded;
+  private boolean parquet;
   private byte[] bytes = new byte[PADDING_BYTES];
   private int usedBytes;
   private int count;
@@ -90,31 +126,55 @@ public final class RecordBatch {
 
   /** Whether the record is on the first line of a text or CSV file. */
   public boolean isFirstLine(int record) {
-    return firstRow == 0 && positions[record] <= TextWindow.BYTE_ORDER_MARK_BYTES;
+    return !parquet && positions[record] <= TextWindow.BYTE_ORDER_MARK_BYTES;
   }
 
   /** A record's byte offset in the whole text, or the number of a Parquet row from 1. */
   public long position(int record) {
-    return firstRow == 0 ? positions[record] : firstRow + record;
+    return positions[record];
   }
 
   /** Where a record is, for a message. */
   public String placeOf(String file, int record) {
-    return file + (firstRow == 0 ? ": byte " : ": row ") + position(record);
+    return file + (parquet ? ": row " : ": byte ") + position(record);
   }
 
   /** Reports a record that the sink skips because of one column's value. Call it in their order. */
   public void reject(int record, int column, String expected) {
-    if (firstRow == 0) {
-      log.addText(positions[record], expected, bytes, recordStarts[record], recordEnds[record]);
+    Column values = columns[column];
+    if (parquet) {
+      log.addRow(positions[record], expected, show(values, record));
+    } else if (exploded) {
+      log.addText(positions[record], expected, bytes, values.starts[record], values.ends[record]);
     } else {
-      log.addRow(firstRow + record, expected, show(columns[column], record));
+      log.addText(positions[record], expected, bytes, recordStarts[record], recordEnds[record]);
     }
+  }
+
+  /** Whether a value is stated to be null or empty, and not just left off the end of its line. */
+  public boolean isNull(int record, int column) {
+    Column values = columns[column];
+    return values.missing[record] && (parquet || values.starts[record] != recordEnds[record]);
+  }
+
+  /** Whether each record is an element of a row's list. See {@link RecordSink#explodesLists}. */
+  public boolean isExploded() {
+    return exploded;
+  }
+
+  /** Whether the record has the row of the one before it, which may be in the last batch. */
+  public boolean continuesRow(int record) {
+    return continuesRow[record];
+  }
+
+  /** Whether the record stands for a row whose list is null or empty, and so has no element. */
+  public boolean isEmptyRow(int record) {
+    return emptyRow[record];
   }
 
   /** A record as an error message shows it: its text, or in Parquet the columns that were read. */
   public String show(int record) {
-    return firstRow == 0
+    return !parquet
         ? Printable.quotedLine(bytes, recordStarts[record], recordEnds[record])
         : Arrays.stream(columns)
             .map(column -> show(column, record))
@@ -127,7 +187,7 @@ public final class RecordBatch {
     }
     return switch (column.type) {
       case TEXT -> Printable.quoted(bytes, column.starts[record], column.ends[record]);
-      case NUMBER_LIST -> "a list of " + (column.ends[record] - column.starts[record]);
+      case LIST, NUMBER_LIST -> "a list of " + (column.ends[record] - column.starts[record]);
       case REAL -> Double.toString(column.reals[record]);
       case UINT64 -> Long.toUnsignedString(column.integers[record]);
       default -> Long.toString(column.integers[record]);
@@ -144,18 +204,28 @@ public final class RecordBatch {
     return usedBytes - length;
   }
 
-  /** For formats: hands over rows that were filled column by column. */
-  public void flushRows(long first, int rows) {
-    firstRow = first;
-    count = rows;
-    flush();
+  /** For formats, before the first record. */
+  public void explode() {
+    exploded = true;
+  }
+
+  /** For formats: describes the record at index {@link #count}. */
+  public void markElement(boolean continues, boolean empty) {
+    continuesRow[count] = continues;
+    emptyRow[count] = empty;
+  }
+
+  /** For formats: adds the Parquet record whose values were put at index {@link #count}. */
+  public void addRow(long number) {
+    parquet = true;
+    positions[count++] = number;
   }
 
   int usedBytes() {
     return usedBytes;
   }
 
-  /** Has the ranges refer to a format's own buffer. The batch must be empty. */
+  /** Has the ranges refer to a format's own buffer. Any in the batch must be in it too. */
   void borrow(byte[] text) {
     bytes = text;
   }
@@ -170,7 +240,8 @@ public final class RecordBatch {
     }
   }
 
-  void flush() {
+  /** For formats: hands the records over. */
+  public void flush() {
     if (count > 0) {
       sink.accept(this);
     }

@@ -12,7 +12,9 @@ public interface RecordSink {
     /** The same, but any field of a tab-separated file may be empty or have spaces in it. */
     PHRASES,
     /** Not at all, even if the file is named as CSV or JSON. */
-    LINES
+    LINES,
+    /** At spaces and tabs, into a key and its values, which are read as a list is. */
+    ROWS
   }
 
   /** Rows of a file, numbered from 0, up to but not including the end. */
@@ -20,6 +22,19 @@ public interface RecordSink {
 
   default TextLayout textLayout() {
     return TextLayout.WORDS;
+  }
+
+  /** Whether a line of words cannot be a record, and so may be taken for a header. */
+  default boolean hasNumericIds() {
+    return false;
+  }
+
+  /**
+   * Whether a row with a list gives a record for each element, as SQL's {@code explode_outer} does.
+   * All the lists that are selected must then be fields of one.
+   */
+  default boolean explodesLists() {
+    return false;
   }
 
   /** For Parquet: the rows that are wanted, of those in the split. */

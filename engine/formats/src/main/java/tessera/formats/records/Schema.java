@@ -4,14 +4,16 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tessera.api.BadInputException;
 
 /**
  * The columns of one file.
  *
  * @param fields empty for text and CSV without a header
+ * @param nested the fields of structs, which are numbered after the columns
  */
-public record Schema(String location, Format format, List<Field> fields) {
+public record Schema(String location, Format format, List<Field> fields, List<Field> nested) {
   public enum Format {
     /** Lines of fields with spaces or tabs between them. */
     TEXT,
@@ -19,7 +21,32 @@ public record Schema(String location, Format format, List<Field> fields) {
     PARQUET
   }
 
-  public record Field(String name, ValueType type) {}
+  /**
+   * A column, or a field of a struct.
+   *
+   * @param element the type of its values; in a list, that of each element
+   * @param list the name of the list that it is, or lies within; empty if there is none
+   */
+  public record Field(String name, ValueType element, String list) {
+    public Field(String name, ValueType type) {
+      this(name, type, "");
+    }
+
+    public ValueType type() {
+      if (list.isEmpty() || element == ValueType.NESTED || element == ValueType.OTHER) {
+        return element;
+      }
+      return element.isNumber() ? ValueType.NUMBER_LIST : ValueType.LIST;
+    }
+  }
+
+  /** By its number. */
+  public Field field(int column) {
+    if (!hasNames()) {
+      return new Field(Integer.toString(column), ValueType.TEXT);
+    }
+    return column < fields.size() ? fields.get(column) : nested.get(column - fields.size());
+  }
 
   public boolean hasNames() {
     return !fields.isEmpty();
@@ -27,23 +54,24 @@ public record Schema(String location, Format format, List<Field> fields) {
 
   /** The position of the column with this name, or else of the first that differs only in case. */
   public OptionalInt find(String name) {
+    int count = fields.size() + nested.size();
     return IntStream.concat(
-            IntStream.range(0, fields.size()).filter(i -> fields.get(i).name.equals(name)),
-            IntStream.range(0, fields.size())
-                .filter(i -> fields.get(i).name.equalsIgnoreCase(name)))
+            IntStream.range(0, count).filter(i -> field(i).name.equals(name)),
+            IntStream.range(0, count).filter(i -> field(i).name.equalsIgnoreCase(name)))
         .findFirst();
   }
 
   /** The positions of the columns that the user gave, each as a name or a position. */
   public List<Integer> resolve(List<String> columns) {
-    List<Integer> positions = columns.stream().map(this::resolve).toList();
+    List<Integer> positions = columns.stream().map(column -> resolve("--columns", column)).toList();
     if (positions.stream().distinct().count() < positions.size()) {
       throw new BadInputException(location + ": --columns gives one column twice");
     }
     return positions;
   }
 
-  private int resolve(String column) {
+  /** The position of a column that an option gives. */
+  public int resolve(String option, String column) {
     OptionalInt named = find(column);
     if (named.isPresent()) {
       return named.getAsInt();
@@ -53,27 +81,27 @@ public record Schema(String location, Format format, List<Field> fields) {
     }
     throw new BadInputException(
         hasNames()
-            ? "%s: --columns names \"%s\", but the file has %s".formatted(location, column, this)
-            : ("%s: --columns names \"%s\"; add --header if the first line holds the names,"
+            ? "%s: %s names \"%s\", but the file has %s".formatted(location, option, column, this)
+            : ("%s: %s names \"%s\"; add --header if the first line holds the names,"
                     + " or give positions from 0")
-                .formatted(location, column));
+                .formatted(location, option, column));
   }
 
   public ValueType typeOf(int column) {
-    return hasNames() ? fields.get(column).type : ValueType.TEXT;
+    return field(column).type();
   }
 
   /** A column's name, safe to print. */
   public String nameOf(int column) {
-    return hasNames() ? Printable.of(fields.get(column).name) : Integer.toString(column);
+    return Printable.of(field(column).name);
   }
 
   /** Lists the columns for a user. */
   @Override
   public String toString() {
     return Printable.of(
-        fields.stream()
-            .map(field -> field.name + (format == Format.PARQUET ? " (" + field.type + ")" : ""))
+        Stream.concat(fields.stream(), nested.stream())
+            .map(field -> field.name + (format == Format.PARQUET ? " (" + field.type() + ")" : ""))
             .collect(Collectors.joining(", ", "the columns ", "")));
   }
 }

@@ -109,7 +109,13 @@ final class Splitter {
     }
     List<Block> blocks = blocksByFile.getOrDefault(file.location(), List.of());
     boolean parquet = file.name().endsWith(".parquet");
-    if (Compression.ofName(file.name()) != Compression.NONE) {
+    boolean compressed = Compression.ofName(file.name()) != Compression.NONE;
+    if (file.bytes() == 0 && (parquet || compressed)) {
+      throw new BadInputException(
+          file.location()
+              + ": damaged file: it has no bytes, and even an empty one of its kind has some");
+    }
+    if (compressed) {
       List<String> hosts = blocks.isEmpty() ? List.of() : blocks.getFirst().hosts();
       add(file, 0, file.bytes(), EXPANSION, hosts);
       return;

@@ -16,7 +16,8 @@ import tessera.formats.remote.StoreUri;
 
 /**
  * Refuses the directories of table formats. Only such a table's log says which of its files and
- * rows are current, so reading all its files would bring back deleted rows and repeat others.
+ * rows are current, so reading all its files would bring back deleted rows and repeat others. Also
+ * refuses output that its job has not committed, of which only some files may be there.
  */
 final class TableFormats {
   /**
@@ -46,6 +47,9 @@ final class TableFormats {
 
   private static final Format HIVE = new Format("a transactional Hive table", Optional.empty());
 
+  /** Where Tessera, and Hadoop and Spark, keep files until they commit them. */
+  private static final Pattern UNCOMMITTED = Pattern.compile("_staging-.*|_temporary");
+
   private final FileStore files;
   private final Set<String> checkedAncestors = new HashSet<>();
 
@@ -65,6 +69,13 @@ final class TableFormats {
   void refuseIfRoot(String directory, List<Entry> children) throws IOException {
     for (Entry child : children) {
       refuseIfMarker(directory, child);
+      if (UNCOMMITTED.matcher(child.name()).matches()
+          && children.stream().noneMatch(other -> other.name().equals("_SUCCESS"))) {
+        throw new BadInputException(
+            ("%s has %s and no _SUCCESS, so the job that writes it has not finished; let it"
+                    + " finish or run it again, or remove %s if you know the files to be complete")
+                .formatted(directory, child.name(), child.name()));
+      }
     }
   }
 

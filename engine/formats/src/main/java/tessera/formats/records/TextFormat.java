@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.Split;
 import tessera.formats.compression.BulkInput;
@@ -31,7 +32,11 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
       }
     } catch (BadRecordLog.LimitExceeded e) {
       long line = lineNumber(input, e.position());
-      throw e.at(input.split().location() + ":" + line, advice(input.split(), e, line, sink));
+      String place = input.split().location() + ":" + line;
+      // To skip such records would drop good ones.
+      throw String.valueOf(e.getMessage()).contains(CsvReader.SPARK_DIALECT)
+          ? new BadInputException(place + ": " + e.getMessage())
+          : e.at(place, advice(input.split(), e, line, sink));
     }
   }
 
@@ -39,9 +44,9 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     Split split = input.split();
     long first = byteOrderMark ? TextWindow.BYTE_ORDER_MARK_BYTES : 0;
     HeaderLine header = HeaderLine.NONE;
-    if (split.settings().header() != FileInput.Header.ABSENT) {
+    if (split.start() == 0 || split.settings().header() != FileInput.Header.ABSENT) {
       TextWindow head = new TextWindow(input.bytesFrom(first), first, first);
-      header = HeaderLine.read(head, csv, split);
+      header = HeaderLine.read(head, csv, split, sink);
       first = head.position();
     }
     // Starting a byte early tells whether a line begins exactly at the split's start.
@@ -62,10 +67,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     try (InputStream text = decompress(input, input.bytesFrom(0))) {
       TextWindow window = new TextWindow(text, 0, Long.MAX_VALUE);
       window.skipByteOrderMark();
-      HeaderLine header =
-          input.split().settings().header() == FileInput.Header.ABSENT
-              ? HeaderLine.NONE
-              : HeaderLine.read(window, csv, input.split());
+      HeaderLine header = HeaderLine.read(window, csv, input.split(), sink);
       readRecords(window, header, input.split(), Long.MAX_VALUE, sink, log);
     }
   }
@@ -85,13 +87,18 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
         header.names().stream().map(name -> new Schema.Field(name, ValueType.TEXT)).toList();
     Selection selection =
         sink.select(
-            new Schema(split.location(), csv ? Schema.Format.CSV : Schema.Format.TEXT, fields));
+            new Schema(
+                split.location(), csv ? Schema.Format.CSV : Schema.Format.TEXT, fields, List.of()));
     if (csv) {
-      new CsvReader(window).read(split.start(), end, selection, sink, log);
+      new CsvReader(window, split).read(split.start(), end, selection, sink, log);
       return;
     }
     if (sink.textLayout() == RecordSink.TextLayout.LINES) {
       window.parseLines(end, new WholeLines(sink, log), log);
+      return;
+    }
+    if (sink.textLayout() == RecordSink.TextLayout.ROWS) {
+      new TextRows(window, sink, log).read(end);
       return;
     }
     // Among words, only unread columns can make the difference, by being empty or having spaces.

@@ -10,6 +10,7 @@ import java.util.Arrays;
  */
 final class TextWindow {
   static final int BYTE_ORDER_MARK_BYTES = 3;
+  static final String LONGEST_LINE = "a line of at most 16 MiB";
 
   private static final int BUFFER_BYTES = 1 << 17;
   private static final int LONGEST_LINE_BYTES = 1 << 24;
@@ -60,6 +61,11 @@ final class TextWindow {
     return limit;
   }
 
+  /** Where the text in the buffer ends, perhaps within a line. */
+  int filled() {
+    return filled;
+  }
+
   /** Where the cursor lies in the whole text. */
   long position() {
     return base + cursor;
@@ -79,7 +85,7 @@ final class TextWindow {
   void parseLines(long end, LineParser parser, BadRecordLog log) throws IOException {
     while (position() < end && !atEnd()) {
       if (!hasWholeLine()) {
-        rejectLongLine(log);
+        rejectLongLine(log, LONGEST_LINE);
         continue;
       }
       int last = end - base < limit ? endOfLine((int) (end - base - 1)) : limit;
@@ -103,8 +109,21 @@ final class TextWindow {
     return true;
   }
 
-  void rejectLongLine(BadRecordLog log) throws IOException {
-    log.addText(position(), "a line of at most 16 MiB", buffer, cursor, filled);
+  /** Whether the line at the cursor has a CR that is neither part of its end nor within quotes. */
+  boolean lineHasCarriageReturn() throws IOException {
+    int end = hasWholeLine() ? endOfLine(cursor) - 2 : filled - 1;
+    boolean quoted = false;
+    for (int i = cursor; i < end; i++) {
+      quoted ^= buffer[i] == '"';
+      if (buffer[i] == '\r' && !quoted) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void rejectLongLine(BadRecordLog log, String expected) throws IOException {
+    log.addText(position(), expected, buffer, cursor, filled);
     skipLine(Long.MAX_VALUE);
   }
 

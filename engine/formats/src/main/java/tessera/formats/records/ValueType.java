@@ -10,9 +10,13 @@ public enum ValueType {
   UINT64("uint64"),
   /** A float, a double or a decimal. */
   REAL("double"),
-  /** A list of numbers, which are read as doubles. */
+  /** It is held as the integer 0 or 1. */
+  BOOLEAN("boolean"),
+  /** A list of strings or of booleans. */
+  LIST("list"),
+  /** A list of numbers. */
   NUMBER_LIST("list of numbers"),
-  /** A struct, a map or any other list. */
+  /** A struct, a map, or a list of those or of lists. */
   NESTED("nested"),
   /** Something else that cannot be read, such as a date. */
   OTHER("other");
@@ -25,6 +29,10 @@ public enum ValueType {
 
   public boolean isInteger() {
     return this == INT32 || this == UINT32 || this == INT64 || this == UINT64;
+  }
+
+  public boolean isList() {
+    return this == LIST || this == NUMBER_LIST;
   }
 
   public boolean isNumber() {

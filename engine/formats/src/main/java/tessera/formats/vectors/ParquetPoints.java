@@ -77,7 +77,7 @@ final class ParquetPoints implements RecordSink {
     int offset = partition.addPoint();
     float[] block = partition.openBlock();
     for (int i = 0; i < length; i++) {
-      block[offset + i] = (float) vectors.elements()[start + i];
+      block[offset + i] = (float) vectors.elements().number(start + i);
     }
     return partition.checkFinite();
   }

@@ -57,7 +57,7 @@ public final class NamedGraphTable implements KernelInput {
     this.graph = graph;
     this.unnamed = unnamed;
     this.numeric = numeric;
-    source = Storage.links(store);
+    source = Storage.links(store, graph.input().edgeOptions());
     files = new NamedVertexFiles(store);
     // A worker only reads the splits that it is given, so it need not know where the parts are.
     edges = numeric.apply(new FileRows(graph.input(), source));

@@ -35,6 +35,7 @@ public final class GraphProvider implements InputProvider {
       case Graph graph -> {
         // Workers would otherwise be idle while the driver lists the input.
         environment.files().prepare(graph.input().files().locations().getFirst());
+        EdgeReader reader = Storage.links(environment.files(), graph.input().edgeOptions());
         Function<RowSource, GraphTable> numeric =
             edges ->
                 new GraphTable(
@@ -45,8 +46,8 @@ public final class GraphProvider implements InputProvider {
                     environment.scheduler()::releaseMemory);
         KernelInput unnamed =
             graph.input().ids() == GraphInput.Ids.TEXT
-                ? new TextGraphTable(graph, source, numeric)
-                : numeric.apply(new FileRows(graph.input(), source));
+                ? new TextGraphTable(graph, reader, numeric)
+                : numeric.apply(new FileRows(graph.input(), reader));
         yield Optional.of(new NamedGraphTable(graph, environment.files(), unnamed, numeric));
       }
       case VertexValues values -> Optional.of(new ValueTable(values, source));
@@ -60,10 +61,11 @@ public final class GraphProvider implements InputProvider {
       return Optional.empty();
     }
     GraphInput input = NamedGraphTable.edgesOf(graph.input(), files);
+    EdgeReader reader = Storage.links(files, input.edgeOptions());
     if (input.ids() == GraphInput.Ids.NUMBERS) {
-      return Optional.of(new GraphEstimate(input, GraphSample.take(Storage.links(files), input)));
+      return Optional.of(new GraphEstimate(input, GraphSample.take(reader, input)));
     }
-    NameSample names = new NameSample(Storage.links(files));
+    NameSample names = new NameSample(reader);
     GraphSample sample = GraphSample.take(names, input);
     return Optional.of(
         names.addTo(new GraphEstimate(input, sample), sample.edges(), input.weighted()));

@@ -1,0 +1,86 @@
+package tessera.formats.edges;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import tessera.api.BadInputException;
+import tessera.api.BadRecordException;
+import tessera.api.ByteSlice;
+import tessera.api.Fields;
+
+/**
+ * How records become edges.
+ *
+ * @param rows whether each line of text is a source and then all its targets
+ * @param relativeWeights whether weights are a source's proportions, among which a null has no
+ *     meaning
+ * @param filters an edge is kept if all of them accept it
+ * @param grouping gives the id that replaces a text id. Edges within a group are left out
+ */
+public record EdgeOptions(
+    boolean rows,
+    boolean relativeWeights,
+    List<Filter> filters,
+    Optional<UnaryOperator<ByteSlice>> grouping) {
+  public static final EdgeOptions NONE = new EdgeOptions(false, false, List.of(), Optional.empty());
+
+  /** A test of an edge's fields: its source, its target and then these columns. */
+  public record Filter(List<String> columns, Predicate<Fields> keeps) {}
+
+  public EdgeOptions withRelativeWeights() {
+    return new EdgeOptions(rows, true, filters, grouping);
+  }
+
+  public EdgeOptions withFilter(Filter filter) {
+    List<Filter> all = Stream.concat(filters.stream(), Stream.of(filter)).toList();
+    return new EdgeOptions(rows, relativeWeights, all, grouping);
+  }
+
+  /** Groups what any earlier grouping gives. */
+  public EdgeOptions withGrouping(UnaryOperator<ByteSlice> group) {
+    UnaryOperator<ByteSlice> both =
+        grouping
+            .<UnaryOperator<ByteSlice>>map(first -> id -> group.apply(first.apply(id)))
+            .orElse(group);
+    return new EdgeOptions(rows, relativeWeights, filters, Optional.of(both));
+  }
+
+  /** For a reader of edges that are to be grouped later, by {@link #group}. */
+  public EdgeOptions ungrouped() {
+    return new EdgeOptions(rows, relativeWeights, filters, Optional.empty());
+  }
+
+  /** Groups edges on their way to a sink, for one thread. An id without a group fails the job. */
+  public EdgeReader.TextSink group(EdgeReader.TextSink sink) {
+    if (grouping.isEmpty()) {
+      return sink;
+    }
+    TextEdgeBuilder grouped = new TextEdgeBuilder(grouping, sink);
+    return edges -> {
+      byte[] text = edges.bytes();
+      try {
+        for (int i = 0; i < edges.count(); i++) {
+          if (!edges.repeatsSource(i)) {
+            grouped.setSource(text, edges.sourceStarts()[i], edges.sourceEnds()[i]);
+          }
+          if (!edges.hasTarget(i)
+              || !grouped.addEdge(
+                  text, edges.targetStarts()[i], edges.targetEnds()[i], edges.weights()[i])) {
+            grouped.addVertex();
+          }
+        }
+      } catch (BadRecordException e) {
+        throw new BadInputException(
+            "expected %s, found %s".formatted(e.getMessage(), grouped.lastId()));
+      }
+      grouped.flush(text);
+    };
+  }
+
+  /** The columns that the filters read, each once. */
+  List<String> filterColumns() {
+    return filters.stream().flatMap(filter -> filter.columns.stream()).distinct().toList();
+  }
+}

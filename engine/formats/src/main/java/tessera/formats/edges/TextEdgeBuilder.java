@@ -1,0 +1,116 @@
+package tessera.formats.edges;
+
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tessera.api.BadRecordException;
+import tessera.api.ByteSlice;
+import tessera.formats.records.Printable;
+import tessera.formats.records.RecordBatch;
+
+/**
+ * Fills a batch of {@link TextEdges} from ranges of one array. If ids are grouped, it holds copies
+ * of the groups' ids instead. A bad id throws {@link BadRecordException}.
+ */
+final class TextEdgeBuilder {
+  private final @Nullable UnaryOperator<ByteSlice> grouping;
+  private final EdgeReader.TextSink sink;
+  private final TextEdges edges = new TextEdges();
+  private final ByteSlice given = new ByteSlice();
+  private byte[] groups = new byte[RecordBatch.PADDING_BYTES];
+  private int usedBytes;
+  private int count;
+  private int sourceStart;
+  private int sourceEnd;
+
+  // The range of the id that was last passed to take.
+  private int idStart;
+  private int idEnd;
+
+  TextEdgeBuilder(Optional<UnaryOperator<ByteSlice>> grouping, EdgeReader.TextSink sink) {
+    this.grouping = grouping.orElse(null);
+    this.sink = sink;
+  }
+
+  /** Needed again after each {@link #flush}. */
+  void setSource(byte[] text, int start, int end) {
+    take(text, start, end);
+    sourceStart = idStart;
+    sourceEnd = idEnd;
+  }
+
+  /** Returns false, and adds nothing, if the edge lies within a group. */
+  boolean addEdge(byte[] text, int start, int end, double weight) {
+    take(text, start, end);
+    if (grouping != null && idStart == sourceStart && idEnd == sourceEnd) {
+      return false;
+    }
+    add(idStart, idEnd, weight);
+    return true;
+  }
+
+  /** For records that are not edges. */
+  void addValue(double value) {
+    add(TextEdges.NO_TARGET, TextEdges.NO_TARGET, value);
+  }
+
+  /** Adds the source alone, unless the last entry has it. */
+  void addVertex() {
+    add(TextEdges.NO_TARGET, TextEdges.NO_TARGET, 1);
+    count -= edges.repeatsSource(count - 1) ? 1 : 0;
+  }
+
+  void flush(byte[] text) {
+    edges.handTo(sink, grouping == null ? text : groups, count);
+    count = 0;
+    usedBytes = 0;
+    sourceStart = 0;
+    sourceEnd = 0;
+  }
+
+  /** For a message about the id that the grouping rejected. */
+  String lastId() {
+    return Printable.of(given.toString());
+  }
+
+  private void add(int targetStart, int targetEnd, double weight) {
+    edges.sourceStarts()[count] = sourceStart;
+    edges.sourceEnds()[count] = sourceEnd;
+    edges.targetStarts()[count] = targetStart;
+    edges.targetEnds()[count] = targetEnd;
+    edges.weights()[count++] = weight;
+  }
+
+  /** A group that equals the source's gets the source's range. */
+  private void take(byte[] text, int start, int end) {
+    checkLength(end - start);
+    if (grouping == null) {
+      idStart = start;
+      idEnd = end;
+      return;
+    }
+    ByteSlice group = grouping.apply(given.set(text, start, end - start));
+    int length = checkLength(group.length());
+    if (Arrays.equals(
+        groups, sourceStart, sourceEnd, group.array(), group.offset(), group.offset() + length)) {
+      idStart = sourceStart;
+      idEnd = sourceEnd;
+      return;
+    }
+    idStart = usedBytes;
+    usedBytes += length;
+    idEnd = usedBytes;
+    if (usedBytes + RecordBatch.PADDING_BYTES > groups.length) {
+      groups = Arrays.copyOf(groups, 2 * usedBytes + RecordBatch.PADDING_BYTES);
+    }
+    System.arraycopy(group.array(), group.offset(), groups, idStart, length);
+  }
+
+  private static int checkLength(int bytes) {
+    if (bytes > TextEdges.LONGEST_ID_BYTES) {
+      throw new BadRecordException("ids of at most 16 KiB");
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,114 @@
+package tessera.formats.parquet;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.parquet.schema.GroupType;
+import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.Type;
+import tessera.api.BadInputException;
+import tessera.formats.records.Schema;
+import tessera.formats.records.ValueType;
+
+/**
+ * A Parquet file's columns, and the fields of its structs under names such as {@code outlinks.url}.
+ * A column may lie within one list, in any layout that the format's backward-compatibility rules
+ * allow. Maps and lists of lists cannot be read.
+ */
+final class ParquetColumns {
+  /**
+   * One of the schema's fields.
+   *
+   * @param path its place in the file's own schema
+   * @param elementLevel within a list, the least definition level of an element; otherwise 0
+   */
+  record Column(Schema.Field field, List<String> path, int elementLevel) {}
+
+  private final MessageType all;
+  private final List<Column> top = new ArrayList<>();
+  private final List<Column> nested = new ArrayList<>();
+  private final Schema schema;
+
+  ParquetColumns(String location, MessageType all) {
+    this.all = all;
+    if (all.getFields().isEmpty()) {
+      throw new BadInputException(location + ": damaged Parquet file: it has no columns");
+    }
+    Column root = new Column(new Schema.Field("", ValueType.NESTED), List.of(), 0);
+    all.getFields().forEach(field -> top.add(describe(field, field.getName(), root)));
+    schema = new Schema(location, Schema.Format.PARQUET, fieldsOf(top), fieldsOf(nested));
+  }
+
+  Schema schema() {
+    return schema;
+  }
+
+  /** By its number in the schema. */
+  Column get(int column) {
+    return column < top.size() ? top.get(column) : nested.get(column - top.size());
+  }
+
+  /** Also notes the fields within it. */
+  private Column describe(Type field, String name, Column parent) {
+    Type value = field;
+    List<String> path = append(parent.path, field);
+    boolean repeated = isRepeated(field);
+    if (!repeated && isList(field)) {
+      value = field.asGroupType().getType(0);
+      path = append(path, value);
+      repeated = true;
+    }
+    String list = repeated ? name : parent.field.list();
+    int level =
+        repeated ? all.getMaxDefinitionLevel(path.toArray(String[]::new)) : parent.elementLevel;
+    if (!isRepeated(field) && repeated && wrapsElement(value, field)) {
+      value = value.asGroupType().getType(0);
+      path = append(path, value);
+    }
+    boolean readable = !repeated || parent.elementLevel == 0;
+    ValueType type =
+        readable && value.isPrimitive()
+            ? ColumnChunkReader.typeOf(value.asPrimitiveType())
+            : ValueType.NESTED;
+    Column column = new Column(new Schema.Field(name, type, list), path, level);
+    if (readable
+        && value instanceof GroupType struct
+        && struct.getLogicalTypeAnnotation() == null) {
+      for (Type child : struct.getFields()) {
+        nested.add(describe(child, name + "." + child.getName(), column));
+      }
+    }
+    return column;
+  }
+
+  private static boolean isList(Type field) {
+    return field.getLogicalTypeAnnotation() instanceof ListLogicalTypeAnnotation
+        && field instanceof GroupType list
+        && list.getFieldCount() == 1
+        && isRepeated(list.getType(0));
+  }
+
+  /**
+   * Whether a list has the standard three levels. In older ones the repeated field is the element.
+   */
+  private static boolean wrapsElement(Type repeated, Type list) {
+    return repeated instanceof GroupType group
+        && group.getFieldCount() == 1
+        && !isRepeated(group.getType(0))
+        && !group.getName().equals("array")
+        && !group.getName().equals(list.getName() + "_tuple");
+  }
+
+  private static boolean isRepeated(Type field) {
+    return field.isRepetition(Type.Repetition.REPEATED);
+  }
+
+  private static List<String> append(List<String> path, Type field) {
+    return Stream.concat(path.stream(), Stream.of(field.getName())).toList();
+  }
+
+  private static List<Schema.Field> fieldsOf(List<Column> columns) {
+    return columns.stream().map(Column::field).toList();
+  }
+}

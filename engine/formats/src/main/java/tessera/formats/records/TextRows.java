@@ -1,0 +1,119 @@
+package tessera.formats.records;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Reads lines that hold a key and then any number of values, as exploded rows of two columns. It
+ * goes a field at a time, so a line may be longer than the window.
+ */
+final class TextRows {
+  private final TextWindow window;
+  private final BadRecordLog log;
+  private final RecordBatch batch;
+
+  /** Whether a comment may begin within a line, since no id begins with {@code #}. */
+  private final boolean numericIds;
+
+  // Where the current line's key is in the window's buffer. The range is empty until it is found.
+  private int keyStart;
+  private int keyEnd;
+
+  TextRows(TextWindow window, RecordSink sink, BadRecordLog log) {
+    this.window = window;
+    this.log = log;
+    numericIds = sink.hasNumericIds();
+    batch = new RecordBatch(List.of(ValueType.TEXT, ValueType.TEXT), log, sink);
+    batch.explode();
+  }
+
+  /** Hands over the lines that begin before {@code end}. */
+  void read(long end) throws IOException {
+    while (window.position() < end && hasText()) {
+      batch.borrow(window.buffer());
+      readLine(window.position());
+    }
+    batch.flush();
+  }
+
+  private boolean hasText() throws IOException {
+    if (window.cursor() == window.filled()) {
+      batch.flush();
+    }
+    return !window.atEnd();
+  }
+
+  private void readLine(long position) throws IOException {
+    keyStart = keyEnd;
+    boolean hasValue = false;
+    boolean ended = false;
+    while (!ended) {
+      byte[] text = window.buffer();
+      int start = window.cursor();
+      if (start < window.filled()
+          && text[start] == '#'
+          && (numericIds || window.position() == position)) {
+        break;
+      }
+      int end = endOfField(text, start);
+      if (end == window.filled()) {
+        if (!extend()) {
+          window.rejectLongLine(log, "fields of at most 16 MiB");
+          return;
+        }
+        continue;
+      }
+      ended = text[end] == '\n';
+      window.moveTo(end + 1);
+      end -= ended && end > start && text[end - 1] == '\r' ? 1 : 0;
+      if (end > start && keyStart == keyEnd) {
+        keyStart = start;
+        keyEnd = end;
+      } else if (end > start) {
+        add(position, start, end, hasValue);
+        hasValue = true;
+      }
+    }
+    if (keyStart < keyEnd && !hasValue) {
+      add(position, keyEnd, keyEnd, false);
+    }
+    if (!ended) {
+      batch.flush();
+      window.skipLine(Long.MAX_VALUE);
+    }
+  }
+
+  /** The next blank or newline, or the end of what the window holds. */
+  private int endOfField(byte[] text, int start) {
+    for (int end = start; end < window.filled(); end++) {
+      end = ByteSearch.indexOfSpaceOrControl(text, end);
+      if (text[end] == ' ' || text[end] == '\n' || text[end] == '\t') {
+        return Math.min(end, window.filled());
+      }
+    }
+    return window.filled();
+  }
+
+  /** Reads on. The window keeps nothing before its cursor, so the key is first copied to there. */
+  private boolean extend() throws IOException {
+    batch.flush();
+    int keyBytes = keyEnd - keyStart;
+    window.moveTo(window.cursor() - keyBytes);
+    System.arraycopy(window.buffer(), keyStart, window.buffer(), window.cursor(), keyBytes);
+    boolean extended = window.extend();
+    keyStart = window.cursor();
+    keyEnd = keyStart + keyBytes;
+    window.moveTo(keyEnd);
+    batch.borrow(window.buffer());
+    return extended;
+  }
+
+  private void add(long position, int start, int end, boolean continuesRow) {
+    batch.column(0).starts[batch.count()] = keyStart;
+    batch.column(0).ends[batch.count()] = keyEnd;
+    batch.column(1).starts[batch.count()] = start;
+    batch.column(1).ends[batch.count()] = end;
+    batch.markElement(continuesRow, start == end);
+    batch.addLine(position, start, end);
+  }
+}

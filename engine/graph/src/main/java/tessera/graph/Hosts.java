@@ -1,0 +1,60 @@
+package tessera.graph;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Locale;
+import tessera.api.BadRecordException;
+import tessera.api.ByteSlice;
+
+/** Finds the host of a URL, as RFC 3986 delimits it. */
+final class Hosts {
+  private Hosts() {}
+
+  /** Points the slice at the URL's host, in lower case and without user or port. */
+  static ByteSlice of(ByteSlice url) {
+    byte[] text = url.array();
+    int limit = url.offset() + url.length();
+    int start = authorityStart(text, url.offset(), limit);
+    int end = start;
+    int port = -1;
+    boolean lowerCase = true;
+    for (; end < limit && text[end] != '/' && text[end] != '?' && text[end] != '#'; end++) {
+      switch (text[end]) {
+        case '@' -> start = end + 1;
+        case ':' -> port = port < start ? end : port;
+        // The colons were those of an IPv6 address.
+        case ']' -> port = -1;
+        default -> lowerCase &= text[end] >= 0 && (text[end] < 'A' || text[end] > 'Z');
+      }
+    }
+    end = port < start ? end : port;
+    if (end == start) {
+      throw new BadRecordException("a URL with a host");
+    }
+    byte[] host = lowerCase ? text : lowerCase(Arrays.copyOfRange(text, start, end));
+    return lowerCase ? url.set(text, start, end - start) : url.set(host, 0, host.length);
+  }
+
+  /** Just after the {@code //} that follows the scheme, if any; otherwise the limit. */
+  private static int authorityStart(byte[] text, int start, int limit) {
+    int at = start;
+    while (at < limit && (Character.isLetterOrDigit(text[at]) || "+-.".indexOf(text[at]) >= 0)) {
+      at++;
+    }
+    at = at > start && at < limit && text[at] == ':' ? at + 1 : start;
+    return at + 1 < limit && text[at] == '/' && text[at + 1] == '/' ? at + 2 : limit;
+  }
+
+  /** Bytes that are not UTF-8 are kept, so that two hosts never become one by being decoded. */
+  private static byte[] lowerCase(byte[] host) {
+    String decoded = new String(host, UTF_8);
+    if (Arrays.equals(decoded.getBytes(UTF_8), host)) {
+      return decoded.toLowerCase(Locale.ROOT).getBytes(UTF_8);
+    }
+    for (int i = 0; i < host.length; i++) {
+      host[i] = (byte) (host[i] >= 'A' && host[i] <= 'Z' ? host[i] - 'A' + 'a' : host[i]);
+    }
+    return host;
+  }
+}
