@@ -85,9 +85,10 @@ Two seeds of the backup range failed through the simulator's own fault. In 60094
 its file, and still acknowledged the commit; it now fails that writer. In 6010530941 a restored copy was counted as a submitted job that had started, so a dead
 worker was not replaced although a job still needed it for `--min-workers`.
 
-At 2175ee3c, 19,999 of 20,000 fresh seeds passed, across all seven ranges. **Seed 11642083 is a false alarm that has not been fixed.** A fault corrupts the only copy of a
-checkpoint file in shared storage, and the serving job stops, as documented. The simulated operator's cancel is recorded 2 ms before it hears of that, and by then
-`SavedMeansDurable` has forgotten that the checkpoint was destroyed.
+At 2175ee3c, 19,999 of 20,000 fresh seeds passed, across all seven ranges. **Seed 11642083 was a mistake of the checker.** Its message trace shows that a fault corrupted the only copy of a
+checkpoint file in shared storage, and that the serving job recorded its failure at 7.690 s, as documented. The simulated operator, who knew that the file was destroyed,
+had its cancel recorded at 7.750 s, and heard of the failure at 7.752 s. The cancel had erased the checkpoint, so `SavedMeansDurable` no longer excused the failure.
+It now remembers whether a checkpoint was destroyed when its job ended. With that change alone, the same run passes.
 
 ## What the invariants excuse
 

@@ -44,6 +44,9 @@ public final class SavedMeansDurable extends Invariant implements Observer {
    */
   private final Set<SavedCheckpointFile> unrecoverable = new HashSet<>();
 
+  /** The jobs that ended with a checkpoint that faults had destroyed, by submission. */
+  private final Set<Long> endedUnrecoverable = new HashSet<>();
+
   private record Saved(
       long job, JobSpec spec, Manifest manifest, List<SavedCheckpointFile> checkpointFiles) {
     long round() {
@@ -65,6 +68,14 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     noteUnrecoverable();
     Saved saved = byJob.get(job);
     return saved != null && isUnrecoverable(saved);
+  }
+
+  /**
+   * The same, for judging a failure. A client may hear of that only after a cancel has erased the
+   * checkpoint.
+   */
+  public boolean isOrEndedUnrecoverable(JobSpec job) {
+    return isUnrecoverable(job.name()) || endedUnrecoverable.contains(job.submission());
   }
 
   private boolean isUnrecoverable(Saved saved) {
@@ -115,6 +126,8 @@ public final class SavedMeansDurable extends Invariant implements Observer {
       if (deletes.contains(CHECKPOINT + saved.job)) {
         if (!puts.containsKey("ending-" + saved.job)) {
           checkGivingUp(saved);
+        } else if (isUnrecoverable(saved)) {
+          endedUnrecoverable.add(saved.spec.submission());
         }
         byJob.remove(saved.spec.name());
       }

@@ -6,6 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.testkit.cluster.Submission;
 import tessera.jobs.ledger.Ledger;
 import tessera.simulation.fault.Damage;
 import tessera.simulation.workload.LedgerWorkload;
@@ -32,6 +35,32 @@ class SavedMeansDurableTest {
         .requireDone();
 
     assertThat(excused).containsExactly(true, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cancelDoesNotChangeWhetherTheCheckpointWasDestroyed(boolean destroyed) {
+    List<String> options = new LedgerWorkload.Size(60, 3, 10, 10).options();
+    new SingleJobRun(Ledger::new, options, Map.of())
+        .run(
+            3,
+            3,
+            1,
+            stage -> {
+              SavedMeansDurable saved = new SavedMeansDurable(stage.cluster(), new Damage());
+              Submission job = stage.submission();
+              job.onRound(
+                  10,
+                  () -> {
+                    if (destroyed) {
+                      eraseAllOnce(stage.cluster(), saved);
+                    }
+                    job.cancel();
+                  });
+              job.onStop(() -> excused.add(saved.isOrEndedUnrecoverable(job.spec())));
+            });
+
+    assertThat(excused).isNotEmpty().containsOnly(destroyed);
   }
 
   private void eraseAllOnce(Cluster cluster, SavedMeansDurable saved) {
